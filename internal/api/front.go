@@ -19,6 +19,8 @@ type Backend struct {
 	Handler http.Handler
 	// Ready returns nil if the node can take writes and queries, or else the reason.
 	Ready func() error
+	// Checked, unless nil, is given the User-Agent of each check that found the node ready.
+	Checked func(userAgent string)
 }
 
 // A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
@@ -37,7 +39,7 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "/-/healthy", "/prometheus/-/healthy":
 		fmt.Fprintln(w, "alive")
 	case "/-/ready", "/prometheus/-/ready":
-		serveReady(w, b)
+		serveReady(w, r, b)
 	default:
 		for deadline := time.Now().Add(startupTimeout); b == nil && time.Now().Before(deadline); b = f.backend.Load() {
 			time.Sleep(50 * time.Millisecond)
@@ -51,7 +53,7 @@ func (f *FrontHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func serveReady(w http.ResponseWriter, b *Backend) {
+func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {
 	if b == nil {
 		http.Error(w, "looking for the cluster", http.StatusServiceUnavailable)
 		return
@@ -60,6 +62,9 @@ func serveReady(w http.ResponseWriter, b *Backend) {
 	if err := b.Ready(); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
+	}
+	if b.Checked != nil {
+		b.Checked(r.UserAgent())
 	}
 	fmt.Fprintln(w, "ready")
 }

@@ -23,6 +23,7 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, monitor.Run)
+	n.checked = monitor.Checked
 	return monitor
 }
 

@@ -56,7 +56,8 @@ type node struct {
 	replicas  *partition.Set
 	meter     *usage.Meter
 	exemplars *exemplars.Service
-	sender    *heartbeat.Sender // nil without the intake role
+	sender    *heartbeat.Sender      // nil without the intake role
+	checked   func(userAgent string) // likewise
 	notifier  *notify.Client
 	// tasks run concurrently. An error from any of them stops the node.
 	tasks      []func(context.Context) error

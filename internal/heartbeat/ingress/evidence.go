@@ -35,6 +35,8 @@ type report struct {
 	// Served and Refused are the hashes of the tenants that sent a request. Those in Refused were told to try again later.
 	Served  []uint64 `json:"served,omitempty"`
 	Refused []uint64 `json:"refused,omitempty"`
+	// Checkers are the hashes of the User-Agents that were told that this intake is ready.
+	Checkers []uint64 `json:"checkers,omitempty"`
 	// Probed says that a probe came through the load balancer.
 	Probed bool `json:"probed,omitempty"`
 }
@@ -44,11 +46,14 @@ type report struct {
 type evidence struct {
 	now time.Duration
 	// probed is when a probe last succeeded, or zero if none has.
-	probed  time.Duration
-	tenants map[uint64]*history
+	probed            time.Duration
+	tenants, checkers histories
 }
 
-// A history says when one tenant has written.
+// histories are kept by hash, for the sampleSize lowest.
+type histories map[uint64]*history
+
+// A history says when one tenant has written, or one program has checked the nodes' health.
 type history struct {
 	first, last time.Duration
 	gaps        []time.Duration // oldest first
@@ -56,7 +61,7 @@ type history struct {
 }
 
 func newEvidence() *evidence {
-	return &evidence{now: interval, tenants: map[uint64]*history{}}
+	return &evidence{now: interval, tenants: histories{}, checkers: histories{}}
 }
 
 func (e *evidence) add(r report) {
@@ -64,40 +69,50 @@ func (e *evidence) add(r report) {
 		e.probed = e.now
 	}
 	for _, tenant := range r.Refused {
-		e.noteRequest(tenant).refused = true
+		e.tenants.note(tenant, e.now).refused = true
 	}
 	for _, tenant := range r.Served {
-		e.noteRequest(tenant).refused = false
+		e.tenants.note(tenant, e.now).refused = false
 	}
-	if len(e.tenants) > sampleSize {
-		for _, tenant := range slices.Sorted(maps.Keys(e.tenants))[sampleSize:] {
-			delete(e.tenants, tenant)
-		}
+	for _, checker := range r.Checkers {
+		e.checkers.note(checker, e.now)
 	}
+	e.tenants.trim()
+	e.checkers.trim()
 }
 
-func (e *evidence) noteRequest(tenant uint64) *history {
-	h := e.tenants[tenant]
+func (hs histories) note(hash uint64, now time.Duration) *history {
+	h := hs[hash]
 	if h == nil {
-		h = &history{first: e.now, last: e.now}
-		e.tenants[tenant] = h
+		h = &history{first: now, last: now}
+		hs[hash] = h
 	}
-	if e.now > h.last {
-		h.gaps = append(h.gaps[max(0, len(h.gaps)-keptGaps+1):], e.now-h.last)
-		h.last = e.now
+	if now > h.last {
+		h.gaps = append(h.gaps[max(0, len(h.gaps)-keptGaps+1):], now-h.last)
+		h.last = now
 	}
 	return h
 }
 
-// advance ends an interval, and forgets the tenants that are no longer expected.
+func (hs histories) trim() {
+	if len(hs) > sampleSize {
+		for _, hash := range slices.Sorted(maps.Keys(hs))[sampleSize:] {
+			delete(hs, hash)
+		}
+	}
+}
+
+// advance ends an interval, and forgets the tenants and checkers that are no longer expected.
 func (e *evidence) advance() {
 	e.now += interval
-	maps.DeleteFunc(e.tenants, func(_ uint64, h *history) bool {
+	gone := func(_ uint64, h *history) bool {
 		if h.regular() {
 			return e.now-h.last > longestOutage
 		}
 		return e.now-h.last > longestBackoff
-	})
+	}
+	maps.DeleteFunc(e.tenants, gone)
+	maps.DeleteFunc(e.checkers, gone)
 }
 
 func (h *history) regular() bool {
@@ -128,7 +143,25 @@ func (e *evidence) outage() string {
 	if e.fellSilent() {
 		return "most tenants stopped writing at the same moment"
 	}
+	for _, checker := range e.checkers {
+		if e.overdue(checker) && e.allStoppedWith(checker) {
+			return "health checks and all writes stopped at the same moment"
+		}
+	}
 	return ""
+}
+
+// allStoppedWith reports whether some tenant has been missed ever since a checker was, and none has written since.
+// Anyone may check a node's health and then stop, so that alone is no sign.
+func (e *evidence) allStoppedWith(checker *history) bool {
+	missed := false
+	for _, h := range e.tenants {
+		if h.last > checker.due()+interval {
+			return false
+		}
+		missed = missed || (e.overdue(h) && h.due() >= checker.last)
+	}
+	return missed
 }
 
 // writingAsUsual reports whether several tenants have written since the probes began to fail, and none is missed. The fault

@@ -14,6 +14,8 @@ type sender struct {
 	every, silentFrom, silentUntil time.Duration
 	// refused says that its last write before the silence is refused.
 	refused bool
+	// checks says that it is a health check instead.
+	checks bool
 }
 
 const (
@@ -42,6 +44,8 @@ func outages(probe *sender, groups ...[]sender) (edges []int) {
 				tenant++
 				switch {
 				case !sends(s, time.Duration(tenant)*sec):
+				case s.checks:
+					r.Checkers = append(r.Checkers, tenant)
 				case s.refused && e.now+s.every >= s.silentFrom && e.now < s.silentFrom:
 					r.Refused = append(r.Refused, tenant)
 				default:
@@ -71,6 +75,12 @@ func TestSignsOfAnOutage(t *testing.T) {
 	}
 	backingOff := minuteAway
 	backingOff.refused = true
+	checker := func(s sender) []sender {
+		s.checks = true
+		return []sender{s}
+	}
+	balancer := checker(away(2*sec, time.Minute))
+	goneLater := sender{every: 5 * sec, silentFrom: start + 20*sec, silentUntil: never}
 
 	for name, c := range map[string]struct{ got, want []int }{
 		"six tenants":                        {outages(nil, several(6, minuteAway)), []int{5, 62}},
@@ -81,6 +91,11 @@ func TestSignsOfAnOutage(t *testing.T) {
 		"half of the tenants die":            {outages(nil, several(3, gone), several(3, steady)), nil},
 		"all tenants die, one by one":        {outages(nil, oneByOne), nil},
 		"the only two tenants die":           {outages(nil, several(2, gone)), nil},
+		"checks and the only tenant stop":    {outages(nil, balancer, several(1, minuteAway)), []int{6, 61}},
+		"the same, while other checks go on": {outages(nil, balancer, several(1, minuteAway), checker(steady)), []int{6, 61}},
+		"checks go on, and the tenant dies":  {outages(nil, checker(steady), several(1, gone)), nil},
+		"checks stop, and later the tenant":  {outages(nil, checker(gone), several(1, goneLater)), nil},
+		"the tenant dies, and later checks":  {outages(nil, checker(goneLater), several(1, gone)), nil},
 		"tenants back off after a refusal":   {outages(nil, several(6, backingOff)), nil},
 		"tenants that wrote for a moment":    {outages(nil, several(6, sender{every: sec, silentFrom: 15 * sec, silentUntil: never})), nil},
 		"probes fail, with one tenant":       {outages(&probeMinuteAway, several(1, minuteAway)), []int{3, 60}},

@@ -1,10 +1,11 @@
 // Package ingress notices that senders cannot reach the cluster because the load balancer in front of it is down.
 //
 // Every node is healthy during such an outage, so heartbeats would go on saying that no data is on its way,
-// and every alert about missing data would fire. There are two signs of it:
+// and every alert about missing data would fire. There are three signs of it:
 //
 //   - Probes of the cluster's external URL fail, after one has succeeded. While they succeed, silence means dead senders.
 //   - Most tenants stop writing at the same moment.
+//   - A program that has been checking the nodes' health stops, and all writes stop with it. That serves for one or two tenants.
 //
 // One intake may see too little traffic to tell. So all of them report to the first three, the judges,
 // which also send the probes. A judge that sees a sign says so in its heartbeats, and that holds the watermarks.
@@ -64,8 +65,9 @@ type Monitor struct {
 	round int
 	open  map[*Request]struct{}
 	// refused has an entry for each tenant seen in this interval, which says whether its last request was refused.
-	refused map[uint64]bool
-	probed  bool
+	refused  map[uint64]bool
+	checkers []uint64
+	probed   bool
 	// evidence is nil unless this intake is a judge.
 	evidence *evidence
 	sign     string
@@ -99,6 +101,16 @@ func (m *Monitor) Down() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.sign != ""
+}
+
+// Checked reports that a program has been told that this intake is ready.
+func (m *Monitor) Checked(userAgent string) {
+	checker := xxh3.HashStringSeed(userAgent, m.cfg.Seed)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.checkers) < sampleSize && !slices.Contains(m.checkers, checker) {
+		m.checkers = append(m.checkers, checker)
+	}
 }
 
 // A Request is one write that has not been answered yet.
@@ -141,7 +153,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 		r := m.endInterval()
 		m.judge(r, isJudge)
 		for _, judge := range judges {
-			if judge != self && (r.Probed || len(r.Served)+len(r.Refused) > 0) {
+			if judge != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
 				calls.Go(func() { m.send(ctx, judge, r) })
 			}
 		}
@@ -160,7 +172,8 @@ func (m *Monitor) endInterval() report {
 			seen[r.tenant] = false
 		}
 	}
-	r := report{Probed: m.probed}
+	r := report{Probed: m.probed, Checkers: m.checkers}
+	m.checkers = nil
 	m.refused = map[uint64]bool{}
 	m.probed = false
 	m.round++

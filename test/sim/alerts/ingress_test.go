@@ -20,6 +20,8 @@ const (
 	byProbe
 	// bySilence has six tenants instead.
 	bySilence
+	// byChecks has neither, but the nodes see the load balancer's health checks.
+	byChecks
 )
 
 func balancerScenarios() []scenario {
@@ -41,6 +43,8 @@ func balancerScenarios() []scenario {
 		{name: "balancer-down-long", sign: byProbe, lasts: 5 * time.Minute, begin: downWithRestart},
 		{name: "balancer-down-no-url", sign: bySilence, lasts: time.Minute, begin: down},
 		{name: "balancer-down-long-no-url", sign: bySilence, lasts: 5 * time.Minute, begin: downWithRestart},
+		{name: "balancer-down-two-tenants", sign: byChecks, lasts: 5 * time.Minute, begin: downWithRestart},
+		{name: "both-tenants-die", sign: byChecks, lasts: time.Minute, begin: func(w *world, _ *team, end time.Duration) { die(w.teams, end) }},
 		{name: "half-of-the-tenants-die", sign: bySilence, lasts: time.Minute, begin: func(w *world, _ *team, end time.Duration) { die(w.teams[3:], end) }},
 		{name: "all-tenants-die", sign: byProbe, lasts: time.Minute, begin: func(w *world, _ *team, end time.Duration) { die(w.teams, end) }},
 	}

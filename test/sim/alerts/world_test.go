@@ -203,6 +203,9 @@ func (w *world) found(sizes ...int) {
 			if l := n.life; l == nil || !l.paused || w.Now-l.pausedAt >= checkTimeout {
 				n.healthy = n.running() && !l.stopping && l.sender.Ready()
 			}
+			if n.healthy && n.running() && w.sign == byChecks && w.Now >= w.balancerDownUntil {
+				n.life.monitor.Checked("")
+			}
 		}
 		w.After(checkEvery, check)
 	}
