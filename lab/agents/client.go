@@ -3,6 +3,7 @@ package agents
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -35,6 +36,7 @@ type Client struct {
 	cfg      ClientConfig
 	turn     atomic.Uint64
 	down     []atomic.Bool
+	outage   atomic.Bool
 	encoders sync.Pool
 	pool     *pool
 }
@@ -73,6 +75,9 @@ func (c *Client) Pick() (node int) {
 	return int(c.turn.Add(1) % uint64(len(c.down)))
 }
 
+// SetOutage takes the balancer down, or brings it back. Meanwhile it passes on no request and checks no node.
+func (c *Client) SetOutage(down bool) { c.outage.Store(down) }
+
 // Watch is the balancer's health check. It asks each node's URL every second until ctx ends,
 // and Pick avoids the nodes that did not answer 200 within a second.
 func (c *Client) Watch(ctx context.Context, readyURLs []string) {
@@ -82,6 +87,9 @@ func (c *Client) Watch(ctx context.Context, readyURLs []string) {
 	for node, url := range readyURLs {
 		wg.Go(func() {
 			for Sleep(ctx, time.Second) {
+				if c.outage.Load() {
+					continue
+				}
 				resp, err := probe.Get(url)
 				c.down[node].Store(err != nil || resp.StatusCode != http.StatusOK)
 				if err == nil {
@@ -146,6 +154,9 @@ func (r *Reply) read(resp *http.Response) error {
 }
 
 func (c *Client) post(ctx context.Context, r Request, reply *Reply) error {
+	if c.outage.Load() {
+		return errors.New("the load balancer is down")
+	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, Expand(c.cfg.URLs[reply.Node], r.Tenant), bytes.NewReader(r.Body))
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ type options struct {
 	fleet      fleet.Config
 	relayed    float64
 	rules      int
+	incidents  int
 	qps        float64
 	mix        map[string]int
 	span       time.Duration
@@ -61,6 +62,8 @@ type options struct {
 	pids                       []int
 	processes, dataDirs        []string
 	receiver                   string
+	readyURLs                  []string
+	killCommand, startCommand  string
 	rulesDir, rulesCommand     string
 
 	asJSON             bool
@@ -114,6 +117,7 @@ func (o *options) loadFlags(f *pflag.FlagSet) {
 	f.Float64Var(&o.scale, "scale", 1, "fraction or multiple of the stand-in's hosts, tenants and rules")
 	f.IntVar(&o.fleet.Tenants, "tenants", 0, "number of tenants (default 1,000 times --scale)")
 	f.IntVar(&o.rules, "rules", 0, "number of alert rules (default 15,000 times --scale)")
+	f.IntVar(&o.incidents, "incidents", 20, "how many hosts die during the run, and how many breach")
 	f.Float64Var(&o.qps, "qps", 50, "dashboard queries a second")
 	f.StringToIntVar(&o.mix, "mix", map[string]int{"host": 600, "service": 295, "tenant": 100, "largest": 5},
 		"weights of the classes of query: host, service, tenant, large, largest, million")
@@ -158,6 +162,9 @@ func (o *options) targetFlags(f *pflag.FlagSet) {
 	f.StringSliceVar(&o.processes, "process", nil, "or their names")
 	f.StringSliceVar(&o.dataDirs, "data-dirs", nil, "its folders, to meter")
 	f.StringVar(&o.receiver, "receiver", "127.0.0.1:0", "where to listen for alerts, in Alertmanager's place")
+	f.StringSliceVar(&o.readyURLs, "ready-url", nil, "another system's health checks, one for each --write-url")
+	f.StringVar(&o.killCommand, "kill-command", "", "a shell command that kills the running system's victim")
+	f.StringVar(&o.startCommand, "start-command", "", "and one that starts it again, in the background")
 	f.StringVar(&o.rulesDir, "rules-dir", "", "write the rules to files in this folder, for a system without the rules API")
 	f.StringVar(&o.rulesCommand, "rules-command", "", "a shell command that makes it load them")
 	f.BoolVar(&o.fleet.TenantLabel, "tenant-label", false, "tell tenants apart by a label, for a system without them")
@@ -184,6 +191,8 @@ func (o *options) complete(flags *pflag.FlagSet) error {
 		return errors.New("--write-url and --query-url go together")
 	case o.history > 0 && (o.running() || o.history < minHistory || o.nodes < 3):
 		return errors.New("--history needs at least 48h, and three or more nodes that the benchmark starts itself")
+	case len(o.readyURLs) > 0 && len(o.readyURLs) != len(o.writeURLs):
+		return errors.New("give as many --ready-url as --write-url, or none")
 	case o.part.of > 0 && !o.running():
 		return errors.New("--part needs a system that is running: give --url")
 	case o.part.of > o.fleet.Tenants:

@@ -106,7 +106,8 @@ func (r *run) report() *report {
 			r.sumUp(p)
 		}
 	}
-	rep.PageDelay, rep.Audits = spread(rep.Pages.Delays), summarize(r.audits.all())
+	rep.PageDelay = pageDelays(rep.Pages, func(pager.Page) bool { return true })
+	rep.Audits = summarize(r.audits.all())
 	for _, answers := range []*record{&r.queries, &r.probes, &r.audits} {
 		l := summarize(answers.all())
 		rep.Checked += l.Count - l.Refused - l.Failed
@@ -166,6 +167,7 @@ func (r *run) sumUp(p *phase) {
 		p.Latencies[sharingQueriesBefore] = summarize(filter(r.queries.during(steady.from, steady.to), shares))
 		p.Latencies[sharingWritesBefore] = summarize(filter(r.writes.during(steady.from, steady.to), shares))
 	}
+	p.sumUpPages(r.pager.Verdict())
 	p.Course = r.course(p)
 	if len(noise) > 0 && len(p.Course) >= 2*stretch && p.Figures != nil {
 		p.Figures["worst_30_s_points_per_second"], p.Figures["best_30_s_points_per_second"] = extremes(p.Course)
@@ -283,7 +285,7 @@ func (p *phase) print(w io.Writer) {
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\tcount\tp50 ms\tp99 ms\tmax ms\trefused or marked\tfailed\twrong\t")
-	for _, name := range append(rows, sharingQueries, sharingQueriesBefore, allWrites, sharingWrites, sharingWritesBefore, flood, visibility, evaluation) {
+	for _, name := range append(rows, sharingQueries, sharingQueriesBefore, allWrites, sharingWrites, sharingWritesBefore, flood, visibility, evaluation, breachPages, deathPages) {
 		if l, ok := p.Latencies[name]; ok {
 			fmt.Fprintf(table, "%-21s\t%d\t%.1f\t%.1f\t%.1f\t%d\t%d\t%d\t\n", name, l.Count, l.P50, l.P99, l.Max, l.Refused, l.Failed, l.Wrong)
 		}

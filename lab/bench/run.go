@@ -122,6 +122,8 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	background.Go(func() { _ = r.agents.Run(ctx) })
 	if r.system.tidemark {
 		background.Go(func() { r.client.Watch(ctx, r.servers.readyURLs()) })
+	} else {
+		background.Go(func() { r.client.Watch(ctx, r.readyURLs) })
 	}
 	if err := r.loadRules(ctx); err != nil {
 		return err
@@ -269,9 +271,10 @@ func (r *run) measure(ctx context.Context) error {
 // cueIncidents spreads deaths and breaches over the run, early enough for a healthy system
 // to have paged by its end.
 func (r *run) cueIncidents(length time.Duration) {
-	const each, deathShows, breachShows = 20, 100 * time.Second, 80 * time.Second
+	const deathShows, breachShows = 100 * time.Second, 80 * time.Second
+	each := time.Duration(r.incidents)
 	first := time.Now().Add(time.Second)
-	for i := range time.Duration(each) {
+	for i := range each {
 		if length >= deathShows {
 			r.pager.Kill(first.Add((length - deathShows) * i / each))
 		}

@@ -27,15 +27,16 @@ type scenario struct {
 type requirement uint16
 
 const (
-	fault    requirement = 1 << iota // it befalls the victim
-	restarts                         // the benchmark must have started the nodes
-	noisy                            // it is the noisy tenant's doing
-	history                          // of the noisy tenant
-	byHand                           // where the benchmark cannot reach the nodes, whoever runs it does the harm
-	ownAPI                           // Tidemark's, for rules or for its members
-	rate                             // it takes one, after "="
-	backlog                          // it leaves one, and is over only when that has been sent
-	lived                            // the cluster must have a --history
+	fault     requirement = 1 << iota // it befalls the victim
+	restarts                          // the benchmark must have started the nodes
+	noisy                             // it is the noisy tenant's doing
+	history                           // of the noisy tenant
+	byHand                            // where the benchmark cannot reach the nodes, whoever runs it does the harm
+	byCommand                         // where the benchmark has not started the nodes, it needs commands to kill and start one
+	ownAPI                            // Tidemark's, for rules or for its members
+	rate                              // it takes one, after "="
+	backlog                           // it leaves one, and is over only when that has been sent
+	lived                             // the cluster must have a --history
 )
 
 func scenarios() []scenario {
@@ -43,6 +44,9 @@ func scenarios() []scenario {
 		{"kill", "a node is killed, and started again afterwards", fault | restarts | byHand, func(a *scenarioRun) error { return a.crash(a.upset, false) }},
 		{"restart", "a node is killed, and started again after 10 s", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, false) }},
 		{"rejoin", "a node is killed, and returns after 10 s with an empty disk", fault | restarts, func(a *scenarioRun) error { return a.crash(10*time.Second, true) }},
+		{"quick-restart", "a node is killed, and started again after 5 s", fault | byCommand, (*scenarioRun).quickRestart},
+		{"crash-loop", "the same once a minute", fault | byCommand, (*scenarioRun).crashLoop},
+		{"balancer-down", "for a minute, no write or health check reaches any node", 0, (*scenarioRun).stopBalancer},
 		{"lose", "a node is killed for good, and given up after 10 s", fault | byHand | ownAPI, (*scenarioRun).lose},
 		{"add", "one more node joins", byHand | ownAPI, (*scenarioRun).add},
 		{"upkeep", "a tenant of --history is deleted, so that all blocks are built again, while long queries run", lived, (*scenarioRun).upkeep},
@@ -116,6 +120,7 @@ func planScenarios(o options) (plan []step, err error) {
 			victims = len(o.pids)
 		}
 		remote := s.needs&byHand != 0 && len(o.urls) > 0 && len(o.pids) == 0
+		remote = remote || (s.needs&byCommand != 0 && o.running())
 		switch {
 		case s.needs&rate != 0 && !(s.rate > 0):
 			return nil, fmt.Errorf("the scenario %s takes a rate, as in %[1]s=1000", name)
@@ -123,6 +128,8 @@ func planScenarios(o options) (plan []step, err error) {
 			return nil, fmt.Errorf("the scenario %s needs --history", name)
 		case s.needs&restarts != 0 && o.running() && !remote:
 			return nil, fmt.Errorf("the scenario %s needs nodes that the benchmark starts itself", name)
+		case s.needs&byCommand != 0 && o.running() && (o.killCommand == "" || o.startCommand == ""):
+			return nil, fmt.Errorf("on a system that is running, the scenario %s needs --kill-command and --start-command", name)
 		case s.needs&fault != 0 && !remote && (o.victim < 0 || o.victim >= victims):
 			return nil, fmt.Errorf("the scenario %s needs a --victim among the nodes, or among --pids", name)
 		case s.needs&ownAPI != 0 && len(o.writeURLs) > 0:

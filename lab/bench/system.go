@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -182,10 +181,7 @@ func writeRuleFiles(ctx context.Context, dir, command string, groups []pager.Gro
 			return err
 		}
 	}
-	if out, err := exec.CommandContext(ctx, "sh", "-c", command).CombinedOutput(); err != nil {
-		return fmt.Errorf("--rules-command: %w: %s", err, out)
-	}
-	return nil
+	return runShell(ctx, command)
 }
 
 // saveProfiles keeps the first node's profiles of the next d.

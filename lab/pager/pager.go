@@ -40,10 +40,19 @@ type Verdict struct {
 	SkippedWindows   int      `json:"skipped_windows"` // among the canaries'
 	DelayedNotices   int      `json:"delayed_notices"` // notifications of TidemarkAlertsDelayed
 	Examples         []string `json:"examples,omitempty"`
-	// Delays run from the moment at which the data showed an incident to each of its pages.
-	Delays []time.Duration `json:"-"`
+	// Pages has each that was expected and has come.
+	Pages []Page `json:"-"`
 	// FalsePages has each that False counts.
 	FalsePages []FalsePage `json:"-"`
+}
+
+// A Page is an alert that an incident explains.
+type Page struct {
+	// Due is when the data showed the incident, and Delay how long the page took from then.
+	Due   time.Time
+	Delay time.Duration
+	// Death says that it is about a host's silence, and not about its values.
+	Death bool
 }
 
 // A FalsePage is an alert that no incident explains.
@@ -167,7 +176,7 @@ func (p *Pager) receive(a alert, now time.Time) {
 	}
 	if p.paged[r].IsZero() {
 		p.paged[r] = now
-		p.verdict.Delays = append(p.verdict.Delays, now.Sub(due))
+		p.verdict.Pages = append(p.verdict.Pages, Page{Due: due, Delay: now.Sub(due), Death: r.cause == death})
 	}
 }
 
@@ -190,7 +199,7 @@ func (p *Pager) Verdict() Verdict {
 	defer p.mu.Unlock()
 	v := p.verdict
 	v.Examples = slices.Clone(v.Examples)
-	v.Delays = slices.Clone(v.Delays)
+	v.Pages = slices.Clone(v.Pages)
 	v.Expected = len(p.due)
 	v.FalsePages = slices.Clone(v.FalsePages)
 	for r, due := range p.due {

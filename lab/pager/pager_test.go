@@ -66,7 +66,7 @@ func judge(t *testing.T, dataEnd time.Time, windows ...time.Duration) Verdict {
 func TestRulesFireForIncidentsAlone(t *testing.T) {
 	v := judge(t, noon.Add(time.Hour/20), 0, Interval, 2*Interval, 3*Interval)
 	require.Greater(t, v.Expected, 4)
-	require.Equal(t, Verdict{Expected: v.Expected, Delays: v.Delays}, v)
+	require.Equal(t, Verdict{Expected: v.Expected, Pages: v.Pages}, v)
 }
 
 func TestLateDataMakesFalsePages(t *testing.T) {
