@@ -34,6 +34,7 @@ const (
 	maxUnidentified = 256  // refused tenants whose partitions are unknown
 	maxStreams      = 1024 // named by one hold
 	maxKeyed        = 1024 // holds of one heartbeat that keep their keys
+	maxNamed        = 32   // holds of one heartbeat that are kept apart by their senders
 	maxText         = 300
 )
 
@@ -78,7 +79,8 @@ type refusal struct {
 }
 
 // Holds on points of like age are merged. Those of unlike age stay apart, or
-// a sender with a slow clock, which holds nothing, would hide a real backlog.
+// a sender with a slow clock, which holds nothing, would hide a real backlog. So do
+// those of senders that are far behind, as long as there are few.
 type spanKey struct {
 	tenant  string
 	age     int
@@ -86,6 +88,7 @@ type spanKey struct {
 	unread  bool
 	limited bool
 	upload  watermark.Upload
+	sender  watermark.Identity
 }
 
 type spans map[spanKey]*pendingHold
@@ -95,6 +98,9 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 		h.Upload = f.upload
 	}
 	key := spanKey{tenant: f.terms.Tenant, age: bits.Len64(uint64(max(now-h.To, 0) / second)), kind: h.Kind, unread: h.Unread, limited: h.NewSeries != nil, upload: h.Upload}
+	if now-h.To > f.terms.Lateness && len(s) < maxNamed {
+		key.sender = f.identity
+	}
 	p := s[key]
 	if p == nil {
 		h.Terms = f.terms

@@ -118,19 +118,17 @@ func (l *loss) outlook(t Terms, clock int64, struck bool) Outlook {
 }
 
 // lossesHolding yields the losses that keep a tenant back, newest first, and whether a later one has struck their retries.
-//
-// An outage strikes the retries of every earlier loss. Any loss strikes those of the same node's
-// earlier losses, if the tenant has senders that know no other. Those then hold for as long as it does.
+// A loss whose retries were struck holds for as long as the later one does.
 func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 	return func(yield func(*loss, bool) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
-		var striking []*loss
+		var holding []*loss
 		for _, l := range slices.Backward(s.losses) {
 			asOf := clock
 			struck := false
-			for _, later := range striking {
-				if later.strikes(l, t, clock) {
+			for _, later := range holding {
+				if clock < later.strikesUntil(l, t) {
 					asOf = min(asOf, later.clock)
 					struck = true
 				}
@@ -141,25 +139,25 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 			if !yield(l, struck) {
 				return
 			}
-			if r := l.rolls[t.Tenant]; l.total || (r != nil && r.sticky) {
-				striking = append(striking, l)
-			}
+			holding = append(holding, l)
 		}
 	}
 }
 
-// strikes reports whether a loss that holds a tenant keeps an earlier one from expiring. A mere restart does so only
-// for a short while, since a sender is unlikely to meet one at every try, and a crash loop would hold its tenants throughout.
-func (l *loss) strikes(earlier *loss, t Terms, clock int64) bool {
-	switch r := l.rolls[t.Tenant]; {
-	case l.total && clock < l.at+longestChain:
-		return true
-	case r == nil || !r.sticky || l.address != earlier.address:
-		return false
-	case l.kind == restarted:
-		return clock < earlier.last+reachBack+t.Horizon
+// strikesUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
+func (l *loss) strikesUntil(earlier *loss, t Terms) int64 {
+	r := l.rolls[t.Tenant]
+	sameSenders := l.address == earlier.address && r != nil && r.sticky
+	afterOutage := (earlier.total || earlier.kind == unreachable) && l.kind != saidGoodbye
+	switch {
+	case sameSenders && l.kind != restarted: // It is away again, and they know no other.
+		return earlier.at + longestRelapse + t.Horizon
+	case l.total: // Nobody could get through.
+		return l.at + longestChain
+	case sameSenders, afterOutage: // Many were backing off, but each is unlikely to meet a new loss at every try.
+		return earlier.last + reachBack + t.Horizon
 	}
-	return clock < earlier.at+longestRelapse+t.Horizon
+	return 0
 }
 
 // markAway takes an intake off the list of those that the clock waits for.

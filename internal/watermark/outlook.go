@@ -166,8 +166,9 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 	watermark = o.Limit
 	// A point may come a quarter of an interval early.
 	spacing := max(shortestInterval(times)*3/4, 1)
-	// The first points of a new series may come last.
-	if times[0]-spacing > o.Unseen {
+	// A series can have holes only if its own sender has failed. The first points of a new series may come last.
+	unaffected := len(o.Troubles) > 0 && !slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Identity.mayHaveSent(e) })
+	if times[0]-spacing > o.Unseen && !unaffected {
 		watermark = o.Unseen
 	}
 	for _, t := range o.Troubles {
@@ -198,7 +199,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if !e.IsStale(i) && (catchingUp || o.awaits(e, t, dueBy, gap, spacing == 1)) {
 			return max(gap.From-1, o.Tenant), true
 		}
-		if gap.To > o.Unseen {
+		if gap.To > o.Unseen && (!unaffected || gap.To == math.MaxInt64) {
 			watermark = min(watermark, max(gap.From-1, o.Unseen))
 		}
 	}

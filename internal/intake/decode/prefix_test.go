@@ -78,3 +78,20 @@ func FuzzPrefix(f *testing.F) {
 		}
 	})
 }
+
+// Bodies that have the same start are taken for one sender's, so a start that could be anyone's must not name a target.
+func TestOnlyAStartWithAWholeValueNamesATarget(t *testing.T) {
+	const host = "web-17.example"
+	series := sent{labels: []string{"__name__", "load", "host", host}, samples: []model.Point{{T: 1}}}
+	for name, body := range map[string][]byte{
+		"remote write 1": encode1(t, series),
+		"remote write 2": encode2(t, series),
+		"line protocol":  []byte("load,host=" + host + " value=1 1\n"),
+	} {
+		end := bytes.Index(body, []byte(host)) + len(host)
+		for cut := range end {
+			require.False(t, NamesTarget(body[:cut], Identity, anyRoom), "%s, cut at %d", name, cut)
+		}
+		require.True(t, NamesTarget(body[:end+1], Identity, anyRoom), name)
+	}
+}

@@ -84,8 +84,6 @@ func TargetOf(scenario string) Target {
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P99: 20 * s}}
 	case "abandoned-uploads", "abandoned-opaque-uploads":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P50: 20 * s, Max: 110 * s}}
-	case "unknown-sender": // Nothing tells its series from those of a host that died at the same moment.
-		return Target{Arrived: {P99: 20 * s}}
 	case "abandoning-sender", "bodiless-sender", "lagging-sender", "series-limit":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {Max: 110 * s}}
 	case "quick-restart", "short-pause":
