@@ -69,7 +69,7 @@ func (r Request) Headers(address model.SenderTag, length int64) {
 	if withoutPort, _, err := net.SplitHostPort(host); err == nil {
 		host = withoutPort
 	}
-	r.active.upload = watermark.Upload{Key: xxh3.HashStringSeed(host, uint64(length)), Length: length}
+	r.active.upload = watermark.Upload{Key: xxh3.HashString(host), Length: length}
 }
 
 // Received gives the start of the body, as PrefixOf cuts it. If the rest did not arrive, and these bytes

@@ -49,7 +49,7 @@ type Retry struct {
 
 // An Upload identifies a write request across its tries.
 type Upload struct {
-	// Key is a hash of its first point or, if it was not read, of its sender and length. It is zero if nothing is known.
+	// Key is a hash of its first point or, if it was not read, of its sender. It is zero if nothing is known.
 	Key uint64
 	// Prefix is a hash of its length and the start of its body, or zero if too little arrived.
 	Prefix uint64

@@ -104,11 +104,15 @@ func (l *loss) retriedBy(since int64) int64 {
 // outlook returns what the loss alone makes of a tenant's outlook.
 func (l *loss) outlook(t Terms, clock int64, struck bool) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
-	end := max(l.frozen, l.back)
+	end := l.frozen
 	if r := l.rolls[t.Tenant]; r != nil {
 		end = max(end, min(r.horizonFrom, clock))
 	}
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{{Span: Span{From: mark + 1, To: end + loadBalancerDelay}}}}
+	end += loadBalancerDelay
+	if l.back != 0 {
+		end = l.back + second // Whatever it turns away from then on, it reports.
+	}
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{{Span: Span{From: mark + 1, To: end}}}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
 	if l.back != 0 && !l.total && !struck && !inherits && clock >= l.retriedBy(l.clock) {

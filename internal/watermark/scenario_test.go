@@ -34,7 +34,7 @@ const zero = 1_800_000_000 * second
 //	late I FROM TO      so does a hold of 10 s on points between two times
 //	lag I AT N          and one on points at a time, with series N as its witness
 //	deny I AT           a refusal of a request that was decoded, with points from that time
-//	abandon I KEY [P]   the sender of an unread request goes away, after a prefix P of its body
+//	abandon I LEN [P]   the sender of an unread request of that length goes away, after a prefix P of its body
 //	resend I P TARGET   a request of one target that begins with that prefix is stored
 //	exceed I AT         a request with points at that time has a series beyond the limit
 //	store I AT LENGTH   a retry of that request, whose length was 100, is stored
@@ -130,7 +130,7 @@ func (s *scenario) play(words []string) {
 	case "deny":
 		s.hold(id, Hold{Kind: Refused, From: zero + n[1]*second, Until: s.now + s.terms.Horizon, Reason: "unavailable"})
 	case "abandon":
-		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: uint64(n[1]), Prefix: uint64(n[2])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
+		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: 1, Length: n[1], Prefix: uint64(n[2])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
 	case "exceed":
 		at, refused := zero+n[1]*second, Patterns{model.FromStrings("__name__", "burst")}
 		s.hold(id, Hold{Kind: Failed, From: at, To: at + s.terms.Lateness, NewSeries: refused, Upload: Upload{Key: uint64(at), Length: 100}, Until: s.now + s.terms.Horizon, Reason: "max_series"})

@@ -87,7 +87,7 @@ func ceilingFromProto(m *watermarkpb.Ceiling) ceiling {
 func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
 	return &watermarkpb.Trouble{
 		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Since: t.since, Until: t.until,
-		Identity: t.identity.pack(), Retried: t.retried,
+		Identity: t.identity.pack(), Retried: t.retried, GrownTo: t.grownTo,
 		Unread: t.unread, Upload: t.upload.toProto(), NewSeries: t.newSeries.toProto(), Witness: t.witness.toProto(),
 		Intake: uint64(t.intake), Sender: []byte(t.sender), Reason: []byte(t.reason), Detail: []byte(t.detail),
 	}
@@ -96,7 +96,7 @@ func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
 func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 	return &trouble{
 		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, since: m.Since, until: m.Until,
-		identity: unpackIdentity(m.Identity), retried: m.Retried,
+		identity: unpackIdentity(m.Identity), retried: m.Retried, grownTo: m.GrownTo,
 		unread: m.Unread, upload: uploadFromProto(m.Upload), newSeries: codec.Convert(m.NewSeries, d.pattern), witness: witnessFromProto(m.Witness),
 		intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail),
 	}

@@ -31,6 +31,8 @@ type trouble struct {
 	witness   witness
 	// retried says that the request was not read, and that one which begins with the same bytes has been stored.
 	retried bool
+	// grownTo is the length of its longest retry.
+	grownTo int64
 
 	since, until           int64
 	intake                 rpc.NodeID
@@ -128,9 +130,16 @@ func (t *trouble) passedOn(clock int64) ceiling {
 }
 
 // isRetriedBy reports whether a hold is for the same unread request, whose sender is thus known to be still trying.
+// If no body arrives, a request that keeps growing counts too, since some senders add their new points to each try.
 func (t *trouble) isRetriedBy(h *Hold) bool {
-	otherBody := t.upload.Prefix != 0 && h.Upload.Prefix != 0 && t.upload.Prefix != h.Upload.Prefix
-	return t.unread && t.upload.Key != 0 && t.upload.Key == h.Upload.Key && !otherBody
+	switch first, next := t.upload, h.Upload; {
+	case !t.unread || first.Key == 0 || first.Key != next.Key:
+		return false
+	case first.Length == next.Length:
+		return first.Prefix == next.Prefix || first.Prefix == 0 || next.Prefix == 0
+	default:
+		return h.Kind == Failed && first.Prefix == 0 && next.Prefix == 0 && next.Length >= max(first.Length, t.grownTo)
+	}
 }
 
 // awaitedKey returns the hash by which the trouble would know its retry, or zero.
@@ -195,7 +204,7 @@ func (t *trouble) isCoveredBy(other *trouble) bool {
 	stricter := other.kind == t.kind || other.kind == Refused
 	earlier := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
 	// Troubles that a retry can end or prolong stand only for their own request.
-	sameRequest := t.upload.Key == other.upload.Key && t.upload.Prefix == other.upload.Prefix && t.upload.Length <= other.upload.Length
+	sameRequest := t.upload == other.upload || (!t.unread && t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length)
 	sameSender := other.identity.Common(t.identity) == other.identity && !other.retried
 	asLong := t.witness.longest <= other.until || t.witness == other.witness
 	return stricter && earlier && sameRequest && sameSender && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
@@ -211,10 +220,15 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
 		if old.isRetriedBy(&h) {
-			// Only the first try is prolonged. It has the points at which the sender's series stopped.
 			old.until = max(old.until, h.Until)
 			old.retried = false
-			t.upload = Upload{}
+			old.grownTo = max(old.grownTo, h.Upload.Length)
+			// Only the first try is prolonged, since it has the points at which the sender's series
+			// stopped. But a longer request may be another sender's first, and be tried again as it is.
+			t.grownTo = never
+			if old.upload.Length == h.Upload.Length {
+				t.upload = Upload{}
+			}
 		}
 		if old.kind == t.kind {
 			t.since = min(t.since, old.since)

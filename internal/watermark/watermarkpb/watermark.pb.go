@@ -879,6 +879,7 @@ type Trouble struct {
 	Detail        []byte   `protobuf:"bytes,15,opt,name=detail,proto3" json:"detail,omitempty"`
 	Identity      uint32   `protobuf:"varint,16,opt,name=identity,proto3" json:"identity,omitempty"`
 	Retried       bool     `protobuf:"varint,17,opt,name=retried,proto3" json:"retried,omitempty"`
+	GrownTo       int64    `protobuf:"varint,18,opt,name=grown_to,json=grownTo,proto3" json:"grown_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1031,13 @@ func (x *Trouble) GetRetried() bool {
 		return x.Retried
 	}
 	return false
+}
+
+func (x *Trouble) GetGrownTo() int64 {
+	if x != nil {
+		return x.GrownTo
+	}
+	return 0
 }
 
 type Loss struct {
@@ -1506,7 +1514,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aleaving\x18\b \x01(\bR\aleaving\"3\n" +
 	"\aCeiling\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x03R\x04mark\x12\x14\n" +
-	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\x89\x04\n" +
+	"\x05clock\x18\x02 \x01(\x03R\x05clock\"\xa4\x04\n" +
 	"\aTrouble\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12/\n" +
@@ -1526,7 +1534,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06reason\x18\x0e \x01(\fR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
-	"\aretried\x18\x11 \x01(\bR\aretried\"\x9f\x03\n" +
+	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x9f\x03\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
