@@ -132,7 +132,9 @@ func (s *State) callRolls(l *loss, shard Shard) {
 			r.missing -= awaited(returned(tenant))
 			answered = r.missing <= 0 || l.sawLoadBalancer
 		}
-		if answered && l.kind == saidGoodbye {
+		// Senders that have met the same node's last loss too have a longer backoff than this stop explains.
+		relapse := r.sticky && l.since < l.clock-Recent
+		if answered && l.kind == saidGoodbye && !relapse {
 			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(s.now-l.at)*3/2)
 		}
 		if answered || s.now >= l.deadline {
