@@ -29,7 +29,8 @@ test-e2e: tools raced
 SEEDS ?= 500
 test-sim:
 	go test -timeout 0 ./test/sim/... -v -seeds $(SEEDS)
-	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,half-of-the-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,node-and-hosts-lost
+	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
+	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
 
 ## test-faults: a fixed set of runs of tidemark-lab verify.
 test-faults: tools

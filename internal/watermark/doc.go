@@ -16,8 +16,9 @@
 //     intake stay silent (rollcall.go).
 //
 // The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that
-// series lacks a point within one. Nothing is stored for that: a reader takes the tenant's Outlook, and compares it with
-// the series' timestamps (outlook.go).
+// series lacks a point within one. No gaps are stored: a reader takes the tenant's Outlook, and compares it with
+// the series' timestamps (outlook.go). A trouble also says what is known of its sender, so that a host which
+// dies while another's sender is stuck does not wait for it (identity.go).
 //
 // Invariants:
 //   - A State is a function of the entries applied to it and of its Shard, which
