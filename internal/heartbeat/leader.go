@@ -49,8 +49,8 @@ type round struct {
 	now      int64
 	arrivals map[rpc.NodeID]*arrival // recent, and from intakes whose clocks are right
 	senders  []rpc.NodeID            // the keys of arrivals, sorted
-	// absent are the cluster's intakes from which the node has heard nothing lately.
-	absent []rpc.NodeID
+	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
+	members, absent []rpc.NodeID
 }
 
 // A leaderState is a leader's memory, for one term of one partition. It is pure.
@@ -119,12 +119,15 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	return tick, live
 }
 
-// checkIntakes sets the tick's All and Lost.
+// checkIntakes sets the tick's All, Lost and Removed.
 func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *watermark.Tick) map[rpc.NodeID]liveness {
 	live := make(map[rpc.NodeID]liveness, len(intakes))
 	everyone := true
 	for _, in := range intakes {
 		if in.Away {
+			if !slices.Contains(r.members, in.ID) {
+				tick.Removed = append(tick.Removed, in.ID)
+			}
 			continue
 		}
 		a := r.arrivals[in.ID]

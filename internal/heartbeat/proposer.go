@@ -244,6 +244,7 @@ func (p *Proposer) beginRound(members []rpc.NodeID) *round {
 		}
 	}
 	round.senders = slices.Sorted(maps.Keys(round.arrivals))
+	round.members = members
 	for _, id := range members {
 		if p.arrivals[id] == nil {
 			round.absent = append(round.absent, id)

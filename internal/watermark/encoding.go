@@ -15,6 +15,7 @@ func (t *Tick) Encode() []byte {
 		Now:        t.Now,
 		Heartbeats: codec.Convert(t.Heartbeats, Heartbeat.ToProto),
 		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
+		Removed:    codec.Convert(t.Removed, func(id rpc.NodeID) uint64 { return uint64(id) }),
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -67,6 +68,7 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Now:        m.Now,
 		Heartbeats: codec.Convert(m.Heartbeats, d.heartbeat),
 		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
+		Removed:    codec.Convert(m.Removed, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin

@@ -14,8 +14,8 @@ type Tick struct {
 	All            int64
 	IntakesVersion uint64
 	Heartbeats     []Heartbeat
-	// Lost are the intakes that have fallen silent.
-	Lost []rpc.NodeID
+	// Lost are the intakes that have fallen silent, and Removed those that are away and no longer members of the cluster.
+	Lost, Removed []rpc.NodeID
 }
 
 // A Heartbeat is an intake's word that every request it had seen by At was

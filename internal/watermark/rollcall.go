@@ -150,14 +150,15 @@ func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
 	if l.kind == saidGoodbye && l.back == 0 && s.now < l.at+Recent {
 		return true
 	}
-	// A second lost intake may be the only other address that their senders know, unless most have found a third.
+	// A second member that is away may be the only other address that their senders know, unless most have found a third.
 	var series, silent int
 	for tenant, r := range l.rolls {
 		series += r.series
 		silent += left[tenant].All
 	}
 	return 2*silent > series && slices.ContainsFunc(s.losses, func(other *loss) bool {
-		return other.address != 0 && other.address != l.address && other.back == 0 && other.at > l.at-maxRollCall
+		_, isMember := s.find(other.intake)
+		return isMember && other.address != l.address && other.back == 0 && other.at > l.at-maxRollCall
 	})
 }
 

@@ -25,7 +25,7 @@ const zero = 1_800_000_000 * second
 //
 //	wait S              one tick a second, with a heartbeat from each running intake
 //	gap S               time passes without a tick
-//	start I [NAME]      also restarts; lose I, goodbye I, return I
+//	start I [NAME]      also restarts; lose I, goodbye I, return I, remove I
 //	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
 //	split I, whole I    I's heartbeats say that the cluster may have split, and no longer do
 //	write I FROM TO     series FROM to TO come through intake I
@@ -56,16 +56,16 @@ func TestScenarios(t *testing.T) {
 }
 
 type scenario struct {
-	t       testing.TB
-	state   *State
-	terms   Terms
-	now     int64
-	intakes map[rpc.NodeID]*Heartbeat // running
-	idle    map[rpc.NodeID]*Heartbeat
-	lost    []rpc.NodeID
-	series  map[int64]origin
-	log     [][]byte
-	out     strings.Builder
+	t             testing.TB
+	state         *State
+	terms         Terms
+	now           int64
+	intakes       map[rpc.NodeID]*Heartbeat // running
+	idle          map[rpc.NodeID]*Heartbeat
+	lost, removed []rpc.NodeID
+	series        map[int64]origin
+	log           [][]byte
+	out           strings.Builder
 }
 
 type origin struct {
@@ -106,6 +106,8 @@ func (s *scenario) play(words []string) {
 	case "lose":
 		s.lost, s.idle[id] = append(s.lost, id), s.intakes[id]
 		delete(s.intakes, id)
+	case "remove":
+		s.removed = append(s.removed, id)
 	case "return":
 		s.intakes[id] = s.idle[id]
 	case "unready", "ready":
@@ -160,7 +162,7 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 
 func (s *scenario) tick() {
 	s.now += second
-	tick := Tick{Now: s.now, Lost: s.lost}
+	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed}
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now

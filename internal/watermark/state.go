@@ -197,6 +197,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	for _, hb := range heartbeats {
 		s.applyHeartbeat(hb, shard)
 	}
+	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(t.Removed, in.ID) })
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
 	}

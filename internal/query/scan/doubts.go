@@ -129,7 +129,6 @@ func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buf
 func unbrokenUntil(o watermark.Outlook, e watermark.Evidence) int64 {
 	// With this outlook no gap is given up, so the watermark stops at the first.
 	o.Unseen = o.Tenant
-	e.Sender = 0
 	// A stale marker is no measurement. Nothing is taken on trust from how the half was written, either: one that was
 	// imported, or has left memory, would pass for the output of a rule.
 	measured := watermark.Evidence{At: e.At, Lag: e.Lag, IsStale: func(int) bool { return false }}

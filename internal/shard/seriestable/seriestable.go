@@ -37,6 +37,8 @@ type Habits uint16
 // MaxRoaming bounds the roaming score.
 const MaxRoaming = 1<<(16-model.SenderTagBits) - 1
 
+const roamingStep = 4
+
 // NewHabits packs them.
 func NewHabits(sender model.SenderTag, roaming int) Habits {
 	return Habits(sender)*(MaxRoaming+1) + Habits(roaming)
@@ -45,14 +47,18 @@ func NewHabits(sender model.SenderTag, roaming int) Habits {
 // Sender is what the series' writes have had in common.
 func (h Habits) Sender() model.SenderTag { return model.SenderTag(h / (MaxRoaming + 1)) }
 
-// Roaming rises by four with each write through another intake than the last, and falls by one with any other.
+// Roaming starts at four, rises by four with each write through another intake than the last, and falls by one with any other.
 func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 
 // Note records a write through an intake.
 func (rec *Record) Note(via, at uint32) {
 	roaming := max(rec.Habits.Roaming()-1, 0)
-	if via != rec.Via && rec.Via != 0 && via != 0 {
-		roaming = min(rec.Habits.Roaming()+4, MaxRoaming)
+	switch {
+	case via == 0 || via == rec.Via:
+	case rec.Via != 0:
+		roaming = min(rec.Habits.Roaming()+roamingStep, MaxRoaming)
+	default: // Its first few writes may all come through one intake by chance.
+		roaming = max(roaming, roamingStep)
 	}
 	rec.Habits = NewHabits(rec.Habits.Sender(), roaming)
 	rec.Via, rec.At = via, at
@@ -73,8 +79,8 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 }
 
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
-// takes three changes, since a sender with one address sees one whenever it is pointed at another node.
-func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 8 }
+// takes more than one change, since a sender with one address sees one whenever it is pointed at another node.
+func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
 
 // A Tally counts one tenant's series that were last written through one intake.
 type Tally struct {

@@ -113,6 +113,7 @@ type Tick struct {
 	IntakesVersion uint64       `protobuf:"varint,3,opt,name=intakes_version,json=intakesVersion,proto3" json:"intakes_version,omitempty"`
 	Heartbeats     []*Heartbeat `protobuf:"bytes,4,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	Lost           []uint64     `protobuf:"fixed64,5,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	Removed        []uint64     `protobuf:"fixed64,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -178,6 +179,13 @@ func (x *Tick) GetHeartbeats() []*Heartbeat {
 func (x *Tick) GetLost() []uint64 {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Tick) GetRemoved() []uint64 {
+	if x != nil {
+		return x.Removed
 	}
 	return nil
 }
@@ -1451,7 +1459,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\xc7\x01\n" +
+	"\x05entry\"\xe1\x01\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1460,7 +1468,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"heartbeats\x18\x04 \x03(\v2\x1d.tidemark.watermark.HeartbeatR\n" +
 	"heartbeats\x12\x12\n" +
-	"\x04lost\x18\x05 \x03(\x06R\x04lostB\r\n" +
+	"\x04lost\x18\x05 \x03(\x06R\x04lost\x12\x18\n" +
+	"\aremoved\x18\x06 \x03(\x06R\aremovedB\r\n" +
 	"\v_all_within\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
