@@ -44,11 +44,12 @@ func (id Identity) mayHaveSent(e Evidence) bool {
 
 // Common returns the identity that stands for both senders.
 func (id Identity) Common(other Identity) Identity {
-	if id == other {
-		return id
-	}
 	common := Identity{Address: id.Address.Common(other.Address)}
-	if id.Targets == SeveralTargets || other.Targets == SeveralTargets {
+	switch {
+	case id.Targets == other.Targets && id.Target == other.Target:
+		common.Targets = id.Targets
+		common.Target = id.Target
+	case id.Targets == SeveralTargets || other.Targets == SeveralTargets:
 		common.Targets = SeveralTargets
 	}
 	return common

@@ -36,7 +36,7 @@ const zero = 1_800_000_000 * second
 //	deny I AT           a refusal of a request that was decoded, with points from that time
 //	abandon I LEN [P]   the sender of an unread request of that length goes away, after a prefix P of its body
 //	resend I P TARGET   a request of one target that begins with that prefix is stored
-//	exceed I AT         a request with points at that time has a series beyond the limit
+//	exceed I AT [FROM]  a request with points at that time, from that address, has a series beyond the limit
 //	store I AT LENGTH   a retry of that request, whose length was 100, is stored
 //	outlook             print the tenant's outlook
 //	horizon S, release
@@ -135,7 +135,7 @@ func (s *scenario) play(words []string) {
 		s.hold(id, Hold{Kind: Failed, From: s.now - s.terms.Lateness, To: s.now, Unread: true, Upload: Upload{Key: 1, Length: n[1], Prefix: uint64(n[2])}, Until: s.now + s.terms.Horizon, Reason: "gone"})
 	case "exceed":
 		at, refused := zero+n[1]*second, Patterns{model.FromStrings("__name__", "burst")}
-		s.hold(id, Hold{Kind: Failed, From: at, To: at + s.terms.Lateness, NewSeries: refused, Upload: Upload{Key: uint64(at), Length: 100}, Until: s.now + s.terms.Horizon, Reason: "max_series"})
+		s.hold(id, Hold{Kind: Failed, From: at, To: at + s.terms.Lateness, NewSeries: refused, Identity: Identity{Address: model.SenderTag(n[2])}, Upload: Upload{Key: uint64(at), Length: 100}, Until: s.now + s.terms.Horizon, Reason: "max_series"})
 	case "store":
 		s.intakes[id].Stored = []Retry{{Upload: Upload{Key: uint64(zero + n[1]*second), Length: n[2]}}}
 	case "resend":
@@ -225,6 +225,9 @@ func (s *scenario) outlook() {
 		fmt.Fprintf(&s.out, ", trouble %.0f to %.0f", relative(t.From), relative(t.To))
 		if t.Identity.Targets == OneTarget {
 			fmt.Fprintf(&s.out, " of target %d", t.Identity.Target)
+		}
+		if t.Identity.Address != 0 {
+			fmt.Fprintf(&s.out, " from address %d", t.Identity.Address)
 		}
 		if t.Stuck {
 			s.out.WriteString(" stuck")

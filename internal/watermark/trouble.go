@@ -219,6 +219,10 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	t.intake = intake
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
+		// The same request from another address shows that its sender has several, so its series may remember any.
+		if h.Upload.Key != 0 && h.Upload.Key == old.upload.Key {
+			t.identity.Address = t.identity.Address.Common(old.identity.Address)
+		}
 		if old.isRetriedBy(&h) {
 			old.until = max(old.until, h.Until)
 			old.retried = false
