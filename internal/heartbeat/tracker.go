@@ -22,10 +22,9 @@ const (
 	quickLookUp = 250
 	// A refusal's hold is rounded up to one of so many steps of the retry horizon.
 	// A tenant that is refused without pause then costs one hold a step, and all
-	// intakes send the same one.
-	refusalSteps = 12
-	// failureSteps is the same for a sender's own failure. It is finer, since a large tenant has some all the time.
-	failureSteps = 45
+	// intakes send the same one. Rounding delays alerts, so the steps are finer while few tenants are refused.
+	refusalSteps, fineRefusalSteps = 12, 60
+	fewRefusals                    = 100
 	// redescribe is how often a lasting refusal sends its detail again.
 	redescribe = minute
 	// keepExpired covers the distance between this clock and a partition's.
@@ -184,7 +183,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 // other senders' alerts go on. The sender's series stop either at its oldest point, or at its newest if the series that
 // were known got stored. Those in its other requests stop soon after, once its queue is full.
 func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
-	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: horizonFrom(now, f.terms, failureSteps), Reason: reason, Detail: clip(detail)}
+	h := watermark.Hold{Kind: watermark.Failed, Seen: now, Until: now + f.terms.Horizon, Reason: reason, Detail: clip(detail)}
 	h.NewSeries = f.newSeries
 	if !f.covered {
 		h.From = f.arrived - f.terms.Lateness
@@ -204,9 +203,12 @@ func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
 	tr.late.add(f, h, now)
 }
 
-// horizonFrom returns the end of the retry horizon, rounded up to one of so many steps on a phase of the tenant's own.
-func horizonFrom(now int64, t watermark.Terms, steps int64) int64 {
-	step := max(t.Horizon/steps, 1)
+// refusalEnd returns the end of the retry horizon, rounded up to a step on a phase of the tenant's own.
+func (tr *tracker) refusalEnd(now int64, t watermark.Terms) int64 {
+	step := max(t.Horizon/refusalSteps, 1)
+	if len(tr.refusals) <= fewRefusals {
+		step = max(t.Horizon/fineRefusalSteps, 1)
+	}
 	phase := int64(xxh3.HashString(t.Tenant) % uint64(step))
 	return (now+t.Horizon-phase+step-1)/step*step + phase
 }
@@ -225,7 +227,7 @@ func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
 		tr.unidentified++
 	}
 	r.last = now
-	until := horizonFrom(now, f.terms, refusalSteps)
+	until := tr.refusalEnd(now, f.terms)
 	from := now
 	if f.covered {
 		from = min(f.oldest, now)
