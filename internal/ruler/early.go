@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// earlyRetry is how soon a rule is evaluated early again if it found series that are awaited.
-	earlyRetry = 3 * time.Second
+	// earlyRetry is how soon a rule is evaluated early again if it found series that are awaited. Jobs are
+	// woken only when the clock moves, once a second, so this makes it every third time.
+	earlyRetry = 2500 * time.Millisecond
 	// earlyRest bounds what such retries cost: a group rests so many times as long as its last pass took.
 	earlyRest = 20
 )
