@@ -196,8 +196,14 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if i+1 >= leastPoints {
 			dueBy = min(dueBy, t+longest*5/4)
 		}
-		if !e.IsStale(i) && (catchingUp || o.awaits(e, t, dueBy, gap, spacing == 1)) {
-			return max(gap.From-1, o.Tenant), true
+		if !e.IsStale(i) {
+			if catchingUp {
+				return max(gap.From-1, o.Tenant), true
+			}
+			// The part of the gap that lies before the trouble is like any other gap.
+			if from := o.awaitedFrom(e, t, dueBy, gap, spacing == 1); from != never {
+				return max(gap.From-1, o.Tenant, min(from-1, o.Unseen)), true
+			}
 		}
 		if gap.To > o.Unseen && (!unaffected || gap.To == math.MaxInt64) {
 			watermark = min(watermark, max(gap.From-1, o.Unseen))
@@ -216,23 +222,29 @@ func (o *Outlook) recordedSeries(e Evidence) (watermark int64, awaited bool) {
 	return min(watermark, o.Limit), watermark < o.Limit && !e.IsStale(last)
 }
 
-// awaits reports whether a trouble explains the gap after a point, whose successor was due by the given time.
-func (o *Outlook) awaits(e Evidence, point, dueBy int64, gap Span, irregular bool) bool {
+// awaitedFrom returns the start of the first trouble that explains the gap after a point,
+// whose successor was due by the given time. It returns never if there is none.
+func (o *Outlook) awaitedFrom(e Evidence, point, dueBy int64, gap Span, irregular bool) int64 {
 	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
 	if irregular && gap.To < dueBy && gap.To < o.Limit-o.Horizon {
-		return false
+		return never
 	}
+	from := int64(never)
 	silent := gap.To == math.MaxInt64
-	return slices.ContainsFunc(o.Troubles, func(t Trouble) bool {
+	for _, t := range o.Troubles {
 		if !t.Identity.mayHaveSent(e) || (t.NoHoles && !silent) {
-			return false
+			continue
 		}
+		span := t.Span
 		if t.Stuck && silent {
-			t.Span = t.stoppedIn(e, o.Horizon)
+			span = t.stoppedIn(e, o.Horizon)
 		}
 		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
-		return t.From <= min(dueBy, gap.To) && point <= t.To
-	})
+		if span.From <= min(dueBy, gap.To) && point <= span.To {
+			from = min(from, span.From)
+		}
+	}
+	return from
 }
 
 // stoppedIn returns when a series of a stuck sender may have stopped. The sender may have been down just before

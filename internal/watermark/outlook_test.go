@@ -42,12 +42,23 @@ func TestSeriesWatermark(t *testing.T) {
 		"no points lately":                        {want: 150},
 		"born lately":                             {times: every(4, 160, 200), want: 150},
 		"born before Unseen":                      {times: every(4, 140, 200), want: 200},
-		"too few points to know the interval":     {times: every(100, 0, 200), want: 100, awaited: true},
+		"too few points to know the interval":     {times: every(100, 0, 200), want: 101, awaited: true},
 	} {
 		mark, awaited := o.Series(Evidence{Times: c.times, IsStale: func(i int) bool { return c.stale && i == len(c.times)-1 }, At: c.at * second, Lag: c.lag * second})
 		require.InDelta(t, c.want*second, mark, 1, name)
 		require.Equal(t, c.awaited, awaited, name)
 	}
+}
+
+func TestAGapWaitsForATroubleOnlyFromWhereThatBegins(t *testing.T) {
+	o := Outlook{Tenant: 10, Unseen: 150, Limit: 200, Troubles: []Trouble{{Span: Span{11, 15}}, {Span: Span{105, 120}}}}
+	newcomer := Evidence{Times: []int64{60}, IsStale: func(int) bool { return false }}
+	mark, _ := o.Series(newcomer)
+	require.EqualValues(t, 104, mark)
+
+	o.Unseen = 80
+	mark, _ = o.Series(newcomer)
+	require.Equal(t, o.Unseen, mark)
 }
 
 func TestATroubleWithoutHolesHoldsOnlySeriesThatAreStillSilent(t *testing.T) {
