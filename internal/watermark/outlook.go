@@ -269,9 +269,11 @@ func shortestInterval(times []int64) int64 {
 	for i := 1; i < len(times); i++ {
 		shortest = min(shortest, times[i]-times[i-1])
 	}
+	// A few intervals often agree by chance, so they must agree more closely: three within a twentieth, twenty within a third.
+	tolerance := shortest * int64(min(len(times)-1, 20)) / 60
 	regular := 0
 	for i := 1; i < len(times); i++ {
-		if times[i]-times[i-1] < shortest*3/2 {
+		if times[i]-times[i-1] <= shortest+tolerance {
 			regular++
 		}
 	}
