@@ -19,6 +19,8 @@ const (
 	earlyRetry = 2500 * time.Millisecond
 	// earlyRest bounds what such retries cost: a group rests so many times as long as its last pass took.
 	earlyRest = 20
+	// longCatchUp is how far behind its early passes a group must be for them to go on while it catches up.
+	longCatchUp = 3 * time.Minute
 )
 
 // earlyWork is what a job remembers of its early passes, to know when another is worth running.
@@ -28,6 +30,17 @@ type earlyWork struct {
 	limitDue, unseenDue int64
 	// retryAt is the monotonic time at which to look for awaited series again, or zero if none is.
 	retryAt time.Duration
+	// restedAt is the monotonic time at which the group has rested from its last pass.
+	restedAt time.Duration
+}
+
+// outruns reports whether the early passes are far ahead of a group whose next window is due at the given time.
+func (w *earlyWork) outruns(due int64) bool { return due < w.limitDue-longCatchUp.Milliseconds() }
+
+// overtakes reports whether a new window should go before the old ones that a long hold has left. They may
+// take minutes to evaluate, and the alerts that were on time throughout the hold would be late only now.
+func (w *earlyWork) overtakes(due int64, o *watermark.Outlook, now time.Duration) bool {
+	return w.outruns(due) && o.Limit > w.limitDue && now >= w.restedAt
 }
 
 func (w *earlyWork) wanted(o *watermark.Outlook, now time.Duration) bool {
@@ -73,9 +86,10 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	now := s.cfg.Clock.Mono()
 	work.limitDue = pass.NextDue(s.outlook.Limit)
 	work.unseenDue = pass.NextDue(s.outlook.Unseen)
+	work.restedAt = now + earlyRest*(now-began)
 	work.retryAt = 0
 	if work.progress.Waiting() {
-		work.retryAt = now + max(earlyRetry, earlyRest*(now-began))
+		work.retryAt = max(now+earlyRetry, work.restedAt)
 	}
 }
 

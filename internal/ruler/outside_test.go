@@ -100,6 +100,9 @@ func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, 
 }
 
 func (w *world) answer(ctx context.Context, p *query.Prepared, o query.Options, prepare func(storage.Queryable) (promql.Query, error)) (*query.Answer, error) {
+	if w.fails("speed") && o.Outlook == nil {
+		time.Sleep(2 * time.Second)
+	}
 	switch {
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)

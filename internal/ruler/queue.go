@@ -49,7 +49,9 @@ type tenantQueue struct {
 	// outlook is the latest that the whole cluster has confirmed.
 	outlook watermark.Outlook
 	// askedAt is the owner partition's clock when it was last asked for.
-	askedAt                       int64
+	askedAt int64
+	// outrun is a job that has just taken a step in catching up with its early passes, which need a fresh outlook.
+	outrun                        *job
 	advancedAt                    time.Duration
 	asking, unreachable, runnable bool
 }

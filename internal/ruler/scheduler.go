@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -242,18 +243,20 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		}
 		l.endBackoffs(now)
 		s.markRunnable(l)
-		j := l.earliest()
-		if j == nil || l.asking || j.due < l.outlook.Tenant {
+		outrun := l.outrun
+		l.outrun = nil
+		j := cmp.Or(outrun, l.earliest())
+		if j == nil || l.asking || (j.due < l.outlook.Tenant && outrun == nil) {
 			continue
 		}
 		t, ok := s.cfg.Catalog.Tenant(id)
 		if !ok {
 			continue
 		}
-		// A tenant that is held is asked about each time that the clock moves, for its early passes.
+		// A tenant that is held, or catching up from a long hold, is asked about each time that the clock moves, for its early passes.
 		clock := j.owner.Clock()
 		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
-		if !held && j.owner.Mark(t) <= j.due {
+		if !held && (outrun != nil || j.owner.Mark(t) <= j.due) {
 			continue
 		}
 		l.askedAt = clock
@@ -355,6 +358,9 @@ func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
 		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
 		j.backoff = 0
 		l.enqueue(j, due)
+		if due < l.outlook.Tenant && j.work.early.outruns(due) {
+			l.outrun = j
+		}
 	}
 	s.markRunnable(l)
 }

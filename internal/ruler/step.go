@@ -89,6 +89,8 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
+	case state.Revision == s.source.Revision && s.work.early.overtakes(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
+		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Limit && s.outlook.Held():
