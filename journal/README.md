@@ -72,9 +72,9 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |
-| [Where does history live?](history.md) | In shared blocks, sealed by position in the log | Files of each replica's own (ab3d8f4); sealing by timestamp |
+| [Where does history live?](history.md) | In shared blocks, sealed by position in the log | Files of each replica's own (ab3d8f4); sealing by timestamp; rarer snapshots |
 | [How to delete from files that never change?](deleting.md) | A tombstone that ends the period | Sequence numbers on points; a new number or layout for a later tenant |
-| [How to list labels among a million dead series?](label-listings.md) | A row for each label, and one live series as proof | Skipping through postings; lifetimes by groups of slots |
+| [How to list labels among a million dead series?](label-listings.md) | A row for each label, and one live series as proof | Skipping through postings; a cache of each block's names |
 | [How many indexes?](series-index.md) | One for each tenant and node | One for each partition (9c16ed8) |
 
 ## Sharing a cluster

@@ -9,7 +9,7 @@ Every replica kept all its history in files of its own, and merged them as part 
 - One tenant's lowered retention rewrote 74% of a shard, inside a snapshot, and the shared log filled until another partition refused writes.
 - Open files grew with the retention, and merging wrote 8.9 times what it kept, on each of three replicas.
 
-All four have one cause: history was part of a replica's state. [Storage](../docs/storage.md#blocks) describes what replaced that. This page is about the choices.
+All four have one cause: history was part of a replica's state. [Storage](../docs/storage.md#blocks) describes what replaced that. This page is about the choices, and ends with [the targets and what was measured](#targets-and-measurements).
 
 ## How do replicas agree on what a block replaces?
 
@@ -67,7 +67,7 @@ So a merge now copies chunks as they are, and the decoder reads headers with fun
 | **And copying merges beyond 3 files** | 150 | 4,000 | 5,860 | 15,500 |
 | The same beyond 2 files, two runs | 150, 152 | 4,150, 4,200 | 5,680, 6,950 | 15,400, 18,000 |
 
-Reads were 44 to 83% dearer than before blocks, and are now 14 to 23% dearer, for 13 ns a point. Reads of five minutes did not change. The price is in bytes written: over 30 days, chunk files came to 2.8 times the raw bytes kept, where they had been 1.65 times. The tables below are from before this.
+Reads were 44 to 83% dearer than before blocks, and are now 14 to 23% dearer, for 13 ns a point. Reads of five minutes did not change. The price is in bytes written: over 30 days, chunk files came to 2.8 times the raw bytes kept, where they had been 1.65 times. The next section's tables are from before this.
 
 ## Living through the days
 
@@ -96,15 +96,30 @@ The state grows by the description of one block a day. With 60 series and a rete
 
 The reads had three, two and one cores. What a returning replica is sent was added up from the sizes of files, and not transferred. Without a bucket it is also sent any day that was merged meanwhile.
 
-**We aimed to write 3 bytes for each one kept, and write 3.6 to 3.9, or 5 where days are merged again.** That is on the leader, or on any replica without a bucket. With one, a follower writes no merged block.
-Five minutes of a series make a chunk of 20 points, which costs 2.8 bytes a point, and an hour's block carries its labels. Rarer snapshots would close the gap, at the cost of memory and of a longer replay.
+### Three bytes written for each one kept
+
+We aimed at 3, and write 4.6. That is on the leader, or on any replica without a bucket; with one, a follower writes no merged block. The hour's block and the day's make 2.05 between them, so a replica's own files would have to stay under 0.95.
+Five minutes of a series make a chunk of 20 points, which costs 2.8 bytes a point. So we varied `maxChunkFiles` and the time between snapshots in `BenchmarkHistory -days 4 -hosts 30`, and took the costs from `BenchmarkNode -scale 0.015625 -history 130m`, one run each:
+
+| Snapshots every | Merging a replica's files | Written for each byte kept | Memory, bytes a series | Snapshots, ns a point | An hour of 1,200 series, ns a series |
+|---|---|---|---|---|---|
+| **5 minutes** | **Beyond 3** | 4.6 | 269 | 115 | 5,200 |
+| 5 minutes | Beyond 6 | 4.5 | | | |
+| 5 minutes | Never | 3.5 | | | |
+| 10 minutes | Beyond 3 | 3.9 | | | |
+| 15 minutes | Never needed | 2.9 | 411 | 67 | 4,600 |
+| 30 minutes | Never needed | 2.6 | | | |
+
+Fifteen minutes would meet the target, partly because a period's last points are sealed straight from memory. **We kept five.** Fifteen takes half as much memory again for each series, three times the log to keep and to replay after a crash,
+and three times as long until deleted points have left the disks. What it saves is cheap: at Harborlight's size the 4.6 come to 8 MB a second on each of 24 nodes, whose logs write 25.
+The better a series compresses, the worse the ratio, since short chunks gain least. Counters alone are kept in 1.16 bytes a point, and come to 6.2.
 
 ## Waiting for the bucket
 
 A read that blocked on the bucket would hold one of the query cores, and would wait for each block in turn. So a read never blocks. It notes the pieces that it lacks in every block, gives up its core, fetches them together and starts again.
 That is why 30 cold days above take only five round trips longer than warm ones.
 
-## Downsampling without approximating
+## Downsampling
 
 The usual design keeps aggregates for every five minutes and every hour, and gives approximate answers. We wanted a dashboard that is zoomed out to show the same numbers. These were weighed on paper:
 
@@ -124,8 +139,13 @@ Falls are kept only for series that seldom fall, since a gauge would keep every 
 | Raw | 4.5 million | 75, 195 | 253 | 1.72 |
 | Downsampled | 137,000 | 17, 99 | 229 | 1.87 |
 
-That leaves out evaluating the query, which also falls with the points. The cold read gains little here, because these blocks are only a few pieces each. We have not run 10,000 series for 30 days.
-Grafana's `$__rate_interval` is a step and one scrape more, which does not fit, so such panels still read raw points.
+That leaves out evaluating the query, which also falls with the points. The cold read gains little here, because these blocks are only a few pieces each.
+
+### Real dashboards do not fit
+
+Grafana's `$__rate_interval` is a step and one scrape more, and a month in 720 steps seldom has a step of a whole hour. So the panels that most needed downsampling still read raw points, 1.7 billion of them for 10,000 series.
+The same rows now serve those too, [as estimates](../docs/storage.md#downsampling) over seven days or more: a point is interpolated on each side of a window's edge, so that the rate's test for extrapolating passes as it would on raw points.
+The format did not change, and the queries that fit are still exact. The benchmark asks at steps that fall on no round time, and fails if a sum is more than 1% from the true one.
 
 ## A copy of a cluster
 
@@ -137,6 +157,11 @@ if it is merely stale the log refuses that, so no clock is needed to tell the tw
 
 The same reading found that moving to a bucket uploaded every block again after any failure, so that a stale leader's damaged upload could replace a copy that had been checked. A good copy is now left alone.
 In a folder, two nodes that put one object shared a temporary name, and one could rename the other's half-written file. Neither of these has a test.
+
+## What else is in the bucket
+
+A cluster that was restored from its bucket had its points, rules and pagers, but no dashboards and no silences, so its first act was to page for all that had been silenced. Those two live in partitions and not in the catalog.
+Putting them into the saved list of blocks would have left them up to an hour old, and missing where a partition has no points. Each leader now saves them as an object of their own within ten seconds of a change, after asking a majority whether it still leads.
 
 ## What went wrong
 
@@ -153,8 +178,45 @@ In a folder, two nodes that put one object shared a temporary name, and one coul
 `TestReplicasKeepEveryPointThroughSealingAndFaults` runs three replicas against a plain map. Any of them acts as leader however stale it is, proposals are lost or committed unheard, disks crash, fill and are replaced, retentions change, and the bucket fails in four ways.
 We broke the code in eight places to see whether it noticed. Its nine usual seeds caught five. The other three were a stale list accepted by the log, a replica that is behind publishing to a bucket, and a merge overtaking another block; each has a test of its own that fails without it.
 
+## Targets and measurements
+
+    tidemark-lab bench --history 720h --scale 0.1 --nodes 4 --partitions 8 --scenario upkeep,lose
+    tidemark-lab bench --history 9480h --history-series 1000 --scale 0.02 --rules 0 --nodes 4 --partitions 8 --scenario lose
+
+Four real nodes live through the days on a fast clock, with a point every 15 s and a million series that come and go: 1.6 billion points in the month, and 2.0 billion in the 13 months. The bucket is a folder, made 30 ms distant for all that is timed.
+Each node could use six cores of a crowded machine of 32, ahead of its other work, and had room in its cache for all that was read. Every answer was checked, and none was wrong. Times are medians, with the slowest in brackets.
+
+| | Target | Measured | |
+|---|---|---|---|
+| A node back after an hour | Moves twice what it missed | 2.8 bytes for each point missed. It would have written 4.9 to its own files for it, and it is 1.16 once merged. | Met, except against the merged size |
+| A lost node, with a bucket | Three replicas in 5 minutes | 3.5 s from when it is given up, with 30 days and with 395 | Met |
+| 10,000 series over a day | 200 ms | 133 ms (178). While the caches fill, 188 (611). | Met when warm |
+| Over 30 days | 1 s | 276 ms (356) | Met |
+| The same with a cold cache | 3 s | 837 ms | Met |
+| 1,000 series over 13 months | 1 s | 175 ms (279), and 657 cold | Met |
+| Labels of an hour | 20 ms | 1.3 to 1.5 ms, and 8 to 14 just after a backfill | Met |
+| A month's 50,000 pods | Twice VictoriaMetrics' time | 42 to 51 ms against 32 to 34. Just after a backfill, 64 to 66 against 26 to 30. | Met, but not after a backfill |
+| A month's label names, or metric names | The same | 3.5 to 4.3 ms against 0.7 to 1.1 | **Missed** |
+| Bytes written for each byte kept | 3 | 4.6, and 6.2 for counters alone | **Missed**, [by choice](#three-bytes-written-for-each-one-kept) |
+| On days 40, 197 and 394: open files | Level | 32, 32, 26 | Met |
+| Memory | Level | 454, 475, 385 MB | Met |
+| Restart | Level | 1.2, 1.5, 1.3 s | Met |
+| Last-hour p99 while a tenant is deleted, 1.4 GB of blocks are built and long queries run | 1.2 times the steady figure, and 10 ms | 15.7 ms against 14.5, with 500,000 series and 50 queries a second | Met |
+
+Those are from one run of each, of 31c34a1. Writes went on through 12 hours without the bucket, the last hour was answered and a new rule fired; a node's open files rose from 26 to 221 meanwhile.
+
+What the table does not show:
+
+- **Long queries need free cores.** The day takes 0.7 s of processor time, as it reads 52 million raw points, and the month 3.5 s. Asked back to back within a minute of a restart, two sets of four queries of the month had medians of 1.9 and 1.1 s, much of it waiting for turns.
+  On nodes that had no priority on the crowded machine, the day took 0.5 to 0.9 s and the month 3 to 4 s.
+- **The cache must hold what is asked for.** With 400 MiB, the month's queries pushed each other's pieces out, and listing three label names took 116 ms.
+- **The clock leaps.** Only the first three hours and the last two pass in strides of five minutes. In between a stride is six hours, or three days in the long run, so fewer and larger blocks are sealed than in real time.
+- **Idle series are forgotten by a timer that the fast clock does not hasten.** In the long run weeks of dead series were therefore in memory beside the 1,000 live ones, and the returning node moved 32 bytes for each point missed.
+  Most of that was their labels, since a replica that is behind is sent the labels of all series in memory: 38 bytes each, where an hour of one's points is 600.
+- **The nodes were small.** The lost one held under 1 GB. What it must be sent is its last hours, so the time grows with the ingest, and we have not timed a large one with a bucket.
+
 ## Not done
 
-- Blocks that are only in the bucket are not scrubbed.
+- A block that is lost from the bucket is noticed within 30 days, but cannot be mended.
 - A read of a folder that hangs, as a dead network mount does, cannot be cancelled. Queries give up on it, but that replica cannot be closed until it returns.
-- We have not measured dashboards' p99 during sealing, nor timed the replacement of a large node. The compactor takes at most one core, and one more for every eight.
+- A restore brings back neither metadata nor exemplars.
