@@ -204,6 +204,14 @@ func (q *Queue) join(f *flow, c Claim) *waiter {
 	return w
 }
 
+// noteDelay keeps what a flow uses just now from becoming usual at the ordinary rate.
+func (q *Queue) noteDelay(f *flow) {
+	f.delayedUntil = q.now + recentPeriod
+	if !q.cfg.pacesAll {
+		f.class.delayedUntil = f.delayedUntil
+	}
+}
+
 func (q *Queue) tooLong(f *flow, limit int) bool {
 	return len(f.waiters) >= cmp.Or(limit, maxWaiting/4) || (q.waiting >= maxWaiting && len(f.waiters) > 0)
 }
@@ -299,6 +307,9 @@ func (q *Queue) dispatch() {
 		}
 		pause := q.pause(f)
 		if pause == 0 && q.fits(f, &w.Claim) {
+			if q.now-w.since >= recentPeriod {
+				q.noteDelay(f) // The note from when it joined has run out.
+			}
 			w.permit = q.grant(f, &w.Claim)
 			q.answer(w, nil)
 			q.reconsider(f)

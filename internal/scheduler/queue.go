@@ -254,10 +254,7 @@ func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
 	q.dispatch()
 	waits := w.position >= 0
 	if waits {
-		f.delayedUntil = q.now + recentPeriod
-		if !q.cfg.pacesAll {
-			f.class.delayedUntil = f.delayedUntil
-		}
+		q.noteDelay(f)
 	}
 	q.mu.Unlock()
 	if waits && c.BeforeWaiting != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,6 +71,7 @@ func (m *mill) run(ticks int, loads ...load) {
 			}
 		}
 		time.Sleep(tick)
+		synctest.Wait() // The queue's own timer is due at the same instant.
 		for len(m.entered) > 0 {
 			j := <-m.entered
 			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
@@ -256,6 +258,23 @@ func TestAnOverloadedTenantsWritesStillWaitSomeSeconds(t *testing.T) {
 		m.run(100, flood)
 		require.InDelta(t, 30, m.waited["flood"], 2)
 		require.True(t, m.Writes().Overloaded(scheduler.Flow{Tenant: "flood"}))
+	})
+}
+
+// Its senders all wait for their answers, so none joins the queue in the seconds before they are let in.
+func TestASurgeDoesNotBecomeUsualByWaiting(t *testing.T) {
+	grind(t, 10*megabyte, func(m *mill) {
+		regular := load{tenant: "regular", requests: 1, bytes: megabyte}
+		m.noise = 100
+		m.run(400, regular)
+		for range 30 {
+			m.run(1, append(tenants(4, 100, megabyte), regular)...)
+			m.run(44, regular)
+		}
+		m.run(45, regular)
+		m.run(1, append(tenants(4, 100, megabyte), regular)...)
+		held, _ := m.Writes().Load()
+		require.Less(t, held, int64(8*megabyte), "the window for usual traffic would take twice that")
 	})
 }
 
