@@ -476,3 +476,8 @@ Neither change has had a second reader.
 `TestAStrangerCannotDisplaceASingleNode` restarts a member of another cluster with the victim's address as its `--advertise`, and waits until the victim has been called and has ignored the call. On a machine with a load of 230, no call came.
 The liar still listened at its former address. If it is slow to start, its peer reconnects there first, and has no reason to dial the new one. A build that sleeps for 2 s at that point failed three runs of three.
 The liar now also listens elsewhere, and the same build passes three of three. What the victim must do is unchanged. This has had no second reader.
+
+## A mill that raced with its queue
+
+Without the race detector, `TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt` and `TestAllBackfillTogetherLeavesHalfToLiveData` each failed in 4 to 10 runs of 100, on 31c34a1 too. Their simulated cluster took its turn
+at the same instant as the queue's own timer, in either order. It now waits for the timer first, and both passed 70 runs of 70. No load or limit has changed. This has had no second reader.
