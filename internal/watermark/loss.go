@@ -44,8 +44,8 @@ type loss struct {
 	// address is as State.Address gives it, or zero if the loss is not one intake's.
 	address uint32
 	kind    lossKind
-	// total says that no intake was left, so that nobody who was waiting out an
-	// earlier loss could have got through since.
+	// total says that no intake was left, or that the partition stood still, so that nobody
+	// who was waiting out an earlier loss could have got through since.
 	total bool
 	clock int64              // the partition's, when it happened
 	held  map[string]ceiling // what it inherits from tenants' troubles, which may expire before it does
@@ -255,7 +255,9 @@ func (s *State) recordOutage() {
 }
 
 func (s *State) recordLoss(how lossKind) *loss {
-	l := &loss{kind: how, total: !s.anySurvivor(), clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
+	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
+	total := !s.anySurvivor() || s.now-s.Clock() > minOutage
+	l := &loss{kind: how, total: total, clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
 	for id, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
