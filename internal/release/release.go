@@ -18,7 +18,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.1.0-dev"
+const number = "0.1.0"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
