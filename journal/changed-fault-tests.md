@@ -468,6 +468,9 @@ A second reader found it as strict.
 `TestManyModestTenantsTogetherAreAFlood` allows all large queries together less than one of eight saturated cores. [A change to pacing](dashboards-under-load.md#pacing) loosened that to a sixth of them.
 The second reader found it weaker, and needlessly so. **The old bound is back**, and the scheduler was changed to keep it.
 
+`TestOrdinaryDashboardsRecoverFromABurstOnANodeThatOtherWorkSaturates` came with that change, and its tenant had no series. When a share by series replaced the fixed one, it was given a tenth of them.
+Its load and its demand are the same, but it now promises nothing to a tenant with a tiny part of a node. That has had no second reader.
+
 `TestManyModestTenantsTogetherAreAFlood` allowed all large queries together less than one of eight saturated cores. [They now keep a sixth](dashboards-under-load.md#pacing), and it demands 1.23 to 1.43. **That is a looser bound**, by design.
 Neither change has had a second reader.
 

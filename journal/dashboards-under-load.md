@@ -1,5 +1,100 @@
 # Dashboards under load
 
+**Problem.** At a sixth of Harborlight the largest tenant's panel, of 500,000 series, [took 5.5 s](write-path.md#where-it-ended), where its three CPU-seconds should have taken one. After faults that tenant's dashboards
+timed out for 10 to 25 s while everyone else's were answered. On twelve machines that were half idle, its queries of 40 ms took 5 s.
+
+The benchmark now keeps the `stats` of its slowest queries. Those, and a profile from the twelve machines, showed four causes. Only one of them was the cost of a scan.
+
+All runs on one machine shared it with other work, at a load average of 100 to 200 on 32 cores, and each figure is one run unless it says otherwise. Times are in milliseconds.
+
 ## Pacing
 
-A tenant's large queries keep a 24th of a saturated node, and half of its share of the node's series besides.
+The scheduler [paces a tenant](scheduler.md) that uses over twice its usual time. A node that has just started knows nothing of what is usual, and learns almost nothing of a tenant that it is delaying. So the largest tenant
+was held to a 64th of a busy node, its panels timed out, and the time that they had been given was lost.
+
+    tidemark-lab bench --scale 0.5 --cpus 0-3 --fill 15m --no-cache --mix host=600,service=280,tenant=60,largest=60 \
+        --warmup 10s --duration 15s --scenario restart --scenario-duration 20s --recovery 20s
+
+That asks for three panels of 50,000 series a second, on four cores of which ingest takes 2.6.
+
+| The largest panel | Timed out, of 161 | p50 before the fault | while a node restarts | afterwards |
+|---|---|---|---|---|
+| As it was (31c34a1) | 86 | timeout | timeout | 9,061 |
+| Any tenant keeps a 24th of a node (613b5d4) | 8 | 2,031 | 4,332 | 2,017 |
+| And half of its share of the node's series, with the next two sections (e3cd16b) | 0 | 206 | 292 | 310 |
+| **A third of that share, and no 24th** (10c53ab) | @HEAVY@ |
+
+**A fixed share helped, but was no cure.** It is too little for a tenant with a fifth of the series, and too much for a small one that floods. As first written it also let all tenants together have a sixth,
+and [a test was loosened for that](changed-fault-tests.md#the-path-across-a-resharding-and-the-share-of-many-tenants-queries), and put back.
+
+What a tenant's dashboards cost follows from its series, and a node knows those the moment that it starts. So a third of the cores is divided by series. With a half and the 24th, a flood of queries took its neighbours from 31 to 54,
+and the largest tenant, asking for 60 panels a second, took all of ten cores, and one host's panel from 10 to 28. Six nodes on one machine each grant their share of the same cores, which makes both worse than on separate machines.
+
+## Hedges
+
+A query of a million series needs six calls. We saw 14 to 17, which did its work up to three times, when the cores were shortest. [A hedge](hedging.md) is timed by the cost that the query's shape had lately, and a shape that is new
+to a node counts as 50 ms. A refreshed panel has several shapes, each of six nodes must learn them, and a query that times out taught nothing. Since 783f76a:
+
+- A call is late only once half of its siblings have ended, and it has taken twice as long as they did for each partition. That replaced a fixed factor of eight.
+- A node may be silent for half as long as it had been working, since a hedge would start from nothing.
+- A new shape that is given up after a second counts as large, so two are let in at once and not eight.
+
+In a simulation of such a query, eight partitions were read 24 times, and are now read eight times. The price is that a node which really freezes in the middle of a long call is noticed later, by up to 400 ms.
+
+## Finding series, and their rows
+
+On the twelve machines the largest tenant had 250,000 hosts. A third of all scanning went on the index, and a quarter on seeking in files. Neither shows at the stand-in.
+
+**`host=~"checkout-850-.*"` read every host's name**, at two cache misses each. Each label value now has eight bytes beside it, one for each four bytes of its beginning, and a prefix is compared with those first.
+A sorted list would be faster still, but would have to be kept in order as series arrive, and was not built. `BenchmarkMatch`, with 100,000 hosts, in two alternating pairs:
+
+| | Before | After (7aebe31) |
+|---|---|---|
+| Hosts by a prefix | 5.6, 4.0 | **0.37, 0.39** |
+| A zone and a kind of service, now intersected in a bitmap | 6.6, 5.3 | 3.8, 3.8 |
+| The same and `code=~"5.."` | 5.7, 3.9 | 3.8, 4.2 |
+
+The last row gained nothing that we could measure. Three more changes were not measured apart. A cursor that must skip ahead goes on in its directory page, where it began that page again. A series that a file lacks no longer
+sends it back to the root. And selecting, which runs on one core and was a sixth of a million-series query, no longer regrows its list or sorts all of it.
+
+## Kernels
+
+Microseconds, the best and the median of five alternating runs:
+
+| | Before | After |
+|---|---|---|
+| Merging six nodes' sums of 400 groups, with a short loop for sums of two terms (3898589) | 14,962, 20,042 | **6,384, 7,159** |
+| A rate, sharing the windows of series with the same timestamps (77dc814), four series to a target | 2.9, 4.1 | 2.4, 4.1 |
+| The same, one series to a target | 3.3, 5.7 | 5.6, 7.0 |
+
+Sharing windows lost as much on lone series as it could win on a target's several, and came out again (c9c1e64).
+
+## Rules that catch up
+
+In six runs of six, the slowest small queries came within one second, about 30 s after a node was killed. Every tenant's hold ends then, and each node started up to 512 groups at once. Turns did not hold them back,
+because most of a small query's work is in calls, which take no turns. Groups now wait to start, as dashboards already did: as many at once as there are cores, divided by the pressure (f37137b).
+
+| 30,000 rules and 100 small queries a second on four cores, p99 | Steady | While a node restarts | The next 20 s | Windows evaluated after, p99, s |
+|---|---|---|---|---|
+| Before | 23 | 139 | 213 | 63, then 41 |
+| After, two runs | 23, 25 | 92, 52 | 165, 121 | 63, then 41 |
+
+That helps, and **does not meet the aim**. While tenants are held, each rule is evaluated early in a query of its own, where a window needs one query for a whole group. One host's panel is also run twice then, to find its watermark.
+
+400,000 rules on the stand-in took 6.7 cores, where 15,000 took 4.0 to 4.4. So they cost **2.3 to 2.7 cores, against a target of 2**, and the profile is [as flat as before](cost-of-a-rule.md). Dashboard p99 was 35 with them, but
+**116 in the first 15 s after they were loaded**. Each node then parses all groups of every tenant that it serves, to learn which read which. Giving that turns would delay pages after a failover, so we left it.
+Keeping the names of recorded series in the catalog would remove it.
+
+## The stand-in's p99
+
+@REGRESSION@
+
+## The results cache
+
+We [had decided against one](large-scans.md#reusing-the-steps-behind-the-watermark), since it needed state in every partition and could gain a factor of 2.6 at most. The state proved small: for each tenant a shard keeps eight times,
+which say when it last wrote a point that was over 1, 2, 4 and up to 128 minutes old. The nodes that compute the newest steps report from those how far back anything has changed, so nothing is taken on trust (3f2ce6b).
+A series then costs about 3.5 µs where it cost 7. Each node has its own cache, so the first refresh at each is as slow as ever, and those set the p99.
+
+## Where it ended
+
+@FINAL@

@@ -6,7 +6,7 @@ our calls take anything from 0.1 ms to many seconds, so no one delay is right, a
 **What tells a stall from a large query** is whether the node still answers probes. So while a call is out, its node is probed every few milliseconds, on a connection that large answers do not use.
 
 - If it is silent for 8 ms, plus an eighth of what the call is expected to cost, it has stalled, and its partitions are asked for elsewhere. That second request is the *hedge*.
-- If it answers probes but not the call, it is only late. It is hedged after 25 ms plus twice the expected cost, or [eight times that](query-floods.md#a-large-panel-is-no-flood) while most of the job's calls are as late.
+- If it answers probes but not the call, it is only late. It is hedged after 25 ms plus twice the expected cost, but [not while most of the job's calls are as late](dashboards-under-load.md#hedges).
 - Each kind of hedge is held to a tenth of all calls. ([An overload](query-floods.md) later showed that late hedges must be counted by their cost.)
 - A node that loses a race, or takes 25 ms over a probe, is passed over for three seconds.
 

@@ -1,4 +1,4 @@
-# Large scans, and why a refreshed panel is computed again
+# Large scans, and what a results cache could gain
 
 **Problem.** 100,000 series should take 200 ms and a million 500, on few cores. [Exact answers](exact-answers.md) had made `sum(rate(...))` dearer, from 2.0 to 2.8 µs a series.
 
@@ -37,4 +37,4 @@ Before building that we measured the most that it could gain, by asking a runnin
 | `sum by (region) ({job="agent"})` of 250,560 series | 5.9 to 6.8 | 2.8 to 3.1 |
 
 Finding a series, its labels and its newest points costs 3 µs however few steps are wanted. So a perfect cache would gain a factor of 2 to 2.6 on an hour, and only for a panel that comes back to the same node with the same
-text and aligned steps. That does not pay for state in every partition and a new way to give a stale answer, so **there is still no result cache**, and no figure in these pages relies on one. The gain grows with the range, so panels of days may yet justify it.
+text and aligned steps. That does not pay for state in every partition and a new way to give a stale answer, so we built none. [We changed our minds later](dashboards-under-load.md#the-results-cache).
