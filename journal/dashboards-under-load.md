@@ -22,13 +22,14 @@ That asks for three panels of 50,000 series a second, on four cores of which ing
 | As it was (31c34a1) | 86 | timeout | timeout | 9,061 |
 | Any tenant keeps a 24th of a node (613b5d4) | 8 | 2,031 | 4,332 | 2,017 |
 | And half of its share of the node's series, with the next two sections (e3cd16b) | 0 | 206 | 292 | 310 |
-| **A third of that share, and no 24th** (10c53ab) | @HEAVY@ |
+| **A third of that share, and no 24th** (10c53ab) | 0 | 187 | 414 | 325 |
 
 **A fixed share helped, but was no cure.** It is too little for a tenant with a fifth of the series, and too much for a small one that floods. As first written it also let all tenants together have a sixth,
 and [a test was loosened for that](changed-fault-tests.md#the-path-across-a-resharding-and-the-share-of-many-tenants-queries), and put back.
 
 What a tenant's dashboards cost follows from its series, and a node knows those the moment that it starts. So a third of the cores is divided by series. With a half and the 24th, a flood of queries took its neighbours from 31 to 54,
 and the largest tenant, asking for 60 panels a second, took all of ten cores, and one host's panel from 10 to 28. Six nodes on one machine each grant their share of the same cores, which makes both worse than on separate machines.
+With a third and no 24th, the neighbours of a flood of queries went from 34 to 35, and one host's panel from 12.6 to 13.2. We did not repeat the largest tenant's flood. A flood of rules, before that last change, left them at 30, from 31.
 
 ## Hedges
 
@@ -87,7 +88,10 @@ Keeping the names of recorded series in the catalog would remove it.
 
 ## The stand-in's p99
 
-@REGRESSION@
+It had been 27 to 31, and then [44 in one run](write-path.md#where-it-ended). **We found no regression.** Four runs here, with 20 to 25 minutes of history, had 27 to 34.
+
+The p99 lies on an edge. Of the mix, 0.5% is the largest panel, and 0.49% is `sum by (service)` with 200 or more series in its answer. Those take 40 to 80, and nearly everything else under 20. The run that gave 44 had 1,000 queries,
+so its p99 was the tenth slowest, and chance decided on which side that fell. The target of 20 needs those wide answers to take half as long. Of one that took 60, 29 were the nodes, 7 the merge, and 24 writing, compressing and reading its JSON.
 
 ## The results cache
 
@@ -97,4 +101,15 @@ A series then costs about 3.5 µs where it cost 7. Each node has its own cache, 
 
 ## Where it ended
 
-@FINAL@
+A sixth of Harborlight needs more disk than we could have. So this is a tenth of it, on ten cores: 15 million series, of which the largest panel reads 300,000. Its history and its panels are two minutes long, so the cache saves little.
+
+    tidemark-lab bench --scale 3 --cpus 0-9 --fill 2m --range 2m --mix host=600,service=290,tenant=100,large=5,largest=5 --warmup 20s --duration 35s
+
+| | Cores | All queries, p99 | One host, p99 | 50,000 to 100,000 series, p50 and worst of 10 | 300,000, p50 and worst of 9 |
+|---|---|---|---|---|---|
+| Before (31c34a1) | 7.4 | 349 | 56 | 360, timeout | All timed out. |
+| After (ebd78e7) | 7.2 | 205 | 51 | 234, 765 | 1,923, 7,113 |
+| The same while a node is dead | 6.8 | 155 | 115 | 302, 913 | 1,596, 2,808 |
+| And in the 12 s after it returns | 9.0 | 345 | 302 | 627, 928 | 1,613, 1,714 |
+
+**The targets are missed:** a p99 of 50, or 100 while a node fails, 100,000 series in 200 and a million in 500. This mix has twice as many large panels as the usual one, so its p99 is one of them, and other programs were using the same ten cores.
