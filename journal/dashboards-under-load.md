@@ -88,9 +88,9 @@ Keeping the names of recorded series in the catalog would remove it.
 
 ## The stand-in's p99
 
-It had been 27 to 31, and then [44 in one run](write-path.md#where-it-ended). **We found no regression.** Four runs here, with 20 to 25 minutes of history, had 27 to 34.
+It had been 27 to 31, and then [44 in one run](write-path.md#where-it-ended). **We found no regression.** Three runs here, with 20 to 25 minutes of history, had 27 to 34.
 
-The p99 lies on an edge. Of the mix, 0.5% is the largest panel, and 0.49% is `sum by (service)` with 200 or more series in its answer. Those take 40 to 80, and nearly everything else under 20. The run that gave 44 had 1,000 queries,
+The p99 lies on an edge. Of the mix, 0.5% is the largest panel, and 0.49% is `sum by (service)` with 200 or more series in its answer. Those take 40 to 80, and most of the rest under 20. The run that gave 44 had 1,000 queries,
 so its p99 was the tenth slowest, and chance decided on which side that fell. The target of 20 needs those wide answers to take half as long. Of one that took 60, 29 were the nodes, 7 the merge, and 24 writing, compressing and reading its JSON.
 
 ## The results cache
