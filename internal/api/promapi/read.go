@@ -17,7 +17,7 @@ import (
 // remoteRead refuses to give an incomplete answer, since the protocol has no place for a warning.
 func (a api) remoteRead(q *request) (*response, error) {
 	o := q.options()
-	request, err := a.decodeRead(q)
+	request, err := a.decodeRead(q, o)
 	if err != nil {
 		return nil, err
 	}
@@ -37,14 +37,14 @@ func (a api) remoteRead(q *request) (*response, error) {
 	return r, err
 }
 
-func (a api) decodeRead(q *request) (request remoteread.Request, _ error) {
+func (a api) decodeRead(q *request, o query.Options) (request remoteread.Request, _ error) {
 	body, err := io.ReadAll(q.Body)
 	memory, malformed := remoteread.DecodingBytes(body)
 	q.err = cmp.Or(q.err, err, malformed)
 	if q.err != nil {
 		return request, q.err
 	}
-	err = a.Engine.Admit(q.ctx, q.tenant, query.Options{}, memory, func(context.Context) { request, q.err = remoteread.Decode(body) })
+	err = a.Engine.Admit(q.ctx, q.tenant, o, memory, func(context.Context) { request, q.err = remoteread.Decode(body) })
 	return request, cmp.Or(q.err, err)
 }
 

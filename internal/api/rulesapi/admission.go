@@ -29,6 +29,8 @@ const (
 type admission struct {
 	// bodies counts the bytes of posted groups, and parsers the groups that are being parsed.
 	bodies, parsers *semaphore.Weighted
+	// maxParsingBytes keeps one parse to a tenth of the memory on a node that has less than memoryPerParse, too.
+	maxParsingBytes int64
 
 	mu     sync.Mutex
 	queues map[queueKey]*queue
@@ -50,6 +52,8 @@ func newAdmission(memory int64) *admission {
 		bodies:  semaphore.NewWeighted(max(memory/32, 2*requestsPerTenant*rules.MaxBytes)),
 		parsers: semaphore.NewWeighted(max(1, min(int64(runtime.GOMAXPROCS(0)/4), memory/memoryPerParse))),
 		queues:  map[queueKey]*queue{},
+
+		maxParsingBytes: memory / 10,
 	}
 }
 

@@ -179,6 +179,9 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 
 // check parses a group's YAML, and fills in what the catalog must know of it.
 func (a api) check(group *catalog.RuleGroup) error {
+	if rules.ParsingBytes(group.YAML) > a.admission.maxParsingBytes {
+		return errors.New("its YAML has too many keys and values for a node with this --memory: split it")
+	}
 	g, err := rules.Parse(group.YAML)
 	if err != nil {
 		return err

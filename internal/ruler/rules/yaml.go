@@ -76,6 +76,12 @@ func decodeYAML(text []byte) (group Definition, nodes groupNodes, _ error) {
 	return group, nodes, err
 }
 
+// ParsingBytes estimates the memory that Parse takes for the YAML of a group, whether or not that is valid.
+func ParsingBytes(text []byte) int64 {
+	const bytesPerEntry = 400
+	return bytesPerEntry * int64(min(countIndicators(text), maxYAMLNodes))
+}
+
 // countIndicators counts the characters that may begin an entry of a list or a mapping. An entry is three nodes at most.
 func countIndicators(text []byte) (n int) {
 	for i, c := range text {
