@@ -53,7 +53,7 @@ func TestAnAlertAboutAnOutagePagesWithoutALog(t *testing.T) {
 	}.Encode()}}
 	plenty := func() int64 { return 1 << 30 }
 	s := New(Config{
-		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(1, nil),
+		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(1, 64<<20, nil),
 		Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), plenty), Memory: budget.New(clock.System(), plenty(), plenty).Notifications,
 		ExternalURL: func(string) string { return "" }, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 	})

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/bits"
@@ -51,9 +52,16 @@ func (e *Engine) Parsing(ctx context.Context, tenant string, o *Options, texts [
 }
 
 func (e *Engine) parseSmall(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) (done bool, _ error) {
+	if o.Timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, o.Timeout-o.spent, timeLimit{"timeout", o.Timeout})
+		defer cancel()
+	}
+	began := e.cfg.Clock.Mono()
 	end, err := e.cfg.Scheduler.BeginParsing(ctx, tenant, o.Background)
+	o.spent += e.cfg.Clock.Mono() - began
 	if err != nil {
-		return false, unavailableIfFull(err)
+		return false, cmp.Or(context.Cause(ctx), unavailableIfFull(err))
 	}
 	defer end()
 	if !isSmall(texts...) {

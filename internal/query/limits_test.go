@@ -48,6 +48,24 @@ func TestLimitsOnTime(t *testing.T) {
 	})
 }
 
+func TestTheTimeoutCoversTheWaitToBeParsed(t *testing.T) {
+	simulate(t, func(w world) {
+		var parsing sync.WaitGroup
+		defer parsing.Wait()
+		parsing.Go(func() {
+			_ = w.Nodes[0].Parsing(w.Context(), "t", new(query.Options), nil, func() error { // It has no way to fail.
+				time.Sleep(3 * time.Second)
+				return nil
+			})
+		})
+		time.Sleep(time.Millisecond)
+		began := time.Now()
+		_, err := w.Nodes[0].Instant(w.Context(), "t", "vector(1)", time.UnixMilli(epoch), query.Options{Timeout: time.Second})
+		require.ErrorIs(w, err, query.ErrLimit)
+		require.Equal(w, time.Second, time.Since(began))
+	})
+}
+
 func TestMemoryIsBoundedAndComesBack(t *testing.T) {
 	simulateWith(t, 8<<20, func(*tenant.Settings) {}, func(w world) {
 		for range 3 {

@@ -17,7 +17,9 @@ const memoryPerTemplateChild = 512 << 20
 func (n *node) assemblePagers() *pager.Service {
 	externalURL := cmp.Or(n.cfg.ExternalURL, n.self.URL)
 	children := min(max(2, n.scheduler.Cores()/4), int(n.cfg.MemoryBytes/memoryPerTemplateChild))
-	sandbox := receiver.NewSandbox(max(1, children), n.memory.AccountChildren)
+	// A child counts for all that it may take, and a small node that is counted as full refuses everyone's new series.
+	childMemory := min(max(n.cfg.MemoryBytes/16, 24<<20), 64<<20)
+	sandbox := receiver.NewSandbox(max(1, children), childMemory, n.memory.AccountChildren)
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: n.cfg.MemoryBytes / 16,

@@ -27,7 +27,7 @@ func TestMain(m *testing.M) {
 }
 
 func newSandbox(t testing.TB) *Sandbox {
-	s := NewSandbox(1, func(int64) {})
+	s := NewSandbox(1, 64<<20, func(int64) {})
 	t.Cleanup(s.Close)
 	return s
 }

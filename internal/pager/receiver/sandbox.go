@@ -18,7 +18,6 @@ import (
 const (
 	sandboxKind = "-pager"
 	// These bound one piece of work, and the answer to it.
-	childMemory     = 64 << 20
 	childCPUTime    = 2 * time.Second
 	maxMessageBytes = 8 << 20
 	// Work that takes a child longer than costly keeps its tenant's next work waiting for restFactor times as long.
@@ -35,6 +34,7 @@ func (e *Invalid) Error() string { return e.Reason }
 // they are served in the order in which they come. Those that prove costly start again in a lane that has half of the children at
 // most, so a quick one waits for little of them. Documents are checked in one more child. It is safe for concurrent use.
 type Sandbox struct {
+	childMemory                      int64
 	pool                             *sandbox.Pool
 	expanding, costlyLane, accepting *semaphore.Weighted
 
@@ -48,14 +48,15 @@ type turn struct {
 	children *semaphore.Weighted
 }
 
-// NewSandbox returns a Sandbox that expands in so many children at once. account is as in sandbox.Config.
-func NewSandbox(children int, account func(bytes int64)) *Sandbox {
+// NewSandbox returns a Sandbox that expands in so many children at once, of so much memory each. account is as in sandbox.Config.
+func NewSandbox(children int, childMemory int64, account func(bytes int64)) *Sandbox {
 	return &Sandbox{
-		pool:       sandbox.NewPool(sandbox.Config{Kind: sandboxKind, ReusedMemory: childMemory, MaxIdle: children, Account: account}),
-		expanding:  semaphore.NewWeighted(int64(children)),
-		costlyLane: semaphore.NewWeighted(int64(max(1, children/2))),
-		accepting:  semaphore.NewWeighted(1),
-		turns:      map[turn]chan struct{}{},
+		childMemory: childMemory,
+		pool:        sandbox.NewPool(sandbox.Config{Kind: sandboxKind, ReusedMemory: childMemory, MaxIdle: children, Account: account}),
+		expanding:   semaphore.NewWeighted(int64(children)),
+		costlyLane:  semaphore.NewWeighted(int64(max(1, children/2))),
+		accepting:   semaphore.NewWeighted(1),
+		turns:       map[turn]chan struct{}{},
 	}
 }
 
@@ -109,7 +110,7 @@ func (s *Sandbox) ask(ctx context.Context, t turn, makeRequest func() request) (
 	}
 	switch {
 	case errors.Is(err, sandbox.ErrMemory) || errors.Is(err, errTooMuchText):
-		return a, &Invalid{fmt.Sprintf("the configuration or its templates take over %d MiB of memory, or make too much text", childMemory>>20)}
+		return a, &Invalid{fmt.Sprintf("the configuration or its templates take over %d MiB of memory, or make too much text", s.childMemory>>20)}
 	case errors.Is(err, sandbox.ErrCPUTime):
 		return a, &Invalid{fmt.Sprintf("the configuration or its templates take over %v of processor time", childCPUTime)}
 	case errors.Is(err, sandbox.ErrCrashed):
@@ -127,7 +128,7 @@ func (s *Sandbox) run(ctx context.Context, children *semaphore.Weighted, talk fu
 			return 0, err
 		}
 		defer children.Release(1)
-		return s.pool.Run(ctx, sandbox.Limits{Memory: childMemory, CPUTime: limit}, talk)
+		return s.pool.Run(ctx, sandbox.Limits{Memory: s.childMemory, CPUTime: limit}, talk)
 	}
 	if children == s.accepting {
 		return runFor(childCPUTime)
