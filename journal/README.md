@@ -134,6 +134,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [Fault testing](fault-testing.md): a checker written from the promises alone, the runs on real machines, and what they found.
 - [The log's simulation](simulation.md) and [that of the way from agent to page](alert-simulation.md): thousands of seeds, each of which can be replayed.
 - [A second attack on the safety fixes](second-attack.md), by someone who had not written them.
+- [A third attack](third-attack.md), on the cache of results, pairs, the pager and the new routes.
 - [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.
