@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/usage"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -270,6 +271,9 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		}
 		snapshot.Exemplars = encodeExemplars()
 		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
+		if r.set.clusterVersion() >= release.CompressedSnapshots {
+			state = compress(state)
+		}
 		return multiraft.Snapshot{State: state, Files: files}, err
 	}
 }
@@ -300,6 +304,10 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		r.watermark = watermark.New()
 		r.rules = rulestate.New()
 		return nil, nil
+	}
+	state, err = decompress(state)
+	if err != nil {
+		return nil, err
 	}
 	in := codec.NewReader(state)
 	in.Version(FormatVersion)

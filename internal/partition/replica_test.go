@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -147,6 +149,30 @@ func TestASnapshotHoldsEverythingAsOfItsCapture(t *testing.T) {
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 
+func TestASnapshotIsCompressedOnlyOnceTheClusterVersionAllowsIt(t *testing.T) {
+	s, _ := busy(t)
+	for version, format := range map[release.Version]byte{release.FirstFormats: FormatVersion, release.CompressedSnapshots: CompressedVersion} {
+		s.set.clusterVersion = func() release.Version { return version }
+		snapshot, err := s.Capture()()
+		require.NoError(t, err)
+		require.Equal(t, format, snapshot.State[0])
+
+		restored, err := open(t, s.dir, snapshot)
+		require.NoError(t, err, "a node reads either format, whatever version it has heard of")
+		require.EqualValues(t, 1_001_000, restored.Watermark().Clock())
+	}
+}
+
+func TestACompressedSnapshotCannotExpandWithoutBound(t *testing.T) {
+	zeros := make([]byte, 1<<20)
+	_, err := decompress(append([]byte{CompressedVersion}, s2.Encode(nil, zeros)...))
+	require.ErrorIs(t, err, codec.ErrMalformed)
+
+	read, err := decompress(compress(zeros))
+	require.NoError(t, err, "so such a state is written plain")
+	require.Len(t, read, len(zeros))
+}
+
 func TestAnEntryThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 	for name, c := range map[string]struct {
 		entry []byte
@@ -190,5 +216,6 @@ func FuzzApply(f *testing.F) {
 func FuzzRestore(f *testing.F) {
 	s, snapshot := busy(f)
 	f.Add(snapshot.State)
+	f.Add(compress(snapshot.State))
 	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, multiraft.Snapshot{State: state}) })
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -41,14 +42,17 @@ type Host interface {
 type Config struct {
 	Store  *shard.Store
 	Logger *slog.Logger // optional
+	// ClusterVersion says which formats the snapshots may have. Without it they have the oldest.
+	ClusterVersion func() release.Version
 }
 
 // Set holds the replicas that are open on one node.
 type Set struct {
-	store     *shard.Store
-	logger    *slog.Logger
-	host      atomic.Pointer[Host]
-	batchPool sync.Pool
+	store          *shard.Store
+	logger         *slog.Logger
+	clusterVersion func() release.Version
+	host           atomic.Pointer[Host]
+	batchPool      sync.Pool
 
 	mu       sync.RWMutex
 	replicas map[model.Partition]*Replica
@@ -56,11 +60,15 @@ type Set struct {
 
 // NewSet returns an empty Set.
 func NewSet(cfg Config) *Set {
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Oldest }
+	}
 	return &Set{
-		store:     cfg.Store,
-		logger:    cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
-		batchPool: sync.Pool{New: func() any { return new(batch.Batch) }},
-		replicas:  map[model.Partition]*Replica{},
+		clusterVersion: cfg.ClusterVersion,
+		store:          cfg.Store,
+		logger:         cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
+		batchPool:      sync.Pool{New: func() any { return new(batch.Batch) }},
+		replicas:       map[model.Partition]*Replica{},
 	}
 }
 

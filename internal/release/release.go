@@ -18,7 +18,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.1.0"
+const number = "0.2.0-dev"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
@@ -39,6 +39,8 @@ type Version int
 const (
 	// FirstFormats are those of release 0.1.0.
 	FirstFormats Version = 1
+	// CompressedSnapshots has the state in a partition's snapshot compressed.
+	CompressedSnapshots Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.
@@ -48,4 +50,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: FirstFormats} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: CompressedSnapshots} }

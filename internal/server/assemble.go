@@ -99,7 +99,10 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			}
 		},
 	})
-	n.replicas = partition.NewSet(partition.Config{Store: store, Logger: n.cfg.Logger})
+	n.replicas = partition.NewSet(partition.Config{
+		Store: store, Logger: n.cfg.Logger,
+		ClusterVersion: func() release.Version { return n.catalog.Versions().Current },
+	})
 	catalogReplica := catalog.NewReplica(n.catalog.InitialCluster())
 	logs, err := n.dir.Logs()
 	if err != nil {

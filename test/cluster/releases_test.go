@@ -18,6 +18,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -53,8 +55,11 @@ func TestTheDataFolderOfEachReleaseIsStillRead(t *testing.T) {
 			finalized := fmt.Sprintf("The cluster is at version %d.\n", release.Supported().Newest)
 			eventually(t, func(t *assert.CollectT) { require.Equal(t, finalized, shell{node: n}.run(t, "upgrade finalize", 0)) })
 			backfill(t, n, f, upgradedAt)
-			takeSnapshot(t, n, partitionOf(t, n, fixtureTenant))
+			takeSnapshot(t, n, 0)
 			n.Kill()
+			manifest, err := snapshot.Folder{FS: logsOf(n), Path: "groups/0"}.Read()
+			require.NoError(t, err)
+			require.EqualValues(t, partition.CompressedVersion, manifest.State[0], "the new format is in use")
 			require.NoError(t, n.Restart(patiently(t)))
 			checkFixture(t, n, f)
 		})

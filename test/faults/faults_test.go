@@ -49,6 +49,10 @@ func TestPromises(t *testing.T) {
 	out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "../../cmd/tidemark").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
+	t.Run("upgrade", func(t *testing.T) {
+		t.Parallel()
+		testUpgrade(t, binary)
+	})
 	for _, cfg := range mixes() {
 		t.Run(fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
 			t.Parallel()
