@@ -31,7 +31,7 @@ The sandbox is the same program, started again. On Linux it was already started 
 
 ## The first change of format
 
-A mechanism that has never carried a change proves little, so cluster version 2 followed 0.1.0 at once. To choose it, we compressed each kind of log entry and snapshot of a running node with S2.
+A mechanism that has never carried a change proves little, so cluster version 2 followed 0.1.0 (88d8257) at once. To choose it, we compressed each kind of log entry and snapshot of a running node with S2.
 The figures are from one node of one run each: `bench --scale 0.05` on 64 partitions, and `verify` with blocks of 2 s.
 
 | Candidate | Compressed, in `bench` | In `verify` | |
