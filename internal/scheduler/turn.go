@@ -10,8 +10,7 @@ import (
 const (
 	turnLength = time.Millisecond
 	// A job that is at least longJob offers its processor to other threads after each yieldEvery, since the logs and
-	// other programs take no turns. It gives away no more time than it gets. On a saturated machine one
-	// yield can last twenty turns, so what it gave too much counts against its next turns.
+	// other programs take no turns. In each turn it stops once it has given away as much as a turn.
 	longJob, yieldEvery = 32 * turnLength, turnLength / 8
 )
 
@@ -79,7 +78,6 @@ type Turn struct {
 	permit         Permit
 	began, yielded time.Duration
 	given          time.Duration        // to other threads, in this turn
-	overpaid       time.Duration        // in earlier turns
 	stopwatch      func() time.Duration // nil for a small turn, for which the wall clock will do
 	alarm          *time.Timer          // nil without a limit
 }
@@ -97,7 +95,7 @@ func (t *Turn) Pause() error {
 	switch now := s.clock.Mono(); {
 	case !t.holding || now-t.began-t.given >= turnLength:
 		return t.renew()
-	case now-t.yielded >= yieldEvery && t.overpaid+t.given < turnLength && t.job.size() >= longJob:
+	case now-t.yielded >= yieldEvery && t.given < turnLength && t.job.size() >= longJob:
 		s.machine.Yield()
 		t.yielded = s.clock.Mono()
 		t.given += t.yielded - now
@@ -141,7 +139,6 @@ func (t *Turn) renew() error {
 	t.holding = true
 	t.began = s.clock.Mono()
 	t.yielded = t.began
-	t.overpaid = max(0, t.overpaid+t.given-turnLength)
 	t.given = 0
 	j.waited.Add(int64(t.began - asked))
 	if t.permit.queue == s.large {

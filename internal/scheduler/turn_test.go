@@ -24,16 +24,11 @@ type machine struct {
 	pressure atomic.Int64 // in percent
 	stolen   atomic.Int64 // how long others take the processor in each large turn
 	yields   atomic.Int64
-	yieldFor atomic.Int64 // how long others keep the processor when it is offered
 }
 
 func (m *machine) Cores() int        { return int(m.cores.Load()) }
 func (m *machine) Pressure() float64 { return float64(m.pressure.Load()) / 100 }
-
-func (m *machine) Yield() {
-	m.yields.Add(1)
-	time.Sleep(time.Duration(m.yieldFor.Load()))
-}
+func (m *machine) Yield()            { m.yields.Add(1) }
 
 func (m *machine) Stopwatch() func() time.Duration {
 	began := time.Now()
@@ -203,13 +198,6 @@ func TestOnlyLongJobsOfferTheirProcessorToOtherThreads(t *testing.T) {
 		require.Zero(t, n.yields.Load())
 		n.work("t", false, 1000, &meter{})
 		require.Greater(t, n.yields.Load(), int64(500))
-	})
-}
-
-func TestALongJobGivesAwayNoMoreTimeThanItGets(t *testing.T) {
-	withCores(t, 1, func(n node) {
-		n.yieldFor.Store(int64(20 * time.Millisecond))
-		require.InEpsilon(t, 2*4000*step, n.work("t", false, 4000, &meter{}), 0.05)
 	})
 }
 
