@@ -18,7 +18,7 @@ One case is left. If `retention_days` is lowered and raised again within 15 minu
 
 ## Pairs under faults
 
-`tidemark-lab verify --pairs` has every other tenant scraped by two servers, which take turns to be dead or late. Seeds 4101 and 4102 kept every promise, with deletions, refreshed panels, kills, wiped disks and resharding: 203 real pages, where a fixed delay would have raised 45 false ones.
+`tidemark-lab verify --pairs` has every other tenant scraped by two servers, which take turns to be dead or late. Seeds 4101, 4102 and, after the last fix, 4103 kept every promise, with deletions, refreshed panels, kills, wiped disks and resharding: 283 real pages, where a fixed delay would have raised 102 false ones.
 The halves have the same timestamps there, so that the checker knows each answer exactly. Halves at other offsets are tested only without node faults.
 
 We left the known faults of pairs, and [the guarantees](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) now list them.
