@@ -3,7 +3,7 @@
 **Problem.** At a sixth of Harborlight the largest tenant's panel, of 500,000 series, [took 5.5 s](write-path.md#where-it-ended), where its three CPU-seconds should have taken one. After faults that tenant's dashboards
 timed out for 10 to 25 s while everyone else's were answered. On twelve machines that were half idle, its queries of 40 ms took 5 s.
 
-The benchmark now keeps the `stats` of its slowest queries. Those, and a profile from the twelve machines, showed four causes. Only one of them was the cost of a scan.
+The benchmark now keeps the `stats` of its slowest queries. Those, and a profile from the twelve machines, showed several causes, and most were not the cost of a scan.
 
 All runs on one machine shared it with other work, at a load average of 100 to 200 on 32 cores, and each figure is one run unless it says otherwise. Times are in milliseconds.
 
@@ -41,6 +41,18 @@ to a node counts as 50 ms. A refreshed panel has several shapes, each of six nod
 - A new shape that is given up after a second counts as large, so two are let in at once and not eight.
 
 In a simulation of such a query, eight partitions were read 24 times, and are now read eight times. The price is that a node which really freezes in the middle of a long call is noticed later, by up to 400 ms.
+
+## Giving way
+
+A long job offers its core to other threads eight times in each millisecond. On a saturated machine one such offer can last twenty milliseconds, so a worker got about 4% of a core, and that is most of what is left of the largest panel's time.
+We tried counting what a job gave too much against its next turns, so that it gives away no more than it gets (11d086d). The loads are those of [the last section](#where-it-ended), and of the flood above.
+
+| | The largest panel, p50 and worst | One host, p99 | Writes, p99 | One host before a flood, and during it |
+|---|---|---|---|---|
+| **Giving way freely** | 1,923, 7,113 | **51** | **206** | **13, 13** |
+| No more than it gets | **535, 1,058** | 87 | 296 | 12, 31 |
+
+It made one query in two hundred four times as fast, and all the others slower, and it let a flood through to its neighbours. So it came out again (c0be716). Doing it only for tenants that are not being paced might keep the last column, and was not tried.
 
 ## Finding series, and their rows
 
@@ -88,10 +100,11 @@ Keeping the names of recorded series in the catalog would remove it.
 
 ## The stand-in's p99
 
-It had been 27 to 31, and then [44 in one run](write-path.md#where-it-ended). **We found no regression.** Three runs here, with 20 to 25 minutes of history, had 27 to 34.
+It had been 27 to 31, and then [44 in one run](write-path.md#where-it-ended). That run was shorter, and had other panels. With its flags, b60e70b had 40 and the new code 47, in one pair that was stopped in its last second.
+**So most of the difference was the run's, and we found no change to blame for the rest.** Runs with 20 to 25 minutes of history, whose answers are smaller than an hour's, had 26 to 34.
 
 The p99 lies on an edge. Of the mix, 0.5% is the largest panel, and 0.49% is `sum by (service)` with 200 or more series in its answer. Those take 40 to 80, and most of the rest under 20. The run that gave 44 had 1,000 queries,
-so its p99 was the tenth slowest, and chance decided on which side that fell. The target of 20 needs those wide answers to take half as long. Of one that took 60, 29 were the nodes, 7 the merge, and 24 writing, compressing and reading its JSON.
+so its p99 was the tenth slowest. The target of 20 needs those wide answers to take half as long. Of one that took 60, 29 were the nodes, 7 the merge, and 24 writing, compressing and reading its JSON.
 
 ## The results cache
 
@@ -113,3 +126,13 @@ A sixth of Harborlight needs more disk than we could have. So this is a tenth of
 | And in the 12 s after it returns | 9.0 | 345 | 302 | 627, 928 | 1,613, 1,714 |
 
 **The targets are missed:** a p99 of 50, or 100 while a node fails, 100,000 series in 200 and a million in 500. This mix has twice as many large panels as the usual one, so its p99 is one of them, and other programs were using the same ten cores.
+
+The stand-in has cores to spare. These runs have 20 to 25 minutes of history, and panels of an hour.
+
+| | Cache | All queries, p99 | 100,000 series, p50 and worst | A million, p50 and worst |
+|---|---|---|---|---|
+| Before the changes to hedges and the index (613b5d4) | yes | 27 | 42, 83 | 580, 622 |
+| After (ebd78e7), with the servers on ten cores | yes | 34 | 77, 153 | not run |
+| After, and [giving way less](#giving-way) (11d086d) | no | 26 | 58, 63 | 353, 463 |
+
+There 100,000 series meet their target, and the p99 misses its 20. A million met theirs in the only run after the changes, but that build is not the one that we kept. The tenth of Harborlight was not run without the cache.
