@@ -116,7 +116,8 @@ func (t *Turn) finish() (correction time.Duration) {
 	if t.alarm != nil {
 		t.alarm.Stop()
 	}
-	served := t.job.scheduler.clock.Mono() - t.began
+	// The wall clock also runs while the process is paused, and a tenant would take many seconds to pay that off.
+	served := min(t.job.scheduler.clock.Mono()-t.began, burstPerCore)
 	if t.stopwatch != nil {
 		served = t.stopwatch()
 		t.stopwatch = nil

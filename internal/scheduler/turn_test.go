@@ -252,6 +252,19 @@ func TestALargeTenantNeedsNoHistoryToGetItsShareOfASaturatedNode(t *testing.T) {
 	}
 }
 
+func TestAPauseOfTheProcessIsNotChargedToTheTenantWhoseTurnItWas(t *testing.T) {
+	withCores(t, 4, func(n node) {
+		n.pressure.Store(100)
+		n.NewJob("neighbour", false)
+		turn, err := n.NewJob("t", false).Begin(n.ctx)
+		require.NoError(t, err)
+		time.Sleep(9 * time.Second)
+		n.NewJob("neighbour", false)
+		turn.End()
+		require.Equal(t, 2*step, n.work("t", false, 2, &meter{}))
+	})
+}
+
 func TestQueriesStartFewAtATimeOnlyWhileProcessorsAreShort(t *testing.T) {
 	for pressure, want := range map[int64]time.Duration{0: 0, 100: 40 * time.Millisecond} {
 		withCores(t, 8, func(n node) {
