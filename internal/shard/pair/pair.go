@@ -124,7 +124,7 @@ func appendStandIns(dst, before, candidates, after []Point, intervalAtStart, int
 	return dst
 }
 
-// intervalAt returns the time from a point to its nearer neighbour, or Margin if that is less or there is none.
+// intervalAt estimates the scrape interval at a point, as the time to its nearer neighbour unless earlier ones were shorter. It is Margin at most.
 func intervalAt(points []Point, i int) int64 {
 	interval := int64(Margin)
 	if i > 0 && i < len(points) {
@@ -133,7 +133,17 @@ func intervalAt(points []Point, i int) int64 {
 	if i >= 0 && i+1 < len(points) {
 		interval = min(interval, points[i+1].T-points[i].T)
 	}
-	return interval
+	return min(interval, earlierInterval(points, i))
+}
+
+// earlierInterval tells a point that stands alone after a gap from one of a slow series. It returns the longest of the
+// three intervals that end before the point, since a point out of its rhythm shortens only two. It looks back by half of
+// Margin at most, which every reader of the points nearby has, and returns Margin if there are not three.
+func earlierInterval(points []Point, i int) int64 {
+	if i < 4 || i >= len(points) || points[i].T-points[i-4].T > Margin/2 {
+		return Margin
+	}
+	return max(points[i-1].T-points[i-2].T, points[i-2].T-points[i-3].T, points[i-3].T-points[i-4].T)
 }
 
 // appendEnds appends the times at which one half's stale markers end the whole series. If the other half is running at
