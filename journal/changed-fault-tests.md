@@ -469,18 +469,37 @@ A second reader found it as strict.
 The second reader found it weaker, and needlessly so. **The old bound is back**, and the scheduler was changed to keep it.
 
 `TestOrdinaryDashboardsRecoverFromABurstOnANodeThatOtherWorkSaturates` came with that change, and its tenant had no series. When a share by series replaced the fixed one, it was given a tenth of them.
-Its load and its demand are the same, but it now promises nothing to a tenant with a tiny part of a node. That has had no second reader.
-
-`TestManyModestTenantsTogetherAreAFlood` allowed all large queries together less than one of eight saturated cores. [They now keep a sixth](dashboards-under-load.md#pacing), and it demands 1.23 to 1.43. **That is a looser bound**, by design.
-Neither change has had a second reader.
+Its load and its demand are the same, but it now promises nothing to a tenant with a tiny part of a node. [A second reader](#a-second-reader-of-the-senders-troubles) has judged that.
 
 ## A stranger that never called
 
 `TestAStrangerCannotDisplaceASingleNode` restarts a member of another cluster with the victim's address as its `--advertise`, and waits until the victim has been called and has ignored the call. On a machine with a load of 230, no call came.
 The liar still listened at its former address. If it is slow to start, its peer reconnects there first, and has no reason to dial the new one. A build that sleeps for 2 s at that point failed three runs of three.
-The liar now also listens elsewhere, and the same build passes three of three. What the victim must do is unchanged. This has had no second reader.
+The liar now also listens elsewhere, and the same build passes three of three. What the victim must do is unchanged.
+
+A second reader found it as strict. The test still waits until the victim has logged that it ignores the call, so it cannot pass without one, and then writes and reads there as before.
 
 ## A mill that raced with its queue
 
 Without the race detector, `TestAnOverloadWaitsOutsideAndFallsOnThoseWhoBroughtIt` and `TestAllBackfillTogetherLeavesHalfToLiveData` each failed in 4 to 10 runs of 100, on 31c34a1 too. Their simulated cluster took its turn
-at the same instant as the queue's own timer, in either order. It now waits for the timer first, and both passed 70 runs of 70. No load or limit has changed. This has had no second reader.
+at the same instant as the queue's own timer, in either order. It now waits for the timer first, and both passed 70 runs of 70. No load or limit has changed.
+
+A second reader found it as strict. No simulated time passes in that wait, so it only settles the order of two events of one instant.
+
+## A second reader of the senders' troubles
+
+Its author had written none of these changes, which run from aa23af1 to f322aff, and judged them by reading.
+
+**As strict about what is promised:**
+
+- **Two holds in the heartbeats' scenarios** end 3 and 6 s sooner. They still last 91 and 92 s after the refusal, of a horizon of 90.
+- **`roll-call`** has other words for its causes. Where a watermark differs, it is earlier than before.
+- **The trouble of a quick restart** ends 2 s after the node is back, where it was 9. A sender that the restart turned away still has its first missing point inside it.
+- **A series with too few points** now waits from where the trouble begins, a second later. No point of that second could have been turned away.
+- **The two tests of a large tenant's share** in the scheduler were hours old, and changed with the design that they came with. They no longer promise a tenant without series more than a flood gets, and neither do the limits.
+
+**Weaker.** All three concern how late a page may be. None lets a false or a missed page pass.
+
+- **The simulation's `abandoning-sender`** had a target of 110 s also in the seeds where no body arrives and the load balancer gives no address. That case is now `unknown-sender`, which has no target.
+- **The simulation counts a page as blocked** if it waits behind a blocked page of the same alert. That takes it out of the targets, and `verify` does not do it.
+- **The first scenario of `troubles`** has its three lengths in falling order, where they rose. Unrelated uploads without a body, from one address and of rising length, are now taken for one stuck sender and hold for longer than a horizon.
