@@ -13,6 +13,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/index"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -127,4 +129,19 @@ func (unsyncedFile) Sync() error      { return nil }
 func (u unsynced) Create(name string) (vfs.File, error) {
 	f, err := u.FS.Create(name)
 	return unsyncedFile{f}, err
+}
+
+func TestASearchThatPanicsLeavesItsShardUnlocked(t *testing.T) {
+	store := New(Config{})
+	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
+	sh.Append("a", Origin{}, []model.Series{point("a", start, 1, "__name__", "up")})
+	f, err := store.match(t.Context(), everything("a"))
+	require.NoError(t, err)
+	defer store.release(f)
+
+	require.Panics(t, func() {
+		_ = f.searchMemory(t.Context(), 0, func(index.Doc, uint32, *seriestable.Record) bool { panic("a bug") })
+	})
+	assert.True(t, sh.mu.TryLock())
+	sh.mu.Unlock()
 }

@@ -146,15 +146,16 @@ func (f *finder) searchMemory(ctx context.Context, i int, visit func(doc index.D
 		}
 		f.refs = f.view.Refs(f.refs[:0], docs)
 		more := true
-		p.mu.RLock()
-		for j, ref := range f.refs {
-			if more && p.table.HasKey(ref.Slot, ref.Key) {
-				if rec := p.table.Get(ref.Slot); rec.Lifetime.Overlaps(during) {
-					p.tenant, more = rec.Tenant, visit(docs[j], ref.Slot, rec)
+		p.reading(func() {
+			for j, ref := range f.refs {
+				if more && p.table.HasKey(ref.Slot, ref.Key) {
+					if rec := p.table.Get(ref.Slot); rec.Lifetime.Overlaps(during) {
+						p.tenant = rec.Tenant
+						more = visit(docs[j], ref.Slot, rec)
+					}
 				}
 			}
-		}
-		p.mu.RUnlock()
+		})
 		if !more {
 			return ErrTooManySeries
 		}

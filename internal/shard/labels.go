@@ -147,13 +147,13 @@ func (l *lister) keepAlive(i int, series []index.Candidate) []index.Candidate {
 	during := seriestable.Between(p.minT, l.sel.MaxT)
 	alive := series[:0]
 	for some := range slices.Chunk(series, seriesPerLock) {
-		p.mu.RLock()
-		for _, c := range some {
-			if p.table.HasKey(c.Slot, c.Key) && p.table.Get(c.Slot).Lifetime.Overlaps(during) {
-				alive = append(alive, c)
+		p.reading(func() {
+			for _, c := range some {
+				if p.table.HasKey(c.Slot, c.Key) && p.table.Get(c.Slot).Lifetime.Overlaps(during) {
+					alive = append(alive, c)
+				}
 			}
-		}
-		p.mu.RUnlock()
+		})
 	}
 	return alive
 }

@@ -197,6 +197,14 @@ func (r *reader) readIncarnations(f *finder, l *incarnation, minT int64) error {
 	return nil
 }
 
+// reading runs a query's step under the shard's lock. A node survives a query that panics, so the
+// lock must be released then too, or the partition could never apply another entry.
+func (sh *Shard) reading(step func()) {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	step()
+}
+
 const allPeriods = math.MaxUint64
 
 // readHeads fills r.recent from the periods that are not sealed, up to the given one. It
@@ -204,19 +212,23 @@ const allPeriods = math.MaxUint64
 func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
 	r.streams = r.streams[:0]
 	r.ends = r.ends[:0]
-	sh.mu.RLock()
-	closed := sh.closed
-	files := sh.files[chunkFiles]
-	served := sh.served
-	if sh.table.HasKey(slot, key) {
+	var closed bool
+	var files []file
+	var served *history
+	sh.reading(func() {
+		closed = sh.closed
+		files = sh.files[chunkFiles]
+		served = sh.served
+		if !sh.table.HasKey(slot, key) {
+			return
+		}
 		for _, g := range sh.heads {
 			if g.period > served.Sealed && g.period <= lastPeriod {
 				r.streams = g.Stream(r.streams, slot)
 				r.ends = append(r.ends, streamEnd{len(r.streams), g.period})
 			}
 		}
-	}
-	sh.mu.RUnlock()
+	})
 	if closed {
 		return nil, nil, notOpen(sh.partition)
 	}
