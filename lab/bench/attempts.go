@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -73,7 +74,7 @@ func (t *attemptLog) explain(page pager.FalsePage, a *agents.Agents) finding {
 		sender := a.SenderOf(h)
 		j := deliveryHistory{acknowledged: time.UnixMilli(fleet.Forever / 2)}
 		for s := range h.Scrapes(page.From.UnixMilli()+1, page.To.UnixMilli()+1) {
-			j.follow(s, sender, t.attempts[sender])
+			j.follow(s, sender, t.attempts[sender], page.Heard)
 		}
 		if j.story != nil {
 			journeys = append(journeys, j)
@@ -98,7 +99,8 @@ func (t *attemptLog) explain(page pager.FalsePage, a *agents.Agents) finding {
 
 // follow adds one scrape. A node has had a sign of it if, within the lateness, the sender wrote
 // a request that carried it, or an earlier one that was still open or due to be sent again.
-func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt) {
+// The sign has lapsed if, when the page came, no request of the sender had left it for a retry horizon.
+func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts []attempt, paged time.Time) {
 	taken := time.UnixMilli(s.T)
 	var first, sign *attempt
 	for _, a := range attempts {
@@ -126,6 +128,8 @@ func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts
 	case first == nil && s.T < sender.Settled():
 		j.acknowledge(taken.Add(prompt))
 		j.seen, outcome = true, fmt.Sprintf("was acknowledged within %v", prompt)
+	case sign != nil && j.acknowledged.After(paged) && silence(attempts, paged) > retryHorizon:
+		outcome = fmt.Sprintf("was awaited, but its sender had then sent nothing for %.1f s, past the retry horizon", silence(attempts, paged).Seconds())
 	case sign != nil && sign.newest >= s.T:
 		j.seen, outcome = true, fmt.Sprintf("had been sent to node %d at %s", sign.Node, sign.Sent.Format(clockTime))
 	case sign != nil:
@@ -136,6 +140,17 @@ func (j *deliveryHistory) follow(s fleet.Scrape, sender *agents.Sender, attempts
 		outcome = fmt.Sprintf("was held in the sender for %.1f s, past the tenant's lateness", first.Sent.Sub(taken).Seconds())
 	}
 	j.story = append(j.story, fmt.Sprintf("%s (%s, %s): the point of %s %s", s.Host.Name, s.Host.Tenant.ID, sender.Style.Name, taken.Format(clockTime), outcome))
+}
+
+// silence returns for how long a sender had had no request at any node, at a given time.
+func silence(attempts []attempt, at time.Time) time.Duration {
+	least := time.Duration(math.MaxInt64)
+	for _, a := range attempts {
+		if !a.Sent.IsZero() && a.Sent.Before(at) {
+			least = min(least, at.Sub(a.Ended))
+		}
+	}
+	return least
 }
 
 func (j *deliveryHistory) acknowledge(at time.Time) {

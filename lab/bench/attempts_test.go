@@ -69,6 +69,22 @@ func TestAFalsePageIsTracedToWhoeverHeldItsPoints(t *testing.T) {
 	}
 }
 
+func TestASenderThatStaysAwayBeyondTheHorizonIsToBlame(t *testing.T) {
+	host := fleet.New(fleet.Config{Hosts: 3}).Hosts[0]
+	taken := time.UnixMilli(1_000_000)
+	scrape := fleet.Scrape{Host: host, T: taken.UnixMilli()}
+	for _, c := range []struct {
+		status int
+		silent time.Duration
+		seen   bool
+	}{{0, retryHorizon, true}, {0, retryHorizon + time.Second, false}, {http.StatusNoContent, time.Hour, true}} {
+		only := attempt{agents.Reply{Sent: taken, Ended: taken.Add(time.Second), Status: c.status}, scrape.T, scrape.T}
+		j := deliveryHistory{acknowledged: time.UnixMilli(fleet.Forever / 2)}
+		j.follow(scrape, &agents.Sender{}, []attempt{only}, only.Ended.Add(c.silent))
+		require.Equal(t, c.seen, j.seen, j.story)
+	}
+}
+
 func TestAFalsePageFailsTheRunWhoeverIsToBlame(t *testing.T) {
 	r := report{Pages: pager.Verdict{False: 1}, Findings: []finding{{Unseen: true}}}
 	require.ErrorContains(t, r.failure(), "1 false pages")
