@@ -46,6 +46,9 @@ type Request struct {
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
 	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
 	Seen func(context.Context)
+	// CancelIfGone, unless nil, is called before the outcome is reported. It ends the context if the sender has hung up,
+	// since that sender will back off and try again, even if its points are stored.
+	CancelIfGone func(context.Context)
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
@@ -118,6 +121,9 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	written, err := in.process(ctx, r)
+	if r.CancelIfGone != nil {
+		r.CancelIfGone(ctx)
+	}
 	err = r.report(ctx, in.postpone(err))
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been

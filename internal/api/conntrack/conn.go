@@ -174,6 +174,16 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 	return false
 }
 
+// hungUp reports whether the next read would find that the client has closed or reset the connection.
+func (c *conn) hungUp() (gone bool) {
+	_ = c.raw.Control(func(fd uintptr) { // If this end is closed, its request has been cancelled.
+		var next [1]byte
+		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK)
+		gone = (n == 0 && err == nil) || err == syscall.ECONNRESET
+	})
+	return gone
+}
+
 func (c *conn) caughtUp(round uint64) bool {
 	return c.seen.Load() || c.cleared.Load() >= round || c.readDone.Load()
 }

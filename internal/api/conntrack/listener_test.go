@@ -156,3 +156,27 @@ func BenchmarkCatchUpWith5000Connections(b *testing.B) {
 		in.CatchUp(b.Context())
 	}
 }
+
+// The handler leaves the body unread, so the server's own watch on the connection never starts.
+func TestAHandlerCanLearnAtOnceThatItsClientHasGone(t *testing.T) {
+	for name, linger := range map[string]int{"closed": -1, "reset": 0} {
+		t.Run(name, func(t *testing.T) {
+			in, requests := listen(t), make(chan context.Context)
+			serve(t, in, &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				requests <- r.Context()
+				<-t.Context().Done()
+			})})
+			c := send(t, in, request)
+			ctx := <-requests
+			CancelIfGone(ctx)
+			require.NoError(t, ctx.Err())
+
+			require.NoError(t, c.(*net.TCPConn).SetLinger(linger))
+			require.NoError(t, c.Close())
+			require.Eventually(t, func() bool {
+				CancelIfGone(ctx)
+				return ctx.Err() != nil
+			}, 10*time.Second, time.Millisecond)
+		})
+	}
+}

@@ -113,3 +113,11 @@ func MarkSeen(ctx context.Context) {
 		c.seen.Store(true)
 	}
 }
+
+// CancelIfGone ends the request whose context this is, if the kernel knows that its client has hung up. The server
+// finds that out too, but in another goroutine, which a node that is short of processor time may run much later.
+func CancelIfGone(ctx context.Context) {
+	if c, ok := ctx.Value(key{}).(*conn); ok && c.hungUp() {
+		(*c.cancel.Load())()
+	}
+}
