@@ -84,6 +84,8 @@ So there are far fewer mechanisms, but hardly fewer numbers.
 **Not done.** Applying, snapshots and compaction take no turns: dashboards must wait for applying in any case, and the others are bounded only by their numbers of workers. Rules that catch up are paced, but only a unit test shows it.
 Memory never makes a write wait now, so a tenant that is over its share of a pool gets 503 at once.
 
+What a backlog and a long overload then showed is in [a later page](backlogs-and-overload.md).
+
 ## Tests that were replaced
 
 | Was | Is, in `internal/scheduler` or `internal/budget` |

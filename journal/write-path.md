@@ -96,3 +96,5 @@ The stand-in's run was stopped while it waited for the last 7 pages after the fr
 Every run of a sixth of Harborlight that fell behind also paged falsely, from once to 4,022 times. We traced 1,000 pages in each of two runs. Writes took seconds, so all of the benchmark's 15,000 connections were in use, and over 1.6 million writes waited inside it, where no node can know of them.
 That explains 974 and 999 of the pages. The benchmark blames the cluster for the other 26 and 1. We read the stories of three of their hosts, and they were alike: the request had waited out its whole timeout for a connection, and was marked as written in the millisecond in which it was cancelled.
 That mark is set before the bytes are flushed, so probably nothing was sent. **We have not proved that.** A load balancer that queues requests without passing them on would do to real agents what the benchmark did. The report now says when the benchmark was a limit in this way.
+
+[Later runs](backlogs-and-overload.md#false-pages) traced such pages again, with a benchmark that knows when its bytes leave.
