@@ -67,7 +67,11 @@ func (c Cluster) do(ctx context.Context, method, path string, body []byte, heade
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	return nil, RefusalOf(resp)
+	refusal := RefusalOf(resp)
+	if refusal.Status == http.StatusUnauthorized && c.Token == "" {
+		return nil, fmt.Errorf("%w; give --token, or set TIDEMARK_TOKEN", refusal)
+	}
+	return nil, refusal
 }
 
 // Identify adds the headers that say who is calling.

@@ -79,6 +79,7 @@ func TestTheCommandLineShowsAndChangesACluster(t *testing.T) {
 func TestRuleFilesAreCheckedComparedAndApplied(t *testing.T) {
 	t.Parallel()
 	sh := shell{node: startGuarded(t, 1).Nodes[0], dir: t.TempDir()}
+	sh.run(t, "rules list", 1, "HTTP 401", "TIDEMARK_TOKEN")
 	token := sh.run(t, "token create --tenant a --scopes rules,read --token "+adminToken, 0)
 	sh.env = []string{"TIDEMARK_TOKEN=" + strings.TrimSpace(token)}
 	write := func(second string) {
