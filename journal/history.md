@@ -220,3 +220,10 @@ What the table does not show:
 - A block that is lost from the bucket is noticed within 30 days, but cannot be mended.
 - A read of a folder that hangs, as a dead network mount does, cannot be cancelled. Queries give up on it, but that replica cannot be closed until it returns.
 - A restore brings back neither metadata nor exemplars.
+
+## Level under churn
+
+In 14 simulated days in which every series was new each half hour, a million in all, with three days' retention, each day's
+peak of memory was 383 to 399 kB, and from the fourth day on that of the disk was 59 to 61 MB. That is two shards on their own, without the log:
+
+    go test ./internal/shard -run LevelOff -v -days 14 -hosts 40 -retention 72h

@@ -2,7 +2,7 @@
 
 **Problem.** Tidemark avoided false pages by stopping a whole tenant, or all of them, and ordinary events kept them stopped. One upload abandoned every 80 s stopped a tenant's pages
 for as long as we watched, though no rule read that agent. A node that crashed every minute made pages up to 535 s late, and a fault every 30 s up to 1,265 s.
-Yet an alert about one host needs only that host's points, and a shard can see whether it has them. Read [the first design](late-data.md) before this page. [On call](../docs/on-call.md#the-rules) has the rules as they now stand.
+Yet an alert about one host needs only that host's points, and a shard can see whether it has them. Read [the first design](late-data.md) before this page. [On call](../docs/on-call.md#how-the-waiting-works) has the rules as they now stand.
 
 **What won.** A partition remembers *troubles*: spans of time whose points may have been turned away. The tenant's watermark still stops at the oldest, and every group is still evaluated behind it, in order.
 But while it is held, an *early pass* runs ahead. Its queries carry the troubles to the shards, which look at the timestamps of each selected series and name those that lack a point in one.

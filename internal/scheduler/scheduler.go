@@ -13,7 +13,7 @@
 // signal, the pressure: the fraction of the time that runnable work has to wait for a processor (machine.go). The
 // pressure paces a tenant that uses far more than usual (usage.go), and bounds the writes under way (writes.go).
 //
-// The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/limits.md says what users can rely on.
+// The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/sharing.md says what users can rely on.
 package scheduler
 
 import (

@@ -18,7 +18,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// docs/guarantees.md describes each kind.
+// docs/verifying.md describes each kind.
 const (
 	Kill         Kind = "kill"
 	KillMajority Kind = "kill-majority"
