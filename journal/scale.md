@@ -5,7 +5,7 @@ We wanted to know what gives way first.
 
 **How it was measured.** First on one shared 32-core machine, each node a process. Then on 8, and later 16, virtual machines of 8 cores with their own disks. We had asked for 56 and could not get them.
 Those machines are noisy. Their traffic passes through a tunnel that has one thread, and their host took up to half, or more, of a machine's processor time, which Linux reports as *steal*.
-**Each figure is from one run.** Processor times can be compared; latencies only roughly. [Capacity](../docs/capacity.md) has the figures to size a cluster by.
+**Each figure is from one run.** Processor times can be compared; latencies only roughly. [The tables](#the-tables) are at the end. A later page goes on to [Harborlight's own size](harborlight.md).
 
 | Size | The first bottleneck |
 |---|---|
@@ -23,7 +23,7 @@ There is one for every three nodes, on the machines' spare cores:
     tidemark bench --url ... --receiver ... --part 3/16 --scale 0.25 --qps 12.5 --warmup 35s --duration 90s \
         --scenario ingest=2.5e6 --scenario-duration 40s --recovery 1s
 
-So each node has 25,000 points a second, and is then offered 860,000. [Capacity](../docs/capacity.md#6-to-48-nodes) has all four sizes. The first run of 48, three to a machine, missed:
+So each node has 25,000 points a second, and is then offered 860,000. [A table below](#figures-for-6-to-48-nodes) has all four sizes. The first run of 48, three to a machine, missed:
 
 | 48 nodes | Rounds a second on a leader | Steady: µs a point | Dashboard p99, ms | Write p50, ms | Offered too much: points a second and node | Of the 676,000 of six (32345e7) |
 |---|---|---|---|---|---|---|
@@ -146,7 +146,7 @@ and the catalog's polls last longer. The catalog's nodes went from 4.5 to 6.4% o
 Its 4,000 connections from the benchmark filled up, and further writes queued *inside the benchmark*, for up to 23 s: the intake timed 1,108 requests at over 10 s in the whole run, while the agents gave up on 36,931 in that phase. Its heartbeats went on, as it had read all that reached it.
 We inferred that the pages were for points which had reached no node, and which [no watermark can cover](../docs/on-call.md). That run had not recorded enough to show it; [a later one did](#tracing-the-false-pages).
 
-The second run (7ad93e4) had the same flags but for a faster fill, the later fixes, and 15 machines where the first had seven. The machines probably did more than the fixes. It passed, with a steady p99 of 123 ms; [capacity](../docs/capacity.md#a-thousand-nodes) has its table.
+The second run (7ad93e4) had the same flags but for a faster fill, the later fixes, and 15 machines where the first had seven. The machines probably did more than the fixes. It passed, with a steady p99 of 123 ms; its table is [below](#figures-for-a-thousand-nodes).
 
 ### Tracing the false pages
 
@@ -221,3 +221,92 @@ On six separate machines, with all 5 million series and 50 queries a second, not
 
 On the one machine, under the whole stand-in, dashboard p99 was 60 and 57 ms meanwhile. But an earlier run, while the machine was full of other work, had **2,200 ms** as the node was added, and we did not find the cause.
 It did not come back on separate machines, with an hour of history: 64 ms as a seventh node joined, and 73 ms as one was lost. We now take it for the other work.
+
+## The tables
+
+These are of earlier commits than [Capacity](../docs/capacity.md) now describes, and each figure is from one run; where there are two, both are given. *One machine* is a shared 32-core virtual machine.
+Cores are those of Tidemark's processes alone. The *stand-in* is 1,000 tenants, 5 million series, 300,000 points a second in 5,000 requests, 15,000 rules and 50 dashboard queries a second.
+
+### Six nodes on one machine
+
+| Load | Cores | Memory, GiB | Dashboard p99, ms |
+|---|---|---|---|
+| The stand-in | 5.5 | 5.8 | 41, 50 |
+| The same with 400,000 rules, on a build and host that took 6.6 cores without them | 12.8 | 11.7 | 55 |
+| 30,000 tenants, 400,000 rules, 3 million series, 20 queries a second | 8.9, 7.5 | 13.0, 16.6 | 62, 109 |
+
+Those rows are from before [one target's series shared two partitions](write-path.md). Since then, one short run each of 49347fa, with two minutes of history and panels of two minutes, which flatters the dashboards:
+
+| Load | Cores | Memory, GiB | Dashboard p99, ms | Write p99, ms |
+|---|---|---|---|---|
+| The stand-in | 4.5 | 6.0 | 44 | 74 |
+| A sixth of Harborlight on 16 cores: 25 million series, 1.5 million points a second, 75,000 rules, 50 queries a second | 13.7 | 18.8 | 111 | 189 |
+
+In the second, the panel of 500,000 series took 5.5 s at the median. On 10 cores the same load was too much: 1.1 million points a second were stored, and the benchmark, which ran out of connections, [saw false pages](write-path.md#false-pages-when-overloaded).
+
+### Figures for 6 to 48 nodes
+
+Each node has two cores and all roles. For every three nodes there are 250 tenants, 1.25 million series with an hour of history, 75,000 points a second, 3,750 rules and 12.5 queries a second, so 48 carry four times the stand-in.
+Then, for 40 s, each node is offered 860,000 points a second. **Only 6 and 12 had a machine for each node.**
+
+| Nodes | Machines | Commit | Dashboard p99, ms | Write p50, ms | Processor µs a point | Offered too much: points a second and node | µs a point |
+|---|---|---|---|---|---|---|---|
+| 6 | 6 | 32345e7 | 56 to 58 | 99 | 24 | 676,000 | 2.5 |
+| 6 | 6 | 7ad93e4 | 38 to 49 | 86 | 25 | 801,000 | 2.2 |
+| 6 | 2 | 7ad93e4 | 37 to 47 | 89 | 19 | 658,000 | 2.6 |
+| 12 | 12 | 7ad93e4 | 35 to 40 | 138 | 29 | 714,000 | 2.4 |
+| 24 | 8 | 7ad93e4 | 52 to 63 | 167 | 31 | 594,000 | 2.5 |
+| 45 | 15 | 7ad93e4 | 75 to 146 | 265 | 27 | 527,000 | 2.7 |
+| 48 | 16 | dd78c46 | 109 to 202 | 272 | 27 | 505,000 | 2.7 |
+
+Each three nodes have a benchmark of their own, and the p99 is the range over those. On 48 nodes, 0.2% of all queries took over 200 ms. The steady cost of a point includes the rules and the queries.
+
+**A node of 48 took 63 to 77% of what a node of six did, which misses the aim of 80%.** Forty-eight machines were not to be had, so how they would do is not known. The twelve nodes were probably taking turns, by a miscount that has since been fixed.
+While too much is offered, dashboard p99 is 370 to 860 ms at every size. From 24 nodes on, some windows at the start of the steady phase were up to a minute late, after [trouble as the agents began](#6-to-48-nodes).
+
+### Figures for 30,000 tenants
+
+Six machines, with the stand-in's series, points and queries, and 3 minutes of history. The rules loaded in 35 s, and the catalog is a file of 117 MB on each node, nearly all of it their text.
+
+| | Cores | Memory, GiB | Dashboard p99, ms | Heartbeats and holds sent, KB a second | Logged |
+|---|---|---|---|---|---|
+| All is well | 8.8 | 14 | 36 | 4 | 7 |
+| Every tenant is limited to a point a second for 60 s, and two thirds of all writes are refused | 7.7 | 15 | 44 | 610 at most | 1,220 at most |
+
+Those are for the whole cluster. No page was false or missed.
+
+### Figures for a node lost, or added
+
+Six machines with four cores for each node, under the stand-in with an hour of history. Dashboard p99 was 53 ms before. A node held only 0.9 GiB, so the times say little about a full disk.
+
+| | Until all replicas are in place | Dashboard p99 meanwhile, ms | Write p99, ms |
+|---|---|---|---|
+| A seventh joins | 18 s | 64 | 173 |
+| Then one is killed for good | 6 s from when it is given up, which `--dead-after` sets | 73 | 892 |
+
+No answer was marked. The lost node was an intake, so alerts [waited for its senders](../docs/on-call.md), for up to 133 s.
+
+### Backup and restore
+
+On two cores for everything, with 300,000 series and 66 million points. A backup of three nodes under load took 9 s, and is 131 MB. Restoring it onto two nodes took 25 s, and [they then agreed](backups.md#how-long-it-takes).
+A restore takes time by the point: the command needs a core for each 3.6 million a second, and the cluster as much as for any backfill.
+
+### Figures for a thousand nodes
+
+512 partitions, so that a node holds one or two replicas; 21 to 80 nodes on each of 15 machines; three intakes, which also take the dashboards. They form a cluster in 12 s.
+Idle, the median node uses 0.7 to 1.5% of a core, by its machine, and none but the intakes over 4%. **The intakes use 4.7 to 6.2%.**
+
+Under the whole stand-in, with an hour of history:
+
+| 90 s each | Cores | Dashboard p50 / p99, ms | Write p99, ms | |
+|---|---|---|---|---|
+| All is well | 25 | 19 / 123 | 655 | The nodes' memory came to 88 GiB. |
+| One partition stops | 25 | 16 / not counted | 8,040, the refusals | The 505 answers of 4,597 that needed it were marked, and 2 others took over 200 ms. Its tenants' alerts waited. |
+| A node that leads is frozen | 23 | 13 / 89 | 558 | No answer was marked, and no write refused. |
+| A tenant tries to mint 3 million series in a minute | 23 | 13 / 79 | 548 | 370,000 were admitted. Tenants that share its partitions had a p99 of 104 ms. |
+
+No answer of 23,840 was wrong, and of 87 pages none was missed and none false.
+
+**On seven machines the same run failed.** Their host was taking a fifth of their time. Dashboard p99 was 821 ms, one intake fell behind, and 20 pages were false.
+A second such run gave 14, and [traced each](#tracing-the-false-pages) to writes that had timed out in the benchmark's own queue without reaching a node. With that queue mended, a third run had none false, missed or wrong,
+but pages were up to 11 minutes late, and the benchmark still ran short of connections. In both, about half of one intake's machine was taken away on purpose.
