@@ -1,7 +1,7 @@
 # Harborlight on 96 cores
 
 **Problem.** The aim was all of Harborlight on 96 cores and 256 GiB, for 30 minutes, with dashboards under 200 ms at p99 while a machine dies and returns.
-The most that this code had been given was a sixth of it. **Half of it holds. Two thirds takes the writes but not the dashboards, and all of it does not take the writes.**
+The most that this code had been given was a sixth of it. **Half of it holds, except for the dashboards' p99 while the machine is dead. Two thirds takes the writes but not the dashboards, and all of it does not take the writes.**
 [Capacity](../docs/capacity.md#harborlight) has the figures of the run that held.
 
 **How it was measured.** Twelve virtual machines of 8 cores ran one node each, with `--memory 21GiB`. Five or seven more ran the benchmark. For half, each of five ran:
@@ -25,7 +25,7 @@ The host took over 3 cores of some machines. We replaced one such server after t
 | Half, for 100 s | 31c34a1 | 6 min | 40 | 798, and 112 to 127 | The largest tenant's panels waited for seconds on machines that were half idle. |
 | All | 3ea6bd1 | 4 min | 56 | not reached | The agents never caught up. |
 | Two thirds, for 6 min | dce029a | 23 min | 52 | timeouts, and 219 to 425 | It had not recovered two minutes after a machine's return. |
-| Half, for 30 min | e414256, with 9175e45 | 35 to 65 min | FINAL |
+| Half, for 30 min | e414256, with 9175e45 | 35 to 65 min | 38 | 107, and 61 to 68 | With a machine dead, 1,311, and 218 to 269. |
 
 No run gave a wrong answer or a false page.
 
@@ -50,9 +50,19 @@ With one machine dead, the other tenants' p99 went to about 700 ms, and after it
 - Every tenant is held while an intake is lost, so all rules are evaluated [early](../docs/rules.md#while-a-tenant-is-held). That takes one query for each rule, where a group's own window takes about one for ten. Each node ran 240 such queries a second, against 70 before, and reached a third of its rules.
 - The node that returned was ready in 19 s, and refused a third of its writes for the next 50. They took half a second because of other nodes, and its window of writes allowed for a quarter. The refusals prolonged the holds. A node that has just started now has a wider window.
 - The host took 3 cores of another machine. That node's tunnel and its queue of writes both filled.
-- A node that is short of processor time hands its partitions to others, and takes them back five seconds after it has caught its breath. While the rules were loading, the cluster changed leaders 30 times a second. In the long run at half it did so SHED.
+- A node that is short of processor time hands its partitions to others, and takes them back five seconds after it has caught its breath. While the rules were loading, the cluster changed leaders 30 times a second. In the long run at half, no node did that in the 20 healthy minutes.
 
 Once, with no fault, some of the writes stood still for over 5 s. Most were the largest tenant's, so it was probably one of its partitions. We did not find the cause.
+
+## What is left at half
+
+**While the machine was dead, 3.2% of the queries took over 200 ms.** For the first minute, while alerts waited for its senders, p99 was 140 to 180 ms, and 205 to 260 for the largest tenant. Then the hold ended, and the rules caught up at four or five times their usual rate.
+For 45 s the cluster used 50 cores, and the largest tenant's p99 reached 2.8 s. 27 answers were marked incomplete then; those that the report lists came within one second. We were taking profiles of all nodes at the time, which may have added to it.
+
+The balancer moved its first replica 20 minutes after the series came. The nodes had from 15 to 27 million series until then, and from 15 to 25 at the end. The fullest filled 21 of its 24 GiB of disk.
+As the agents began, before the measuring, some hundreds of thousands of writes waited for one of the benchmark's connections. None did afterwards.
+
+In the healthy cluster, HTTP and the intake took 24% of the processor time, reading for queries and rules 21%, applying 11%, snapshots 9%, Go's scheduler 7%, and Raft's loop and log 7%.
 
 ## What the runs changed
 
