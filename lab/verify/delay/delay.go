@@ -84,7 +84,7 @@ func TargetOf(scenario string) Target {
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P99: 20 * s}}
 	case "abandoned-uploads", "abandoned-opaque-uploads":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {P50: 20 * s, Max: 110 * s}}
-	case "abandoning-sender", "bodiless-sender", "lagging-sender", "series-limit":
+	case "abandoning-sender", "bodiless-sender", "unknown-sender", "lagging-sender", "series-limit":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {Max: 110 * s}}
 	case "quick-restart", "short-pause":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 30 * s, Max: 110 * s}}

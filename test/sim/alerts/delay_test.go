@@ -42,7 +42,7 @@ func scenarios() []scenario {
 		}},
 		{name: "abandoning-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) { t.agents[1].abandonsUntil = end }},
 		{name: "bodiless-sender", lasts: 20 * minute, confined: true, forwardedFor: true, begin: abandonBodies},
-		// Nothing tells this sender's series from those of a host that died at the same moment, so its pages have no target.
+		// Nothing tells this sender's series from those of a host that died at the same moment, so it is known to miss its target.
 		{name: "unknown-sender", lasts: 20 * minute, confined: true, begin: abandonBodies},
 		{name: "lagging-sender", lasts: 20 * minute, confined: true, begin: func(_ *world, t *team, end time.Duration) {
 			t.agents[slices.IndexFunc(t.agents, func(a *agent) bool { return a.every == 2*sec })].lagUntil(end)
@@ -147,18 +147,12 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 	delays := map[delay.Class][]time.Duration{}
 	for _, t := range w.teams {
 		for _, a := range t.truths {
-			var blockedUntil time.Duration
 			for _, spell := range a.spells(w.clock()) {
 				window := w.when(spell.start)
 				if window < begin-delay.Before || window > end+delay.After {
 					continue
 				}
 				class := a.class(spell.start)
-				// An alert's pages go out one after another, so a blocked one also holds up those that are due before it is resolved.
-				if class == delay.Blocked || window+t.widest.Settings.Lateness() < blockedUntil {
-					class = delay.Blocked
-					blockedUntil = w.pager.resolved[page{a.alertOn, spell.start}]
-				}
 				if s.confined && t != large {
 					class = delay.Arrived
 				}
