@@ -26,7 +26,7 @@ The cursor has to guess the interval from points as they come, in any order, and
 A better cursor could be built, but it would still be paid for in good health, by every series.
 
 One byte is stored after all, in the record's padding: how late the series' recent points were. The troubles that a query carries are a moment older than its read, and a sender with a backlog moves on in that moment.
-Without the byte, the simulation paged falsely.
+Without the byte, the simulation paged falsely. Twelve bits for [the series' sender](#whose-silence-is-it) came later. They fit in the padding too, so the record still has 48 bytes.
 
 **In cores** it costs nothing in good health, since no early pass runs. On one node with a tenth of the stand-in, on a shared machine, the process took 0.35 to 0.38 cores.
 With a stuck sender in every one of its 100 tenants it took 0.34 to 0.43 over six minutes, with no false or missed page of 80. The group's own windows are evaluated later, so each held window is paid for twice.
@@ -44,35 +44,50 @@ No shard can say that they are missing, so they decide how long `absent` and wid
 - When one sender fails, they are awaited for one retry horizon. After that only the series that a refused request named are. This gives up a little safety, which [the guarantees](../docs/guarantees.md) list.
 - When the failed request is seen to be stored, through any intake, its trouble ends at once. With one upload abandoned every 7.5 s, that took the median of doubtful pages from 100.5 s to 17.7 in the simulation.
   A request is known again by its first point, so the part of an upload that did arrive is decoded. If that has no whole point, the trouble runs its horizon.
-  On real processes, whose senders cut small bodies in half, the median was still 100 s, which misses the target of 20.
+  On real processes, whose senders cut small bodies in half, the median was still 100 s. So an upload is now also known by the hash of its first half, if that names a host.
+  A stored request that begins alike may be another of the same sender's, so it does not end the trouble. But it says whose the trouble is, and that is enough to let everyone else go.
 
-## Delays in the simulation
+## Whose silence is it?
 
-Seconds from a window's end to Alertmanager, as median / p99 / worst, over three seeds at bf8ab0f. Good health gives 16.6. [The classes and targets](../docs/guarantees.md#how-late-a-page-may-be) are in the guarantees,
-and [the figures from real processes](measuring-page-delay.md), some of which are worse, have their own page.
+A stuck sender's points stop at some moment, and at first nothing said which series were that sender's. A host that died at about that moment looked just like it, so its alerts, and its service's,
+waited for as long as the sender kept trying: up to 1,260 s on real processes. In the simulation, where a host dies every few seconds, even alerts whose own series had arrived took 648 s at p99.
 
-| Fault | Worst before, from the breach | Own series arrived | Doubtful |
-|---|---|---|---|
-| One upload in 10,000 abandoned | not run | 16.7 / 18.2 / 18 | 17.6 / 29.2 / 30 |
-| A node restarts in 5 s | 121 | 16.3 / 18.3 / 18 | 17.6 / 107.1 / 108 |
-| A node pauses for 6 s | 121 | 16.4 / 18.2 / 18 | 17.6 / 107.2 / 108 |
-| A node crashes every minute | 535 | 16.3 / 20.2 / 31 | 17.7 / 107.5 / 112 |
-| A node and a third of the hosts are lost | 727 | 16.6 / 17.7 / 97 | 16.6 / 101.4 / 107 |
-| A link is cut | until it ends | 16.8 / 17.9 / 18 | 16.7 / 17.9 / 20 |
-| A fault every 30 s | 1,265 | 16.5 / 28.9 / 277 | 72.3 / 292.3 / 302 |
-| One sender at half speed | until it ends | 16.6 / 19.2 / 108 | 106.1 / 108.3 / **355** |
-| One sender over `max_series` | until it ends | 16.4 / 18.2 / 850 | 106.2 / 749.5 / **1,214** |
-| One sender abandons every upload | until it ends | 16.6 / **385** / 1,015 | 106.2 / 1,219 / **1,303** |
+Now a series remembers a hash of its sender's address, and whether its target has always come alone. A trouble remembers the same of its request. [The rules](../docs/rules.md#whose-trouble-it-is) have the table.
 
-**The bold figures miss their targets,** and we kept the misses. A stuck sender's points stop at some moment, and nothing says which series are that sender's. So a host that died, or had a hole, at about that moment
-looks just like it. All its alerts, and its service's, wait for as long as the sender keeps trying. Later windows could be judged without the hole, but if it were then filled, a page before them would be out of order.
-The simulation has a host die every few seconds, so it always finds some. A new pod also waits one horizon while troubles go on, since its interval is not known yet.
+| What could tell senders apart | Verdict |
+|---|---|
+| The connection's address | It is a load balancer's, and there may be several. Not used. |
+| `X-Forwarded-For` | Used. A series that has come from two addresses fits any, and so does a request that is retried from another. |
+| The request's one target | Used only against series that also come alone and are not scraped. A Prometheus with few targets sends each alone, though it carries them all. |
+
+The last row gives up some safety. A relay that never batches looks like many senders, and if it is stuck for over a horizon its other hosts page. `X-Forwarded-For` closes that gap.
+We took that risk because otherwise a host that dies at the wrong moment goes unpaged for 20 minutes wherever the header is missing. The worst doubtful page beside an abandoning sender fell from 1,213 s to 106.
+[The measurements](measuring-page-delay.md) have the rest, and the cases that still miss.
+
+## Pages that were late only once the hold had ended
+
+With senders told apart, pages were on time for all 20 minutes of a hold, and then took up to 155 s. Early passes had stopped with the hold, and each group had 80 old windows to evaluate before any new one.
+Now a group that is over three minutes behind its early passes still runs one for each new window. Shorter holds are left alone, since there it would only add to the rush.
+The same seed then gave 17 s at worst for arrived series, where it had given 149. That flatters the change, since the groups also caught up much sooner in the second run. `internal/ruler/testdata/catching-up` shows it alone.
+
+Our first version asked for a fresh outlook whenever the tenant's earliest job was far behind. A tenant with one group has no such job while that group runs, so nothing was asked. It also made 4 of 40 seeds of the simulation unrepeatable.
+
+## The last seconds
+
+Two runs of the simulation missed a limit by a second or two, and the system was changed for each.
+
+- A group had not caught up 120 s after a refusal, of which 7.5 had gone to rounding its hold. Finer steps for all made the heartbeats of 3,000 refused tenants larger than their test allows, and so did finer steps at first. Now they are finer while an intake refuses 100 tenants or fewer.
+- A doubtful page took 110.4 s. We suspected the rounding of a sender's failure, and then a series that waited from before its trouble began. Both were mended, and neither was the cause. An early pass that was meant to run every 3 s ran every 4, since the clock ticks once a second.
 
 ## What went wrong
 
 Each of these was a false page or a false resolution in a test, unless it says otherwise.
 
 - **An irregular series seemed whole.** Taking the shortest interval as the rule passed over a missing point in 24 of 10,000 trials. Now most intervals must agree, or every stretch counts as a gap.
+- **A young irregular series still did.** Four runs of `verify`, with two seeds, had an early watermark for a host whose first six intervals happened to be alike. No page was false. Intervals had to agree within a half, and now must within a sixtieth for each one seen, up to a third.
+  In 30,000 trials with the jitter of those hosts, the next point came sooner than expected for 904, 254 and 16 in 10,000 series of 4, 7 and 20 points. Now it does for 181, 12 and 2. A fixed quarter gave 653, 87 and 0.
+  The price is that a series with a jitter of a fifth usually waits like an irregular one until it has a dozen points.
+- **A loss that followed a stall let an earlier loss expire.** In one of 2,500 seeds (22480), a partition stood still for 20 s, and the node that had refused its writes meanwhile crashed before it could report them. Such a loss now counts as an outage.
 - **A shortcut hid a newcomer.** To save work, a full replay skipped rules whose doubts had not changed. A series that had been refused for the limit was in nobody's doubts. The shortcut is gone.
 - **We dropped the trouble of an old backlog,** thinking that the late byte covered it. A sender whose answer was lost backed off for longer than the byte lasted.
 - **A host that was down, came back and got stuck** had stopped before its trouble began, and was given up. Now series that stopped up to a horizon earlier are awaited too, and more aggregates wait.
@@ -80,7 +95,8 @@ Each of these was a false page or a false resolution in a test, unless it says o
 - **Regular expressions were not compiled** on the way to judging series. The simulation does not use that path, and no test of it had one. On real processes such queries took 10 s while their tenant was held. No page was false.
 - **Merged troubles lost their hosts.** After 64 refused requests, one pattern matched every host, and alerts that aggregate by host were late. Keeping hosts apart took the p99 of arrived series from 218 s to 18.
 - **Young series looked tied to one node.** After eight random sends, 16% have not changed intakes often enough to count as behind a load balancer, and a few dead ones held 7 of 12 tenants for 11.5 minutes.
-  Where most of a tenant's series do change, one recent change now suffices. Series that end when they are younger still can hold a small tenant for 10 minutes. 11 of 300 mixed runs fail for such a roll call, with no false page.
+  Where most of a tenant's series do change, one recent change now suffices. Series that end when they are younger still can hold a small tenant for 10 minutes. 11 of 300 mixed runs failed for such a roll call, with no false page.
+  Now a new series starts out as if it had changed intakes once, and a node that has been removed is nobody's second address.
 - **Holds as protobuf messages** took a tenth of an overloaded cluster's processor time. By hand, a crowded tick decodes in 0.23 ms and not 1.23 (d03d727 has the loser).
 
 ## A wiped node was not treated as a restarted one
@@ -101,8 +117,10 @@ within a horizon, keeps the first loss's hold even for tenants behind a load bal
 The last three scenarios of `internal/watermark/testdata/scenarios/roll-call` had watermarks that were 141, 91 and 40 s early before the change.
 With it (f89f29e), seeds 1 to 3,000 of `TestSimulation` all pass.
 
+Reopening has since gone (9d3c81a). A series remembers its intake by address, and a node's next loss simply keeps its last from expiring. In the same scenarios no watermark is higher than it was.
+
 ## Did it get simpler?
 
 To explain, yes: 17 rows on the page for people on call became five rules. Gone are the pins and their merging, the chain of refusals and most of the signs of a load balancer.
-The code did not shrink. The memory of slow senders, backlog holds, the freeze and reopened rolls were meant to go too, and stayed, because the tenant's watermark still needs them.
-Package `watermark` grew from 1,581 lines to 2,333, and the ruler from 3,942 to 5,460, some of that for other reasons.
+Reopened rolls went later. The code did not shrink. The memory of slow senders, backlog holds and the freeze were meant to go too, and stayed, because the tenant's watermark still needs them.
+Package `watermark` grew from 1,581 lines to about 2,570, and the ruler from 3,942 to over 5,400, some of that for other reasons.

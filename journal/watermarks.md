@@ -172,7 +172,7 @@ Running out of descriptors did worse than that. It stopped the node at the log's
 | The same with no leaders | under 100 B | none |
 
 (`TestHealthyBeatsAreNearlyEmpty`, and `TestLastingRefusalsStaySmall -refused 30000`, after the first wave, which carries each refusal's text.) A healthy entry says only "everyone on roster version 7 has reached this time". Refusals are rounded up to a twelfth of the horizon, on a phase
-that depends on the tenant, so all intakes send the same hold, the leader logs one, and a lasting refusal is renewed every 7.5 s. That adds under 4 s to a hold on average. The short entry had one bug: with one slow clock it made all intakes look slow, so the cause named the wrong nodes. Beats are now written out when they are not abreast.
+that depends on the tenant, so all intakes send the same hold, the leader logs one, and a lasting refusal is renewed every 7.5 s. That adds under 4 s to a hold on average, and [less now](series-watermarks.md#the-last-seconds) while few tenants are refused. The short entry had one bug: with one slow clock it made all intakes look slow, so the cause named the wrong nodes. Beats are now written out when they are not abreast.
 
 ## Not found
 
