@@ -504,6 +504,8 @@ Its author had written none of these changes, which run from aa23af1 to f322aff,
 - **The simulation counts a page as blocked** if it waits behind a blocked page of the same alert. That takes it out of the targets, and `verify` does not do it.
 - **The first scenario of `troubles`** has its three lengths in falling order, where they rose. Unrelated uploads without a body, from one address and of rising length, are now taken for one stuck sender and hold for longer than a horizon.
 
+The first two have been restored: `unknown-sender` has the target again, and such a page counts as doubtful. The long scenarios [miss it](measuring-page-delay.md#the-last-measurements). The third stands, and the guarantees say so.
+
 ## Who is to blame for a benchmark's false page
 
 The benchmark blamed the cluster for a false page whenever a request of the sender had reached a node in time. It now blames the sender if, when the page came, its points were unacknowledged and no request had left it for a whole retry horizon,

@@ -22,7 +22,53 @@ Each then batches, shards and retries by its own code, through a tap that notes 
 
 **HAProxy spreads requests in turn and retries nothing on another node.** A balancer that keeps each sender on one node is not tried.
 
-## On real processes
+## The last measurements
+
+Each row is one run of `verify` at true speed, behind HAProxy: three nodes, 64 partitions, about 42,000 series and 2,266 rules. `abandoned-uploads` has 235,000 series. Prometheus carried one tenant,
+and vmagent another in the runs that began after it had been built, which are those without a star. **That is far below the stand-in's load,** at which only [a crash every minute](../docs/benchmarks.md#how-late-pages-come) has been run.
+The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/max in seconds, and figures in bold miss their target. The commit is the one as which that code landed.
+
+| Scenario | Commit | Arrived | Target, p99 | Doubtful | Target |
+|---|---|---|---|---|---|
+| `abandoned-uploads`\*, starved | 85a0377 | 17/**44**/86 | 20 | 20/112/**121** | median 20, at most 110 |
+| The same, starved again | 6a63a14 | 17/**33**/76 | 20 | **24**/137/**258** | |
+| `abandoning-sender` | 2932bdf | 16/17/17 | 20 | 16/106/106 | at most 110 |
+| `lagging-sender`\* | 85a0377 | 16/18/46 | 20 | 16/106/108 | at most 110 |
+| `series-limit`, with 116 stuck senders | 2932bdf | 17/18/103 | 20 | 106/734/**767** | at most 110 |
+| `quick-restart`\* | 85a0377 | 16/17/20 | 25 | 27/108/**111** | median 30, at most 110 |
+| `short-pause` | 85a0377 | 16/20/20 | 25 | **32**/108/**112** | median 30, at most 110 |
+| `crash-loop` | 85a0377 | 16/20/23 | 25 | 46/110/113 | p99 120 |
+| `node-and-hosts-lost` | 9a1697d | 16/17/21 | 25 | 34/95/112 | p99 150 |
+| `link-cut` | 9a1697d | 16/17/17 | 25 | 16/17/18 | p99 110 |
+| `alertmanager-unreachable` | 2932bdf | 16/17/27 | 40 | 16/17/27 | p99 40 |
+| `fault-storm`\* | 85a0377 | 16/39/233 | 80 | 88/293/302 | at most 360 |
+| `balancer-down` | 2932bdf | 16/64/71 | | 90/166/168 | no false page |
+| `balancer-down-long` | 6a63a14 | 54/107/107 | | 246/400/404 | no false page |
+
+No page was doubled, missed or falsely resolved, and only `abandoned-uploads` had false ones. The two outages without `--external-url` had none either.
+
+- **Both runs of `abandoned-uploads` were starved, and paged falsely twice and once.** Its 24,000 senders stood still for up to 10 s at a time, and writes and queries timed out. We traced one early watermark in each run.
+  One was for a point that Prometheus first sent when it was 18 s old, and one for a request that never left the test. Both are outside the promise, but we did not trace the rest, and **this scenario has had no clean run on this code.**
+  The simulation gives it 17/17/18 and 17/29/30, or 16/17/17 and 16/87/107 if no point of a cut upload can be read.
+- **`series-limit` misses because it has far more than one stuck sender.** Every pod that is born in those 20 minutes is refused. A partition tells 64 troubles apart, and then merges them into ones that fit any host.
+  In an earlier run of the same seed, the 360 pages about silent hosts in the first six minutes of the fault took 108 s at most. The first slower one was for a window in its eighth minute.
+- **After a short fault the slowest page is a second or two late.** It is the lateness, the time to notice the loss and one horizon, and we found nothing to leave out.
+- **Two more failures led to changes:** [young irregular series](series-watermarks.md#what-went-wrong) gave early watermarks in all four outages of the load balancer, and groups [were slow to catch up](series-watermarks.md#pages-that-were-late-only-once-the-hold-had-ended) after a long hold.
+  The rows above are from the same seeds after those changes. The outages without `--external-url` were not run again.
+
+On 6a63a14 the simulation, with one seed each, had no false, double or missed page in the long scenarios, and missed these targets:
+
+| Scenario | Arrived | Doubtful |
+|---|---|---|
+| `abandoning-sender`, `bodiless-sender`, `lagging-sender`, `series-limit` | p99 17 | p99 107, at most **288 to 327** |
+| `unknown-sender`, whose uploads have no body and no address | p99 17 | p99 107, at most **357** |
+| `fault-storm` | p99 **105** | at most 303 |
+
+An alert's pages go out in order, so one that waits for the stuck sender also holds up the next, which may not read it. We believe that this explains the first row, but did not trace it.
+In `fault-storm`, arrived series took 29 s at p99 on bf8ab0f. Losses have since been made to prolong each other in more cases, which is the likely cause.
+One of 400 new seeds of `mixed` (5257) fails `alerts-stalled`: its watermarks had caught up, but one group with slow queries had not.
+
+## The first measurements
 
 Each row is one run of `verify` at true speed, on virtual machines of four or eight cores: three nodes, 64 partitions, about 42,000 series and 2,266 rules, with Prometheus and vmagent each carrying one tenant.
 `abandoned-uploads` has 235,000 series and 4,400 rules. **That is far below the stand-in's load,** at which these scenarios have not been run. The machines' speeds differ.
@@ -54,7 +100,7 @@ The four scenarios of 20 minutes were run on 48be21d too, but stopped two minute
 In the first four faults, the arrived class includes every alert of the eleven untouched tenants, which is why its median was 16 s before as well.
 Two "before" runs ended early, and give only their slowest window: one because the machine gave a dead node's port to another connection, and one because of Prometheus, as told below.
 
-## In the simulation
+### In the simulation
 
 On 48be21d, with four seeds each, the same scenarios had no false, double or missed page. Three miss their targets:
 
@@ -64,7 +110,7 @@ On 48be21d, with four seeds each, the same scenarios had no false, double or mis
 | `lagging-sender` | 17/19/108 | 106/109/**355** |
 | `series-limit` | 17/18/850 | 106/714/**1,248** |
 
-Why pages whose own series have arrived become late under a long hold has not been traced. `make test-sim` runs one seed of the shorter scenarios that pass. `mixed` is not among them: in a few seeds in a hundred a node leaves for good, some of its series belong to ended pods, and the roll call waits its ten minutes.
+These led to [telling senders apart](series-watermarks.md#whose-silence-is-it). `mixed` also stalled in a few seeds in a hundred: a node left for good, some of its series belonged to ended pods, and the roll call waited its ten minutes.
 With that one limit lifted in a private copy, 2,000 seeds of `mixed` on the starred commit broke no other check, and neither did 10,000 of `TestSimulation`.
 
 The simulation is kinder than real processes in two scenarios. It gives doubtful pages a median of 18 s in `abandoned-uploads`, against 103, and 18 s after a short fault, against 34.

@@ -30,6 +30,7 @@ Without the byte, the simulation paged falsely. Twelve bits for [the series' sen
 
 **In cores** it costs nothing in good health, since no early pass runs. On one node with a tenth of the stand-in, on a shared machine, the process took 0.35 to 0.38 cores.
 With a stuck sender in every one of its 100 tenants it took 0.34 to 0.43 over six minutes, with no false or missed page of 80. The group's own windows are evaluated later, so each held window is paid for twice.
+Under the whole stand-in, with every tenant held by a crash each minute, the cluster took 5.1 cores where it had taken 4.3. That includes the restarts.
 
 ## What the early pass remembers
 
