@@ -186,12 +186,13 @@ func (c *Compactor) nextJob(r *replica) *job {
 		return nil
 	case status.Leading && now >= r.save.notBefore && r.saved != version && c.cfg.Claim != nil:
 		return &job{"save", &r.save, false, c.save}
+	case status.Leading && now >= r.collect.notBefore && collectDue && c.cfg.Claim != nil:
+		// This comes before compacting, of which there is always more to do while deletions keep coming.
+		return &job{"collect", &r.collect, false, c.collect}
 	case status.Leading && now >= r.compact.notBefore && (now >= r.planAt || r.Shard().SealDue()):
 		return &job{"compact", &r.compact, true, c.compact}
 	case now >= r.adopt.notBefore && r.Shard().AdoptionDue():
 		return &job{"adopt", &r.adopt, false, func(ctx context.Context, r *replica) error { return r.Shard().Adopt(ctx) }}
-	case status.Leading && now >= r.collect.notBefore && collectDue && c.cfg.Claim != nil:
-		return &job{"collect", &r.collect, false, c.collect}
 	case now >= r.scrub.notBefore:
 		return &job{"scrub", &r.scrub, false, c.scrub}
 	}
@@ -273,6 +274,7 @@ func (c *Compactor) collect(ctx context.Context, r *replica) error {
 	}
 	r.garbage = garbage
 	r.listed = version
+	r.collect.notBefore = c.cfg.Clock.Mono() + planInterval
 	if len(garbage) > 0 {
 		r.collect.notBefore = c.cfg.Clock.Mono() + deleteDelay
 	}
