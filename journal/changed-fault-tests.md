@@ -384,7 +384,7 @@ Its author had written none of these changes, but for the last, and judged them 
 - **Prometheus's fixed shards** (73dd371) and **the relay that knows one node** (323d3de) take away only what the guarantees leave out: points that a sender drops, and an agent that roams and then sticks to a lost node. No test now has a Prometheus that reshards.
 - **No new pods in a tenant with surges** (dc15747) is right for odd seeds, where the surge uses up `max_series`. It is **wider than it needs to be**: even seeds set no limit, and lose that one tenant's churn as well. All other tenants behind the load balancer keep theirs.
 
-**The bucket's excuse is narrower** (be084ca), which this reader wrote, and which has had no second reader. A failing bucket now excuses only reads that look back over three block durations, and the report counts the others.
+**The bucket's excuse is narrower** (be084ca), which this reader wrote, and which [a later one](#a-second-reader-of-the-endless-queries-the-buckets-excuse-and-the-scheduler) has judged. A failing bucket now excuses only reads that look back over three block durations, and the report counts the others.
 In seed 10, 3 of 970 such reads were marked or refused. All were of native histograms, for which a query may read five minutes before its range. The checker and [the storage page](../docs/storage.md#the-bucket) now allow for that.
 **It adds little to CI.** With replicas made to keep no recent block, seed 10 still passed, with 1 recent read of 1,025 incomplete, probably because the cache held the blocks. A demand that under a tenth be incomplete was therefore dropped again.
 
@@ -509,4 +509,6 @@ The first two have been restored: `unknown-sender` has the target again, and suc
 ## Who is to blame for a benchmark's false page
 
 The benchmark blamed the cluster for a false page whenever a request of the sender had reached a node in time. It now blames the sender if, when the page came, its points were unacknowledged and no request had left it for a whole retry horizon,
-which is where the promise ends. The page fails the run either way. This has had no second reader.
+which is where the promise ends. The page fails the run either way.
+
+A second reader found it as strict, since only the explanation changes. The silence is measured when the page came and not when its window was judged, so a page that was slow to arrive may be blamed on its sender wrongly.

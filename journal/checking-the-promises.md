@@ -72,7 +72,7 @@ One guess was wrong. A silence starts at the time of the node that takes it, so 
 
 ## The runs
 
-All were on one machine that others kept at a load average of 100 to 300, so none had a real power cut. Each seed was new. The two long runs had 4 nodes and 91,000 series at twice real speed,
+All were on one machine that others kept at a load average of 100 to 300, so none had a real power cut. Each seed was new, and one was repeated after a fix. The two long runs had 4 nodes and 91,000 series at twice real speed,
 with varied senders, panels, a deletion every 2 s, a block each minute in a bucket, and every kind of fault that fits such a cluster. The others had about 2,000 series.
 
 **No run lost a point, paged falsely or missed a page, and no item was lost.** Three failed.
@@ -87,21 +87,30 @@ with varied senders, panels, a deletion every 2 s, a block each minute in a buck
 | 8 minutes of pauses, starvation and cut links | dce029a; 310204 | 377,820; 325; 1,050 | |
 | 8 minutes of kills and restarts, with varied senders | f7e6406; 310402 | 256,040; 320; none | |
 | 8 minutes of all usual kinds, with pairs | f7e6406; 310401 | 349,160; 313; 1,184 | 12 `short-answer`, all in one answer |
+| The same, after the fixes of the pair and the pause | 1a38dc0 with those; 310401 | 323,900; 303; 1,192 | |
+| 2 minutes of deletions and a failing bucket, after the fix of the bucket's garbage | 310602 | 112,240; 79; none | |
 
-The tenants' pagers sent 3,853 pages in these runs, and repeated none.
+The tenants' pagers sent 4,362 pages in these runs, and repeated none.
 
 ### What they found
 
 **A pair hid an acknowledged point.** A host was dead for three scrapes. Then one half's copy of its next scrape was stored, and the other half's copy of the one after. The merge takes a series' interval from a point's neighbours,
-so it took the gap for the interval, and the two scrapes for one. The point came back with the next scrape. The merge now also looks at the three intervals before a gap. After a silence of over a minute or so it still can't tell, as [the page on pairs](../docs/sending.md#pairs-of-prometheus-servers) now says.
+so it took the gap for the interval, and the two scrapes for one. The point came back with the next scrape. The merge now also looks at the three intervals before a gap. A seed does not repeat the timing, so the evidence for the fix is its unit test and not the second run. After a silence of over a minute or so it still can't tell, as [the page on pairs](../docs/sending.md#pairs-of-prometheus-servers) now says.
 
 **A pause was charged to one tenant.** After a node had been stopped for 9 s, one small tenant got no answer there for 18 s more, while all others did. Its query had been in a turn when the signal came. Small turns are timed by the wall clock, so the scheduler
 took it for a flood. A unit test showed a wait of 10.4 s. Such a turn is now charged 100 ms at most. Parsing is still timed by the wall clock, but a pause seldom finds a node in it.
 
-**The largest tenant was paced to nothing after faults,** for up to 25 s, in the run on 31c34a1. That was known, and [has been mended](dashboards-under-load.md#pacing). The run on 1cbb5c3 had the first part of that change, and no such wait in its first 20 minutes.
+**The largest tenant was paced to nothing after faults,** for up to 25 s, in the run on 31c34a1. That was known, and [pacing has been changed](dashboards-under-load.md#pacing). The run on 1cbb5c3 had the first part of that change, and no such wait in its first 20 minutes.
+**It is not gone.** On c0be716, four nodes held to two processors of the crowded machine had 14 `not-visible` in 13 minutes (seed 310502). The ten that were listed are all the largest tenant's.
+
+**Deleted points stayed in the bucket.** The documents give a replaced block a minute or two. After the 30-minute run the bucket had 18,854 blocks, of which about 5,000 were in use, and the partitions with the most deletions still had nearly every block that they had ever written.
+A leader collected its garbage only when it had nothing to compact, and while deletions keep coming it always has. Collecting now comes first. In one pair of five-minute runs with a block every 5 s, the bucket ended with 179 blocks beyond those in use, where it had had 517.
 
 **Deleting without pause wears a cluster down.** This is most of the two long runs' failures, which grew with time. It is **not mended**, and not fully explained.
 
 - After about 12 minutes the largest tenant had its 64 deletions waiting, as the documents say it may. The test went on adding more, and retried each for ever. Each waiting request polls every replica, and in one profile they were a fifth of the processor time.
 - A partition came to have about 160 blocks after 26 minutes, and the test reads the whole run's range after each deletion. The cache of the bucket counts each piece as 1 MiB however small it is, so it dropped pieces at 100 MB. Fetching them again was 17 and 38% of two profiles.
 - The nodes, held to 3 or 4 processors each, went from half a core to between one and two. Queries then took over 10 s after faults, and in two bursts with no fault at all, when writes stalled too. The deletions were steady through those bursts, so other work on the machine probably set them off.
+
+**One failure was the test's.** With `--url`, seed 310501 injected `stall-partition` while two nodes were cut off from outside. The order to stall reached them only when the link was back, so the partition was down for its 21 s after the checker had
+seen the fault end: 56 `not-visible` and 11 `writes-stalled`. That is inferred from the times, which agree to the second. On a cluster elsewhere, `stall-partition` should not be mixed with splits.
