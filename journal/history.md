@@ -188,7 +188,7 @@ Each node could use six cores of a crowded machine of 32, ahead of its other wor
 
 | | Target | Measured | |
 |---|---|---|---|
-| A node back after an hour | Moves twice what it missed | 2.8 bytes for each point missed. It would have written 4.9 to its own files for it, and it is 1.16 once merged. | Met, except against the merged size |
+| A node back after an hour | Moves twice what it missed | 2.8 bytes for each point missed, and 7.9 in a second run. It would have written about 5 to its own files for the point, which is 1.16 once merged. | Met against what it would have written, but not against the merged size |
 | A lost node, with a bucket | Three replicas in 5 minutes | 3.5 s from when it is given up, with 30 days and with 395 | Met |
 | 10,000 series over a day | 200 ms | 133 ms (178). While the caches fill, 188 (611). | Met when warm |
 | Over 30 days | 1 s | 276 ms (356) | Met |
@@ -203,7 +203,7 @@ Each node could use six cores of a crowded machine of 32, ahead of its other wor
 | Restart | Level | 1.2, 1.5, 1.3 s | Met |
 | Last-hour p99 while a tenant is deleted, 1.4 GB of blocks are built and long queries run | 1.2 times the steady figure, and 10 ms | 15.7 ms against 14.5, with 500,000 series and 50 queries a second | Met |
 
-Those are from one run of each, of 31c34a1. Writes went on through 12 hours without the bucket, the last hour was answered and a new rule fired; a node's open files rose from 26 to 221 meanwhile.
+Those are from one run of each, of 31c34a1. A second month, lived by 2932bdf, was as level, and wrote 6.4 bytes for each one kept. Writes went on through 12 hours without the bucket, the last hour was answered and a new rule fired; a node's open files rose from 26 to 221 meanwhile.
 
 What the table does not show:
 
@@ -213,6 +213,7 @@ What the table does not show:
 - **The clock leaps.** Only the first three hours and the last two pass in strides of five minutes. In between a stride is six hours, or three days in the long run, so fewer and larger blocks are sealed than in real time.
 - **Idle series are forgotten by a timer that the fast clock does not hasten.** In the long run weeks of dead series were therefore in memory beside the 1,000 live ones, and the returning node moved 32 bytes for each point missed.
   Most of that was their labels, since a replica that is behind is sent the labels of all series in memory: 38 bytes each, where an hour of one's points is 600.
+  In the second month's run, 9.4 of the node's 13.4 MB of new files were indexes of dead series that had just left memory. Where series churn that fast in real time, a returning node will move more than twice what it missed.
 - **The nodes were small.** The lost one held under 1 GB. What it must be sent is its last hours, so the time grows with the ingest, and we have not timed a large one with a bucket.
 
 ## Not done
