@@ -58,26 +58,35 @@ We thought of holding back a tenant's backlog holds while a refusal covers them,
 | Small requests, new | 330 | 53% |
 | Large requests at twice the capacity, new | 330 | 71% |
 
-**The target of 80% is missed**, and we did not run ten minutes. The worst half-minute of the 53% came as another benchmark filled its history on the same machine, and the others were above 70%. We cannot say that it was the cause.
+**These miss the target of 80%**, and we did not run ten minutes. The worst half-minute of the 53% came as another benchmark filled its history on the same machine, and the others were above 70%. We cannot say that it was the cause.
 In both long runs, the fleet's writes were normal again within 30 s of the end. It had 414 writes refused in the one, all soon after the surge began, and 1,318 in the other. Both ran before bc31d4e.
+
+We then ran bc31d4e and the old code side by side, on one core each for 150 s.
+
+| | Points a second: old, new | Worst of the best: old, new | The fleet's writes that were refused, and their p99 in ms: old, new |
+|---|---|---|---|
+| Large requests, `ingest=2.4e6` | 905,000, 998,000 | 73%, **81%** | 271 and 3,283, 0 and 1,521 |
+| Small requests, `agents=0.4e6` | 124,000, **about 105,000** | 64%, about 63% | |
+
+The last run was stopped before it gave its report, so its figures are from the nodes' counters. **In small requests the new code was no better here, and stored less.** It refused 550 requests a second against 400, since its
+`Retry-After` is shorter at that rate. It also had the machine's first core, and we did not get to swap them.
 
 ## Neighbours
 
 With 0.4 of the stand-in on five cores, of which it needs 1.7, for 30 s each. The figures are the neighbours' p99 in ms.
 
-| | Queries | Writes |
-|---|---|---|
-| Steady | 46 | 96 |
-| The target | 66 | 125 |
-| `burst-unlimited` | 47 | **143** |
-| `flood-points` | 61 | 90 |
-| `flood-unlimited` | 55 | **139** |
+| | Queries: old, new | Writes: old, new | Writes in an earlier round of the new |
+|---|---|---|---|
+| Steady | 46, 52 | 83, 82 | 96 |
+| `burst-unlimited` | 50, 52 | 81, 83 | **143** |
+| `flood-points` | 61, 56 | 85, 88 | 90 |
+| `flood-unlimited` | 50, 47 | 85, 87 | **139** |
 
-Writes missed it twice. They also had 178 in a quiet phase of the same run, so the machine's noise is as large as the miss.
+Both meet the target of 1.2 times the steady figure and 10 ms. In the earlier round, beside three overloaded clusters, writes missed it twice. They also had 178 in a quiet phase of that run, so its noise was as large as the miss.
 
 ## False pages
 
-[Earlier runs](write-path.md#false-pages-when-overloaded) left a few false pages unexplained. Four overloaded runs in which the cluster refused what it could not take had none at all.
+[Earlier runs](write-path.md#false-pages-when-overloaded) left a few false pages unexplained. Four overloaded runs in which the cluster refused what it could not take had none at all, though their real pages waited too.
 To get some, we gave the benchmark only 525 connections for half the stand-in, on one core. Most writes then time out inside it, as behind a load balancer that queues. It traces 1,000 pages of each run.
 
 | | False pages | Blamed on the cluster, of 1,000 |
