@@ -26,8 +26,9 @@ The host took over 3 cores of some machines. We replaced one such server after t
 | All | 3ea6bd1 | 4 min | 56 | not reached | The agents never caught up. |
 | Two thirds, for 6 min | dce029a | 23 min | 52 | timeouts, and 219 to 425 | It had not recovered two minutes after a machine's return. |
 | Half, for 30 min | e414256, with 9175e45 | 35 to 65 min | 38 | 107, and 61 to 68 | With a machine dead, 1,311, and 218 to 269. |
+| Half, for 4 min | 6426b4c | 15 min | 40, with a machine dead | 97, and 56 to 61 | With a machine dead, 235, and 159 to 164. |
 
-No run gave a wrong answer or a false page.
+No run gave a wrong answer or a false page. That of two thirds was stopped while 43 of its 716 pages were still to come.
 
 ## What stops all of it
 
@@ -59,6 +60,10 @@ Once, with no fault, some of the writes stood still for over 5 s. Most were the 
 **While the machine was dead, 3.2% of the queries took over 200 ms.** For the first minute, while alerts waited for its senders, p99 was 140 to 180 ms, and 205 to 260 for the largest tenant. Then the hold ended, and the rules caught up at four or five times their usual rate.
 For 45 s the cluster used 50 cores, and the largest tenant's p99 reached 2.8 s. 27 answers were marked incomplete then; those that the report lists came within one second. We were taking profiles of all nodes at the time, which may have added to it.
 
+Rule groups have since been made to [start a few at a time](dashboards-under-load.md#rules-that-catch-up). We had time for one short run with that, and with the machine dead for 150 s. Of all queries, 0.6% took over 200 ms, and none timed out.
+In the worst 15 s, the largest tenant's p99 was 429 ms. Windows were as late as before, up to 133 s, and all 415 pages came. **The two runs are not alike:** this one had a quarter of the history, no profiles were taken, and much else had changed.
+It still had 24 marked answers, so the profiles were not their cause. We have not traced them.
+
 The balancer moved its first replica 20 minutes after the series came. The nodes had from 15 to 27 million series until then, and from 15 to 25 at the end. The fullest filled 21 of its 24 GiB of disk.
 As the agents began, before the measuring, some hundreds of thousands of writes waited for one of the benchmark's connections. None did afterwards.
 
@@ -89,7 +94,7 @@ We also tried comparing a pattern's prefix with each value before copying it. Th
 
 **Rules that are loaded together share their replies** (ebd78e7). The reply to each change of the catalog carried all the changes that its node lacked. With hundreds under way, a node that fell behind got them hundreds of times, and so fell further behind.
 Loading 200,000 rules made the catalog's leader send 100 to 290 MB a second and grow by 7.7 GiB, and the last hundredth of the rules took as long as half of them. Now one change at a time has such a reply, and the others share a `Sync`.
-In a test of 100 callers, that took the changes sent from 5,055 to under 300. It came after the last run.
+In a test of 100 callers, that took the changes sent from 5,055 to under 300. In the last run the same rules loaded in about 10 s where they had taken 60, and no node passed 6.1 GiB.
 
 ## What we would do next
 
