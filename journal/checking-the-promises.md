@@ -101,7 +101,7 @@ so it took the gap for the interval, and the two scrapes for one. The point came
 took it for a flood. A unit test showed a wait of 10.4 s. Such a turn is now charged 100 ms at most. Parsing is still timed by the wall clock, but a pause seldom finds a node in it.
 
 **The largest tenant was paced to nothing after faults,** for up to 25 s, in the run on 31c34a1. That was known, and [pacing has been changed](dashboards-under-load.md#pacing). The run on 1cbb5c3 had the first part of that change, and no such wait in its first 20 minutes.
-**It is not gone.** On c0be716, four nodes held to two processors of the crowded machine had 14 `not-visible` in 13 minutes (seed 310502). The ten that were listed are all the largest tenant's.
+**It is not gone.** On c0be716, four nodes held to two processors of the crowded machine had 24 `not-visible` in 14 minutes (seed 310502). The ten that were listed are all the largest tenant's.
 
 **Deleted points stayed in the bucket.** The documents give a replaced block a minute or two. After the 30-minute run the bucket had 18,854 blocks, of which about 5,000 were in use, and the partitions with the most deletions still had nearly every block that they had ever written.
 A leader collected its garbage only when it had nothing to compact, and while deletions keep coming it always has. Collecting now comes first. In one pair of five-minute runs with a block every 5 s, the bucket ended with 179 blocks beyond those in use, where it had had 517.
