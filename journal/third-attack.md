@@ -14,7 +14,8 @@ It had three holes, and the merge of pairs had one. Each now has a test that fai
 | The same after a write without the replica label. | Such a series joins the pair too. Once a tenant has written a half, all its writes reach back. |
 | A pair had a point too many at the start of a gap, if the preferred half came back with a shorter interval. | One interval was taken from both ends of the gap, so a short range and a long one disagreed. Each end now goes by its own. |
 
-One case is left. If `retention_days` is lowered and raised again within 15 minutes, a panel may go on showing the points that expired meanwhile.
+A fifth came later. If `retention_days` was lowered and raised again, the cache's key was the old one again, and a panel went on showing the points that had expired meanwhile.
+The key now has a revision of the tenant's settings, which each node takes from its copy of the catalog. The tests check that nothing is reused across such a change, and expire no real points.
 
 ## Pairs under faults
 
@@ -55,11 +56,41 @@ those on metadata and dashboards, on a plan's notifications and on expired silen
 
 Our first lane for slow templates did not rest. With one child, each honest notification then waited for 2 s of someone else's, and the pages still did not come.
 
+## The floods that were left
+
+These runs had eight processors to themselves as far as priority can give that. Each figure is one run, and with no flood the slowest page took 4.4 s.
+
+| Flood | Before | After |
+|---|---|---|
+| 20 tenants post 2,000 alerts at a time | 215 MiB, 8.1 s | 168 to 185 MiB; 4.1, 4.1 and 4.6 s |
+| The same for 45 s | Pages stopped after 43 | All came |
+| 60 tenants' silenced alerts, with 256 records for each | A node killed | 183 MiB, 4.3 s |
+| 60 tenants with 850 routes of 16 integrations | A node killed | 88 MiB, 4.1 s. The catalog refuses 54 of the configurations |
+
+**Posted alerts waited in no queue.** A profile had a third of the time in their handler, and over a quarter in proposing and applying them: 36 ms for a post of 110 kB, over the three nodes.
+That held the pressure at 1. Rules and plans are paced by the pressure, so they were the only work that gave way, and an evaluation of the honest group took 363 ms.
+This would also explain why charging the decoding to the tenant had not helped: twenty equal tenants are each within a quarter of what the others use, so none is paced alone.
+Posts are now charged their whole cost before they are read, and paced as one class. The pressure fell to 0.3, and the evaluation to 12 ms.
+
+**The first run of 45 s found something worse than delay.** The flood had filled the memory for pagers, the honest tenant was left with 16 KiB, and its 44th alert was refused with `TidemarkPagerFull`. Shorter runs never got that far.
+A tenant now has an eighth of an equal share at least. The shares of those who come one after another add up only as the logarithm of their number.
+
+**A notification log is bounded by starting fewer groups.** Withholding a notification until there is room would be an exact bound, but it would lose pages. So beyond the room, a route's new alerts share one group, as they did beyond 2,000.
+A group that has begun to notify stays, so that its receivers hear of its end. That alone was not enough, since a configuration can give each alert routes of its own. So the records of one group for each route count as part of a parsed configuration, which the catalog bounds.
+
+Five new floods broke nothing:
+
+| Flood | Resident | Slowest page | Slowest with a timeout of 1 s |
+|---|---|---|---|
+| OTLP deltas in no order, for 12 s and for 60 s | 218 and 220 MiB | 3.6 and 5.3 s | |
+| The same, mixed with `increase` over them | 206 MiB | 3.0 s | 1.0 s |
+| Rule previews, which are range queries, of 10,000 steps | 158 MiB | 3.3 s | 1.0 s |
+| Exports of everything, half of them unread | 176 MiB | 3.1 s | |
+| Pages of `/admin`, with 1,000 tenants | 109 MiB | 3.5 s | |
+
 ## Left as it is
 
-- **Twenty tenants that post 2,000 alerts at a time, without pause, delay an honest page to between 6 and 22 s.** The older floods gave 3 to 6 s on the same machine. We did not find why.
-  Charging the decoding to the tenant gave 6 to 12 s at the same rate of requests, and planning outside the rules' class gave 8 to 18 s. Neither was more than the noise, so neither is in. A pager has no limit on its rate of changes, and that is the next thing to try.
-- **A pager's notification log is not charged to its tenant.** It is bounded, by 2,000 groups of 16 integrations and by 256 mentions of each alert, but that is tens of megabytes. Six such tenants with receivers that refuse left a node at 150 MiB. We did not try receivers that accept.
-- **A tenant that came first keeps its room.** Once a few dozen have filled a small node's share for dashboards or alerts, a newcomer has 16 KiB.
-- **Not flooded:** OTLP's deltas, which are stored as any other points; rule previews and export, which are range queries and remote reads; and the pages of `/admin`, which need an administrator.
-  `TestEveryRouteIsGuarded` covers the scopes of the new routes, and a token's expiry is checked in one place for all.
+- **A tenant that came first keeps its room.** Once a few dozen have filled a small node's share for dashboards, a newcomer has 16 KiB. A pager has more, but its alerts can still be refused for what others hold.
+- **A record lists the alerts that its integration has been told of,** at 8 bytes each. With 256 integrations that is seven times a small alert. It counts against the room for later alerts and groups, but is never refused. We did not flood it, which takes receivers that accept.
+- **An alert in a shared group moves to its own when there is room again,** and pages a second time. If it was the last there, the shared group's receivers do not hear of its end. The API lists groups as if there were room.
+- **Points that expire after `retention_days` has been raised again,** in a merge that had begun before or on a node that has not yet heard, can stay in a cached panel. Only the shard could report that.

@@ -195,6 +195,11 @@ func (s *Service) wake(key runnerKey) {
 	}
 }
 
+// AdmitAlerts waits until a tenant may post so many bytes of alerts.
+func (s *Service) AdmitAlerts(ctx context.Context, tenant string, bytes int64) error {
+	return s.cfg.Scheduler.AdmitAlerts(ctx, tenant, bytes)
+}
+
 // Parsing runs work that parses a tenant's configuration, which cannot be paused, when the tenant may have a processor for that.
 func (s *Service) Parsing(ctx context.Context, tenant string, background bool, work func() error) error {
 	end, err := s.cfg.Scheduler.BeginParsing(ctx, tenant, background)

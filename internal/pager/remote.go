@@ -174,8 +174,7 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 		cancel()
 	}
 	c.At = s.Now()
-	room := s.cfg.Replicas.Room(s.cfg.StateBytes, func(r *partition.Replica) (own, all int64) { return r.Pagers().Bytes(t.ID) })
-	c.MaxBytes = min(room, t.Settings.MaxPagerBytes())
+	c.MaxBytes = min(s.room(t.ID), t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
 	c.Alerts = r.Pagers().News(&c)
 	result, err := r.ProposePager(ctx, &c)
@@ -190,6 +189,18 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 		s.wake(runnerKey{tenant: c.Tenant})
 	}
 	return codec.AppendProto(nil, result), err
+}
+
+// room is the memory that a tenant's alerts may have on this node. Its silences and its notification log may each have as much.
+// However much those who came first have taken, it has a part of an equal share.
+func (s *Service) room(id string) int64 {
+	const partsOfShare = 8
+	tenants := 1
+	left := s.cfg.Replicas.Room(s.cfg.StateBytes, func(r *partition.Replica) (own, all int64) {
+		tenants += r.Pagers().Count()
+		return r.Pagers().Bytes(id)
+	})
+	return max(left, s.cfg.StateBytes/int64(partsOfShare*tenants))
 }
 
 // fullChange raises fullAlert, for which there is always room.

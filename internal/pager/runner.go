@@ -18,6 +18,8 @@ import (
 const (
 	// maxRecordsPerEntry keeps an entry small. What is left over is in the next plan.
 	maxRecordsPerEntry = 2000
+	// leastLogBytes lets each alert of a pager with the least room have its own group, with a few integrations.
+	leastLogBytes = 64 << 10
 	// betweenPlans lets the changes that come close together share a plan.
 	betweenPlans = 20 * time.Millisecond
 	// maxSleep is how soon a step of the wall clock is noticed.
@@ -111,8 +113,9 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	}
 	var p plan.Plan
 	now := r.Now()
+	room := max(r.room(r.tenant), leastLogBytes)
 	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
-		p, err = r.planner.Plan(ctx, state, now, func(key uint64) bool { return r.underWay[key] != nil })
+		p, err = r.planner.Plan(ctx, state, now, room, func(key uint64) bool { return r.underWay[key] != nil })
 		return err
 	})
 	if err != nil {

@@ -34,7 +34,7 @@ func (r *read) cacheKey(p *Prepared, s span) (resultcache.Key, bool) {
 	minT, _ := p.plan.Span(s.grid(), s.lookback)
 	expiring := r.cfg.Clock.Now().Add(expiryMargin - t.Settings.Retention())
 	return resultcache.Key{
-		Tenant: t.ID, Generation: t.Generation, ShardSize: t.Layout.ShardSize(), Retention: t.Settings.Retention(),
+		Tenant: t.ID, Generation: t.Generation, ShardSize: t.Layout.ShardSize(), Revision: t.Revision,
 		Expr: p.text, Step: s.step, Lookback: s.lookback,
 	}, minT > expiring.UnixMilli()
 }

@@ -215,3 +215,16 @@ func TestAChangeToAPairReachesBeforeItsOwnTime(t *testing.T) {
 		})
 	}
 }
+
+// This cluster expires nothing, so the test looks only at whether steps are reused.
+func TestNothingIsReusedFromBeforeTheRetentionWasLoweredAndRaisedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d, next := warmDashboard(t)
+		d.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays = 1 })
+		d.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays = 36_000 })
+		d.Nodes[0].SyncCatalog()
+		require.Zero(t, next())
+		next()
+		require.Greater(t, next(), 50)
+	})
+}

@@ -43,6 +43,7 @@ type Scheduler struct {
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
 	small, large           *Queue
 	queries, rules, writes *Queue
+	alerts                 *Queue
 
 	mu          sync.Mutex
 	jobs        uint64
@@ -69,6 +70,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
 	s.rules = s.NewQueue(QueueConfig{window: s.ruleWindow})
 	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})
+	s.alerts = s.NewQueue(QueueConfig{pacesAll: true, paces: s.hasSeveralReaders, spareShare: readShare})
 	return s
 }
 

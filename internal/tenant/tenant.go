@@ -27,6 +27,8 @@ type Tenant struct {
 	Layout   Layout
 	// Generation is 0 for the first tenant of a name, and rises each time that one is deleted.
 	Generation uint64
+	// Revision changes whenever the settings do, even back to what they were. It is not stored, and nodes need not agree on it.
+	Revision uint64
 	// StoredBytes is what the tenant was found to store when it last reached MaxStoredBytes, or 0 if it has since been below that.
 	StoredBytes int64
 }

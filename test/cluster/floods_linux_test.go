@@ -16,6 +16,9 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 	"github.com/prometheus/prometheus/prompb"
+	common "go.opentelemetry.io/proto/slim/otlp/common/v1"
+	otlp "go.opentelemetry.io/proto/slim/otlp/metrics/v1"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -77,6 +80,11 @@ func floods() []flood {
 		{name: "remote reads", tenants: 1, clients: 30, prepare: denseSeries, next: anyOf(remoteReads("dense")...)},
 		{name: "small remote reads", tenants: 6, clients: 120, prepare: manyPoints, next: anyOf(remoteReads("panel")...)},
 		{name: "cached panels", tenants: 6, clients: 60, prepare: manyPoints, next: newPanel},
+		{name: "delta writes", tenants: 6, clients: 60, next: deltasOf},
+		{name: "delta reads", tenants: 6, clients: 60, next: func(r *rand.Rand) request { return anyOf(deltasOf(r), previewOf("increase(requests[1h])"))(r) }},
+		{name: "rule previews", tenants: 6, clients: 120, prepare: manyPoints, next: anyOf(previewOf("rate(panel[5m]) >= 0"), unread(previewOf("panel >= 0")))},
+		{name: "exports", tenants: 6, clients: 120, prepare: func() []request { return append(manyPoints(), manyHosts()...) }, next: anyOf(exports()...)},
+		{name: "admin pages", tenants: 1000, clients: 120, prepare: sending(writeOf(prompb.WriteRequest{Timeseries: []prompb.TimeSeries{pointOf("up")}})), next: anyOf(adminPages()...)},
 	}
 	all = append(all, pagerFloods()...)
 	return append(all, flood{name: "random", tenants: 6, clients: 60, prepare: longValues, next: mutationsOf(all)})
@@ -318,4 +326,45 @@ func manyPoints() []request {
 func newPanel(r *rand.Rand) request {
 	now := time.Now().Unix()
 	return ask("query_range", "query", fmt.Sprint("rate(panel[1m]) + ", r.Int64()), "start", fmt.Sprint(now-1000), "end", fmt.Sprint(now), "step", "5")
+}
+
+// deltasOf has the increments of 500 series over the last hour, in no order.
+func deltasOf(r *rand.Rand) request {
+	sum := &otlp.Sum{AggregationTemporality: otlp.AggregationTemporality_AGGREGATION_TEMPORALITY_DELTA, IsMonotonic: true}
+	for range 5000 {
+		id := &common.AnyValue{Value: &common.AnyValue_IntValue{IntValue: r.Int64N(500)}}
+		sum.DataPoints = append(sum.DataPoints, &otlp.NumberDataPoint{
+			Attributes: []*common.KeyValue{{Key: "id", Value: id}}, Value: &otlp.NumberDataPoint_AsDouble{AsDouble: r.Float64()},
+			TimeUnixNano: uint64(time.Now().UnixNano() - r.Int64N(int64(time.Hour))),
+		})
+	}
+	scope := &otlp.ScopeMetrics{Metrics: []*otlp.Metric{{Name: "requests", Data: &otlp.Metric_Sum{Sum: sum}}}}
+	body, _ := proto.Marshal(&otlp.MetricsData{ResourceMetrics: []*otlp.ResourceMetrics{{ScopeMetrics: []*otlp.ScopeMetrics{scope}}}})
+	return request{method: "POST", path: "/v1/metrics", body: string(body), headers: []string{"Content-Type", "application/x-protobuf"}}
+}
+
+// previewOf asks when a rule would have fired, in about as many steps as a query may have.
+func previewOf(expr string) request {
+	now := time.Now().Unix()
+	return ask("query_range", "query", expr, "start", fmt.Sprint(now-2000), "end", fmt.Sprint(now), "step", "0.2")
+}
+
+// exports ask for all of a tenant's points, with no timeout. Half of the answers are not read.
+func exports() []request {
+	everything := []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: ".+"}}
+	read := prompb.ReadRequest{
+		Queries:               []*prompb.Query{{EndTimestampMs: time.Now().Add(time.Hour).UnixMilli(), Matchers: everything}},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS},
+	}
+	body, _ := read.Marshal()
+	r := request{method: "POST", path: "/api/v1/read", body: string(snappy.Encode(nil, body))}
+	return []request{r, unread(r)}
+}
+
+func adminPages() (all []request) {
+	for _, list := range []string{"tenants", "tokens", "usage", "held", "partitions"} {
+		r := request{method: "GET", path: "/admin/" + list + "?limit=1000", headers: bearer(adminToken)}
+		all = append(all, r, unread(r))
+	}
+	return all
 }

@@ -26,6 +26,9 @@ func pagerFloods() []flood {
 		{name: "pagers with large patterns", tenants: 180, clients: 180, prepare: sending(largePatterns, alertsOf(1, 0)), next: listings},
 		{name: "pager fan-out", tenants: 6, prepare: sending(pagerOf(strings.Repeat("{continue: true},", 16), refusing), alertsOf(12_000, 0), alertsOf(12_000, 0))},
 		{name: "pagers' fan-out", tenants: 40, prepare: sending(pagerOf(strings.Repeat("{continue: true},", 16), refusing), alertsOf(50, 0))},
+		// A silenced group has its records at once, without waiting for a receiver.
+		{name: "pagers' notification logs", tenants: 60, prepare: sending(pagerOf(strings.Repeat("{continue: true},", 16), refusing), silenceAll(), alertsOf(125, 0))},
+		{name: "pagers' many routes", tenants: 60, prepare: manyRoutes(refusing)},
 		{name: "pager inhibition", tenants: 6, prepare: sending(manyInhibitions(), alertsOf(12_000, 0))},
 		{name: "pager listings", tenants: 6, clients: 120, prepare: sending(plain, alertsOf(15, 60_000), alertsOf(15, 60_000), alertsOf(12_000, 0)), next: listings},
 		{name: "pager alerts", tenants: 20, clients: 120, prepare: sending(plain), next: func(*rand.Rand) request { return alertsOf(2000, 0) }},
@@ -76,6 +79,22 @@ func alertsOf(count, annotationBytes int) request {
 		alerts[i] = fmt.Sprintf(`{"labels":{"id":"%x"},"annotations":{"a":%q}}`, rand.Int64(), strings.Repeat("x", annotationBytes))
 	}
 	return request{method: "POST", path: "/alertmanager/api/v2/alerts", body: "[" + strings.Join(alerts, ",") + "]"}
+}
+
+// manyRoutes has each alert reach 16 routes of its own, so that sharing a route's group saves no record.
+func manyRoutes(integrations string) func() []request {
+	var routes, alerts []string
+	for id := range 50 {
+		routes = append(routes, fmt.Sprintf("{matchers: [id=%d], routes: [%s]}", id, strings.Repeat("{continue: true},", 16)))
+		alerts = append(alerts, fmt.Sprintf(`{"labels":{"id":"%d"}}`, id))
+	}
+	post := request{method: "POST", path: "/alertmanager/api/v2/alerts", body: "[" + strings.Join(alerts, ",") + "]"}
+	return sending(pagerOf(strings.Join(routes, ","), integrations), silenceAll(), post)
+}
+
+func silenceAll() request {
+	body := fmt.Sprintf(`{"matchers":[{"name":"id","value":".+","isRegex":true}],"endsAt":%q}`, time.Now().Add(time.Hour).Format(time.RFC3339))
+	return request{method: "POST", path: "/alertmanager/api/v2/silences", body: body}
 }
 
 func briefSilence(*rand.Rand) request {

@@ -3,6 +3,7 @@ package pagerapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -72,6 +73,9 @@ type group struct {
 }
 
 func (a api) postAlerts(r *request) error {
+	if err := a.Pagers.AdmitAlerts(r.ctx, r.tenant, r.bodyBytes()); err != nil {
+		return fmt.Errorf("this node is too busy to take the alerts; try again: %w", err)
+	}
 	var posted []PostableAlert
 	if err := r.decode(&posted); err != nil {
 		return err

@@ -164,14 +164,18 @@ func (r *request) take(bytes int64) error {
 	return nil
 }
 
+// bodyBytes is the most that will be read of the body.
+func (r *request) bodyBytes() int64 {
+	if r.ContentLength < 0 {
+		return maxBodyBytes
+	}
+	return min(r.ContentLength, maxBodyBytes)
+}
+
 func (r *request) body() ([]byte, error) {
 	// A body takes several times its size once it is decoded.
 	const expansion = 16
-	size := r.ContentLength
-	if size < 0 || size > maxBodyBytes {
-		size = maxBodyBytes
-	}
-	if err := r.take(expansion * size); err != nil {
+	if err := r.take(expansion * r.bodyBytes()); err != nil {
 		return nil, err
 	}
 	body, err := io.ReadAll(http.MaxBytesReader(r.w, r.Body, maxBodyBytes))

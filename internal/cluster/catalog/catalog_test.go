@@ -368,3 +368,16 @@ func FuzzChangesAndSnapshots(f *testing.F) {
 		require.NoError(t, err)
 	})
 }
+
+func TestATenantsRevisionShowsAChangeThatWasUndone(t *testing.T) {
+	s := testState(t, configure("a", `{"retention_days": 30}`), configure("b", `{}`))
+	a, b := s.tenants["a"], s.tenants["b"]
+	require.NoError(t, s.apply(configure("a", `{"retention_days": 1}`)))
+	require.NoError(t, s.apply(configure("a", `{"retention_days": 30}`)))
+	require.NotEqual(t, a.Revision, s.tenants["a"].Revision)
+	require.Equal(t, b.Revision, s.tenants["b"].Revision)
+
+	restored, err := newState(s.Snapshot)
+	require.NoError(t, err)
+	require.NotEqual(t, a.Revision, restored.tenants["a"].Revision, "a copy that missed both changes")
+}

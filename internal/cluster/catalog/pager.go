@@ -13,7 +13,7 @@ type Pager struct {
 	Tenant string `json:"tenant"`
 	// Config is compressed, and is read only by package pager/amconfig. It holds secrets.
 	Config []byte `json:"config"`
-	// ParsedBytes is the memory that Config takes on a node that has parsed it.
+	// ParsedBytes is the memory that Config takes on a node that has parsed it, with one group for each of its routes.
 	ParsedBytes int `json:"parsed_bytes"`
 	// Created and Revision are the catalog versions that first gave the tenant a configuration, and that last changed it.
 	Created  uint64 `json:"created"`

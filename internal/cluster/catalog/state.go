@@ -208,6 +208,6 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
-	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout, Generation: r.Generation, StoredBytes: r.StoredBytes}
+	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout, Generation: r.Generation, Revision: s.Version, StoredBytes: r.StoredBytes}
 	return nil
 }

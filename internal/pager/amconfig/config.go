@@ -26,6 +26,8 @@ const (
 	maxRouteKeyBytes = 16 << 10
 	// MaxInhibits bounds the inhibition rules. A planner keeps two bits for each of them and each alert.
 	MaxInhibits = 512
+	// RecordBytes is about the memory of one record in the notification log, which has one for each group and integration.
+	RecordBytes = 400
 	// minGroupInterval stands in for a shorter one, because each flush of a group is an entry in the log.
 	minGroupInterval = time.Second
 )
@@ -203,6 +205,16 @@ func (c *Config) addRoutes(root *dispatch.Route) (err error) {
 		return fmt.Errorf("route: one alert could reach %d integrations, and the limit is %d: use continue on fewer routes", n, maxFanOut)
 	}
 	return nil
+}
+
+// SharedRecordBytes is the memory of the records that the route and those below it need if each has only one group. A pager is
+// always given that much, since it could not otherwise page for every alert.
+func (r *Route) SharedRecordBytes() int64 {
+	bytes := RecordBytes * int64(len(r.Receiver.Integrations))
+	for _, child := range r.children {
+		bytes += child.SharedRecordBytes()
+	}
+	return bytes
 }
 
 // fanOut is the most integrations that one alert could reach through the route. A receiver without any counts as one.

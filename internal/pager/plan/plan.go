@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/alertmanager/notify"
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
@@ -91,22 +90,26 @@ type planning struct {
 	needed map[*Alert]bool
 	// busy reports whether the notification with a key is under way.
 	busy func(key uint64) bool
+	// spareRecords is how many more records the notification log has room for.
+	spareRecords int64
 }
 
 // Plan decides what to do at a time. It leaves alone the records for which busy is true, whose notifications are under way.
-func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now int64, busy func(key uint64) bool) (Plan, error) {
-	view, err := p.View(ctx, state, now)
-	if err != nil {
-		return Plan{}, err
-	}
-	w := &planning{View: view, Plan: Plan{Next: math.MaxInt64}, unused: map[uint64]*pagerstate.Record{}, needed: map[*Alert]bool{}, busy: busy}
+// It starts no group for which the notification log would need more than logBytes in all.
+func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBytes int64, busy func(key uint64) bool) (Plan, error) {
+	w := &planning{Plan: Plan{Next: math.MaxInt64}, unused: map[uint64]*pagerstate.Record{}, needed: map[*Alert]bool{}, busy: busy}
+	w.spareRecords = logBytes/amconfig.RecordBytes - int64(len(state.Records))
 	for _, r := range state.Records {
 		w.unused[r.Key] = r
 	}
-	for _, g := range view.Groups {
-		groupHash := xxh3.HashSeed(g.Labels, xxh3.HashString(g.Route.ID))
-		for _, in := range g.Route.Receiver.Integrations {
-			w.consider(ctx, g, in, xxh3.HashStringSeed(in.Name, groupHash))
+	var err error
+	w.View, err = p.view(ctx, state, now, w.admit)
+	if err != nil {
+		return Plan{}, err
+	}
+	for _, g := range w.Groups {
+		for in, key := range g.recordKeys {
+			w.consider(ctx, g, in, key)
 			if err := ctx.Err(); err != nil {
 				return Plan{}, err
 			}
@@ -122,6 +125,24 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now int64,
 	}
 	w.keepFirstNotifications()
 	return w.Plan, nil
+}
+
+// admit sets room aside for the records that a group lacks. A group that has begun to notify is admitted whatever the room,
+// because its receivers must hear of its end.
+func (w *planning) admit(g *Group) bool {
+	var lacking int64
+	begun := false
+	for _, key := range g.recordKeys {
+		begun = begun || w.unused[key] != nil || w.busy(key)
+		if w.unused[key] == nil {
+			lacking++
+		}
+	}
+	if !begun && lacking > max(0, w.spareRecords) {
+		return false
+	}
+	w.spareRecords -= lacking
+	return true
 }
 
 // keepFirstNotifications puts those first that have failed least, and drops those that could not be under way beside them.

@@ -29,10 +29,11 @@ type world struct {
 	now          int64
 	failing      map[string]bool
 	silences     int
+	logBytes     int64
 }
 
 func newWorld(t *testing.T) *world {
-	return &world{t: t, state: &pagerstate.State{}, now: epoch, failing: map[string]bool{}}
+	return &world{t: t, state: &pagerstate.State{}, now: epoch, failing: map[string]bool{}, logBytes: 1 << 30}
 }
 
 func (w *world) configure(text string) {
@@ -66,7 +67,7 @@ func (w *world) post(lines []string, endsAt int64) {
 // run carries out plans until a time, and returns the notifications that were taken.
 func (w *world) run(until int64) (lines []string) {
 	for state := w.state.Tenant("t"); state != nil; state = w.state.Tenant("t") {
-		p, err := New(w.config, w.configuredAt).Plan(w.t.Context(), state, w.now, func(uint64) bool { return false })
+		p, err := New(w.config, w.configuredAt).Plan(w.t.Context(), state, w.now, w.logBytes, func(uint64) bool { return false })
 		require.NoError(w.t, err)
 		if p.Change != nil {
 			w.commit(p.Change)
@@ -176,6 +177,28 @@ func TestAlertsBeyondTheLastGroupStillPage(t *testing.T) {
 	require.Equal(t, MaxGroups+10, len(strings.Split(strings.ReplaceAll(strings.Join(notifications, ""), `"Down"`, ""), "Down"))-1)
 }
 
+func TestAlertsBeyondTheRoomOfTheLogShareAGroupAndEarlierOnesKeepTheirs(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a, group_by: [host]}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}]}`)
+	w.logBytes = amconfig.RecordBytes
+	alerts := []string{"Down host=1", "Down host=2", "Down host=3"}
+	for i := range alerts {
+		w.post(alerts[i:i+1], epoch+time.Hour.Milliseconds())
+		w.now += time.Second.Milliseconds()
+	}
+	require.Equal(t, []string{
+		`30s a/webhook[0] {host="1"} firing Down1 (first notification)`,
+		`31s a/webhook[0] {} firing Down2,Down3 (first notification)`,
+	}, w.run(epoch+time.Minute.Milliseconds()))
+
+	w.logBytes = 0
+	w.post(alerts, w.now)
+	require.Equal(t, []string{
+		`5m30s a/webhook[0] {host="1"} resolved Down1 (all alerts resolved)`,
+		`5m31s a/webhook[0] {} resolved Down2,Down3 (all alerts resolved)`,
+	}, w.run(epoch+10*time.Minute.Milliseconds()))
+}
+
 func TestAPlanStaysSmallWhateverTheConfiguration(t *testing.T) {
 	w := newWorld(t)
 	w.configure(`{route: {receiver: a, group_by: ["..."]}, receivers: [{name: a, webhook_configs: [{url: "http://a"}, {url: "http://b"}]}],
@@ -192,7 +215,7 @@ func TestAPlanStaysSmallWhateverTheConfiguration(t *testing.T) {
 	w.commit(&pagerstate.Change{Silences: expired})
 
 	planner := New(w.config, w.configuredAt)
-	p, err := planner.Plan(t.Context(), w.state.Tenant("t"), epoch+time.Minute.Milliseconds(), func(uint64) bool { return false })
+	p, err := planner.Plan(t.Context(), w.state.Tenant("t"), epoch+time.Minute.Milliseconds(), w.logBytes, func(uint64) bool { return false })
 	require.NoError(t, err)
 	require.Len(t, p.Notifications, 2*MaxAttemptsAtOnce)
 	require.Len(t, p.Change.ForgetSilences, 7)

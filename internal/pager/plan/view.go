@@ -16,6 +16,7 @@ import (
 	"slices"
 
 	prommodel "github.com/prometheus/common/model"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
@@ -23,7 +24,8 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 )
 
-// MaxGroups bounds a tenant's groups. Beyond it, the alerts of a route share one group, so that they still page.
+// MaxGroups bounds a tenant's groups. Beyond it, or beyond the room for their records, the alerts of a route share one
+// group, so that they still page.
 const MaxGroups = 2000
 
 // sourcesPerAlert and spareSources bound how often, over all inhibition rules, a tenant's alerts count as a source. The alerts that
@@ -81,6 +83,16 @@ type Group struct {
 // Key is Alertmanager's name for the group, by which PagerDuty and Opsgenie know an incident.
 func (g *Group) Key() string { return g.Route.Key + ":" + LabelSet(g.Labels).String() }
 
+// recordKeys yields the group's integrations, each with the key of its record in the notification log.
+func (g *Group) recordKeys(yield func(*amconfig.Integration, uint64) bool) {
+	hash := xxh3.HashSeed(g.Labels, xxh3.HashString(g.Route.ID))
+	for _, in := range g.Route.Receiver.Integrations {
+		if !yield(in, xxh3.HashStringSeed(in.Name, hash)) {
+			return
+		}
+	}
+}
+
 // LabelSet converts labels for Alertmanager's packages.
 func LabelSet(ls model.Labels) prommodel.LabelSet {
 	set := prommodel.LabelSet{}
@@ -109,8 +121,13 @@ type sourceKey struct {
 	equal uint64
 }
 
-// View routes and groups a tenant's alerts.
+// View routes and groups a tenant's alerts, as if the notification log had room for all the groups.
 func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64) (*View, error) {
+	return p.view(ctx, state, now, func(*Group) bool { return true })
+}
+
+// view makes only the groups that admit allows. It does not ask about the group that a route's alerts share.
+func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64, admit func(*Group) bool) (*View, error) {
 	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}}
 	routings := make(map[uint64]*routing, len(state.Alerts))
 	for _, stored := range state.Alerts {
@@ -128,7 +145,7 @@ func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64)
 	p.routings = routings
 	p.forgetSilences(state.Silences, now)
 	slices.SortFunc(v.Alerts, func(a, b *Alert) int { return cmp.Or(cmp.Compare(a.ReceivedAt, b.ReceivedAt), cmp.Compare(a.id, b.id)) })
-	return v, v.arrange(ctx)
+	return v, v.arrange(ctx, admit)
 }
 
 func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
@@ -145,7 +162,7 @@ func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
 }
 
 // arrange puts each alert in its groups, and among the sources of its inhibition rules.
-func (v *View) arrange(ctx context.Context) error {
+func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 	type groupID struct {
 		route  *amconfig.Route
 		labels string
@@ -155,7 +172,7 @@ func (v *View) arrange(ctx context.Context) error {
 	for _, a := range v.Alerts {
 		for _, route := range a.routes {
 			id := groupID{route, string(groupLabels(route, a.Labels))}
-			if groups[id] == nil && len(groups) >= MaxGroups {
+			if groups[id] == nil && id.labels != "" && (len(groups) >= MaxGroups || !admit(&Group{Route: route, Labels: model.Labels(id.labels)})) {
 				id.labels = ""
 			}
 			if groups[id] == nil {

@@ -94,7 +94,7 @@ func accept(posted []byte, previous amconfig.Document) (Accepted, error) {
 	if err := tryOut(c); err != nil {
 		return Accepted{}, errors.New(c.Secrets.Hide(err.Error()))
 	}
-	return Accepted{Encoded: d.Encode(), ParsedBytes: parsedBytes}, nil
+	return Accepted{Encoded: d.Encode(), ParsedBytes: parsedBytes + c.Root.SharedRecordBytes()}, nil
 }
 
 // liveBytes measures the memory of a document once it is parsed.

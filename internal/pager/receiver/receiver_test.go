@@ -52,7 +52,7 @@ func message(t testing.TB, s *Sandbox, integration string) Message {
 	state := &pagerstate.Tenant{Alerts: []*pagerstate.Alert{{
 		Labels: model.FromStrings("alertname", "Down", "service.name", "<db>{{ 6 }}"), StartsAt: 1, EndsAt: 1e6,
 	}}}
-	p, err := plan.New(c, 0).Plan(t.Context(), state, 1e5, func(uint64) bool { return false })
+	p, err := plan.New(c, 0).Plan(t.Context(), state, 1e5, 1<<30, func(uint64) bool { return false })
 	require.NoError(t, err)
 	return Message{Notification: p.Notifications[0], Tenant: "t", Config: c, Stored: accepted.Encoded, ExternalURL: "http://tidemark"}
 }

@@ -66,7 +66,7 @@ func (s *Sandbox) Close() { s.pool.Close() }
 // An Accepted document is as the catalog is to keep it.
 type Accepted struct {
 	Encoded []byte
-	// ParsedBytes is its memory once it is parsed.
+	// ParsedBytes is its memory once it is parsed, and that of the records for which its pager always has room.
 	ParsedBytes int64
 }
 

@@ -99,6 +99,13 @@ func (s *State) Tenants() []string {
 	return slices.Collect(maps.Keys(s.tenants))
 }
 
+// Count is the number of tenants that have any state.
+func (s *State) Count() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.tenants)
+}
+
 // Tenant returns a tenant's state with its lists in no order, or nil if it has none.
 func (s *State) Tenant(id string) *Tenant {
 	s.mu.RLock()

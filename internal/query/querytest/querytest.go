@@ -139,7 +139,12 @@ func (c *Cluster) AddTenant(id string, adjust func(*tenant.Settings)) *tenant.Te
 	settings := tenant.Defaults()
 	adjust(&settings)
 	t := tenant.New(id, settings, seed, c.cfg.Partitions)
-	c.change(func() { c.tenants[id] = t })
+	c.change(func() {
+		if old := c.tenants[id]; old != nil {
+			t.Revision = old.Revision + 1
+		}
+		c.tenants[id] = t
+	})
 	return t
 }
 
@@ -160,6 +165,9 @@ func (c *Cluster) Reshard(id string, s tenant.Span) {
 func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
 	c.change(func() { c.watermarks[p] = mark })
 }
+
+// SyncCatalog has the node learn of the tenants as they are now.
+func (n *Node) SyncCatalog() { require.NoError(n.cluster.t, cache{n}.Sync(n.cluster.t.Context())) }
 
 // LoseCatalog makes every sync wait in vain.
 func (c *Cluster) LoseCatalog() { c.change(func() { c.catalogDown = true }) }

@@ -28,9 +28,11 @@ const keepFor = 15 * time.Minute
 type Key struct {
 	Tenant string
 	// Generation tells a tenant from an earlier one of its name.
-	Generation     uint64
-	ShardSize      int
-	Retention      time.Duration
+	Generation uint64
+	ShardSize  int
+	// Revision is that of the tenant's settings. The retention alone would not do: points expire while it is lowered, and
+	// stay away when it is raised again.
+	Revision       uint64
 	Expr           string
 	Step, Lookback time.Duration
 }
