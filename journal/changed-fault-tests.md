@@ -513,8 +513,6 @@ which is where the promise ends. The page fails the run either way.
 
 A second reader found it as strict, since only the explanation changes. The silence is measured when the page came and not when its window was judged, so a page that was slow to arrive may be blamed on its sender wrongly.
 
-which is where the promise ends. The page fails the run either way. This has had no second reader.
-
 ## More floods
 
 `TestFloods` has seven more cases that run only on request. Its case `random` mixes the requests of all the others, so it now sends OTLP deltas, previews, exports and pages of `/admin` too. No limit changed. This has had no second reader.
