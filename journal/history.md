@@ -203,7 +203,9 @@ Each node could use six cores of a crowded machine of 32, ahead of its other wor
 | Restart | Level | 1.2, 1.5, 1.3 s | Met |
 | Last-hour p99 while a tenant is deleted, 1.4 GB of blocks are built and long queries run | 1.2 times the steady figure, and 10 ms | 15.7 ms against 14.5, with 500,000 series and 50 queries a second | Met |
 
-Those are from one run of each, of 31c34a1. A second month, lived by 2932bdf, was as level, and wrote 6.4 bytes for each one kept. Writes went on through 12 hours without the bucket, the last hour was answered and a new rule fired; a node's open files rose from 26 to 221 meanwhile.
+Those are from one run of each, of 31c34a1. A second month, lived by 2932bdf, was as level, and wrote 6.4 bytes for each one kept.
+Its day took 66 ms (249), its month 247 (445) and 628 cold, and its last-hour p99 was 13 ms during upkeep against 15 before. The benchmark's own listing of a month's pods, not made in turns with VictoriaMetrics, took 63 and 65 ms in the two runs, which is just twice its time.
+Writes went on through 12 hours without the bucket, the last hour was answered and a new rule fired; a node's open files rose from 26 to 221 meanwhile.
 
 What the table does not show:
 
