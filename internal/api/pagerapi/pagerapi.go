@@ -54,14 +54,17 @@ type Config struct {
 	ExternalURL string
 }
 
+// requestsPerTenant is how many of a tenant's requests a node serves at once. Each may fetch the pager's whole state.
+const requestsPerTenant = 4
+
 type api struct {
 	Config
-	admission *admission
+	limiter *rest.Limiter
 }
 
 // Routes returns the endpoints of the pagers.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg, &admission{queues: map[string]*queue{}}}
+	a := api{cfg, rest.NewLimiter(requestsPerTenant, "requests to its pager")}
 	route := func(pattern string, scope rest.Scope, h func(*request) error) rest.Route {
 		return rest.Route{Pattern: pattern, Scope: scope, Serve: a.serve(h)}
 	}
@@ -122,7 +125,7 @@ func (a api) serve(h func(*request) error) func(http.ResponseWriter, *http.Reque
 		defer cancel()
 		call := &request{Request: r, w: w, ctx: ctx, tenant: tenant, memory: a.Memory}
 		defer func() { a.Memory.Give(call.holder(), call.held) }()
-		if err := a.admission.admit(ctx, tenant, func() error { return h(call) }); err != nil {
+		if err := a.limiter.Do(ctx, tenant, func() error { return h(call) }); err != nil {
 			call.fail(err)
 		}
 	}

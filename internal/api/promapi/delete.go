@@ -3,6 +3,7 @@ package promapi
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -12,16 +13,29 @@ type Deleter interface {
 	DeleteSeries(ctx context.Context, d shard.Deletion) error
 }
 
+const (
+	// deletionsPerTenant is how many of a tenant's deletions a node passes on at once. Each keeps asking all the replicas
+	// of the tenant's partitions, which take one deletion at a time.
+	deletionsPerTenant = 2
+	maxDeletionWait    = 10 * time.Second
+)
+
 // deleteSeries has no response, which stands for 204.
 func (a api) deleteSeries(q *request) (*response, error) {
+	waiting, cancel := context.WithTimeout(q.ctx, maxDeletionWait)
+	defer cancel()
+	return nil, a.deleting.Do(waiting, q.tenant, func() error { return a.deleteMatching(q) })
+}
+
+func (a api) deleteMatching(q *request) error {
 	q.require("match[]")
 	search, _, err := q.search(a.Engine)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	err = a.Deleter.DeleteSeries(q.ctx, shard.Deletion{Tenant: q.tenant, Selectors: search.Selectors, MinT: search.MinT, MaxT: search.MaxT})
 	if errors.Is(err, shard.ErrDeletionTooLarge) {
 		q.fail("match[]", "%v", err)
 	}
-	return nil, err
+	return err
 }

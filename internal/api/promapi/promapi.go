@@ -50,13 +50,14 @@ type Config struct {
 
 type api struct {
 	Config
-	helpers chan struct{}
-	chunks  *chunks
+	helpers  chan struct{}
+	chunks   *chunks
+	deleting *rest.Limiter
 }
 
 // Routes returns the endpoints.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2), &chunks{}}
+	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2), &chunks{}, rest.NewLimiter(deletionsPerTenant, "deletions")}
 	var routes []rest.Route
 	for _, e := range []struct {
 		path  string
