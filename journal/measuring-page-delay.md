@@ -36,7 +36,9 @@ The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/
 | `lagging-sender`\* | 85a0377 | 16/18/46 | 20 | 16/106/108 | at most 110 |
 | `series-limit`, with 116 stuck senders | 2932bdf | 17/18/103 | 20 | 106/734/**767** | at most 110 |
 | `quick-restart`\* | 85a0377 | 16/17/20 | 25 | 27/108/**111** | median 30, at most 110 |
+| The same | 6a63a14 | 16/17/19 | 25 | 30/105/**110.3** | |
 | `short-pause` | 85a0377 | 16/20/20 | 25 | **32**/108/**112** | median 30, at most 110 |
+| The same | 6a63a14 | 16/19/20 | 25 | **36**/108/**112** | |
 | `crash-loop` | 85a0377 | 16/20/23 | 25 | 46/110/113 | p99 120 |
 | `node-and-hosts-lost` | 9a1697d | 16/17/21 | 25 | 34/95/112 | p99 150 |
 | `link-cut` | 9a1697d | 16/17/17 | 25 | 16/17/18 | p99 110 |
@@ -66,7 +68,7 @@ On 6a63a14 the simulation, with one seed each, had no false, double or missed pa
 
 An alert's pages go out in order, so one that waits for the stuck sender also holds up the next, which may not read it. We believe that this explains the first row, but did not trace it.
 In `fault-storm`, arrived series took 29 s at p99 on bf8ab0f. Losses have since been made to prolong each other in more cases, which is the likely cause.
-One of 400 new seeds of `mixed` (5257) fails `alerts-stalled`: its watermarks had caught up, but one group with slow queries had not.
+2,500 new seeds of `TestSimulation` pass. One of 400 new seeds of `mixed` (5257) fails `alerts-stalled`: its watermarks had caught up, but one group with slow queries had not.
 
 ## The first measurements
 
