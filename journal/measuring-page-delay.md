@@ -44,6 +44,7 @@ The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/
 | `link-cut` | 9a1697d | 16/17/17 | 25 | 16/17/18 | p99 110 |
 | `alertmanager-unreachable` | 2932bdf | 16/17/27 | 40 | 16/17/27 | p99 40 |
 | `fault-storm`\* | 85a0377 | 16/39/233 | 80 | 88/293/302 | at most 360 |
+| The same | 6a63a14 | 16/56/231 | 80 | 94/289/298 | |
 | `balancer-down` | 2932bdf | 16/64/71 | | 90/166/168 | no false page |
 | `balancer-down-long` | 6a63a14 | 54/107/107 | | 246/400/404 | no false page |
 
