@@ -425,7 +425,7 @@ Its author had written none of these changes.
 | `TestReleaseNeverWaitsForTheLock` | It had no successor, though it guarded [a bug that stalled every tenant](limits.md#the-lock-that-stopped-the-log). | `TestTheLogNeverWaitsForTheLockOfAQueue`, which fails if the log's loop releases the permits itself. |
 | `TestSmallRequestsAreNoSurge` | It had no successor, though it guarded agents that return after a restart. | `TestSmallRequestsThatTheNodeCanTakeAreNoSurge`: a new, saturated node admits 10,000 small writes a second within a second. The old demand, for 3,000 under way at once whatever the node finishes, is what made overloads collapse. |
 
-**Weaker, and not restored.** `TestAHugeJobRestsFromItsStart` demanded that a job which announces its size is paced at once. A flood now has a burst first, of 100 ms for each core, which [the limits](../docs/limits.md#the-scheduler) state. The tests of floods bound what follows it.
+**Weaker, and not restored.** `TestAHugeJobRestsFromItsStart` demanded that a job which announces its size is paced at once. A flood now has a burst first, of 100 ms for each core, which [the limits](../docs/sharing.md#the-scheduler) state. The tests of floods bound what follows it.
 
 [A second reader](#a-second-reader-of-the-restored-tests-and-the-causes) has judged the restored tests and the two changes to the system.
 

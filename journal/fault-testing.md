@@ -8,6 +8,37 @@ work, often at a load average of 100 to 300, so their times are rough.
 The page is long. [The decisions](#decisions) and [the bugs](#bugs-found) are the story; [breaking Tidemark on purpose](#breaking-tidemark-on-purpose) shows that the checker can fail.
 The rest is the record of the runs, the failed ones included, and at the end [what is still not judged](#the-promises-listed-again).
 
+## What has been run
+
+An hour of mixed faults at full load, on separate machines with real power cuts and partitions, [kept every promise](#the-hour-that-passed) on d8d1299: 1.37 billion points and 65,236 real pages.
+A fixed delay would have paged falsely 3,208 times on a thirteenth of the rules.
+
+d65c620 [kept every promise](#the-runs-on-d65c620) in two more runs at that load on such machines, with a stricter checker and every format. Each had a new seed and was run once.
+
+| Run | Seed | Points | Real pages | A fixed delay's false pages | Longest delay of a page |
+|---|---|---|---|---|---|
+| A burst of 3 million series, a stalled disk, and a partition 90 s behind | 8128 | 254,154,960 | 8,093 | 27 | 3 min 28 s |
+| 20 minutes of mixed faults, with real power cuts and partitions | 5171 | 628,843,260 | 22,411 | 868 | 21 min 5 s |
+
+With a fault about every half minute, the second held alerts for most of its length, and told every tenant so. For a quarter of that time more than one node was out, and waiting was excused.
+The one later change, b763ee3, is to the order in which waiting writes are let in. It kept every promise in the first of these runs too, with seed 9274: 250,209,360 points and 8,114 real pages.
+
+Every case of late data [has been run with 15,000 rules](#late-data-with-15000-rules) on 1,000 tenants and 512 partitions, at true speed, but with 600,000 series.
+These 17 runs, on commits from 8da5318 to 6ef29ef, had no false page, false resolution or missed page. In good health a window's page came within 16.6 to 18.0 s at p99, and no failover of seconds refused a write.
+
+| Cases | Real pages | A fixed delay's false pages, on a thirteenth of the rules | Caught up in |
+|---|---|---|---|
+| No fault; nodes' clocks stepped | 11,421 | 0 | Never behind |
+| One of 512 partitions 90 s behind in a failover | 4,109 | 53 | 97 s |
+| A partition down, also with agents' clocks off, a node starting, or recording rules | 19,929 | 174 | 89 to 103 s |
+| A partition down for 300 s, and a replay that takes as long | 7,714 | 38 | 292 s |
+| A tenant refused; a node paused; evaluators killed in a `for`; every node down | 21,449 | 841 | 95 to 104 s |
+| No balancer, and a node down, stopped, or reaching some leaders only | 16,712 | 3,134 | 96 to 118 s |
+| Two outages of 90 s, with a Prometheus sending through HAProxy as well | 8,600 | 888 | 98 and 113 s |
+
+[Four other runs failed](#the-four-that-failed), on crowded cores, with 3 false pages, 18 missed ones and stalled writes. That led to three fixes, and to the limit on lost answers under promise 3.
+Crowded so again, b763ee3 still stalled writes, and had two early watermarks. [A reproduction](crowded-cores.md) traced such watermarks to starved senders, which had not sent a request or had missed its 2xx.
+
 ## Decisions
 
 **The right answers are a function of the seed.** The first idea was to store what was sent and compare. An hour at the stand-in's load is 1.2 billion points, so that
@@ -402,7 +433,7 @@ A fourth reader listed the promises from the documents again, and then read all 
 | On a cluster elsewhere, a node that never came back from a power cut excused itself for good | It fails `no-recovery`. |
 | `Retry-After` was held to 30 s | And to a third of the horizon. |
 
-Each new check has a forgery in the checker's tests. In one pair of small runs the test and the nodes used as much processor time as before. [The guarantees](../docs/guarantees.md#what-it-does-not-judge) list what is still not judged.
+Each new check has a forgery in the checker's tests. In one pair of small runs the test and the nodes used as much processor time as before. [The guarantees](../docs/verifying.md#what-it-does-not-check) list what is still not judged.
 
 **The first full run of CI's seeds with it failed 18 of 37**, with early watermarks, false pages and stalls, but no point lost and no answer short. It ran six at a time in one process, at low priority, on four cores that other work had filled.
 In all 18 the test's own timers fired 2 to 10 s late, where the lateness is 4 s. In the records that were read, nearly every late point was a Telegraf's, which gives up after 2 s at that speed. They could not say whether a request had ever left the test, so a record now notes that.

@@ -3,7 +3,7 @@
 **Problem.** Writes had four semaphores, three ranks and three windows, and queries had five kinds of queue, a concurrency limit and rests. Each had been added for a measured reason ([writes](overload.md), [queries](query-floods.md)),
 but together they sensed a shortage of processors in four ways, and nobody could say what they would do. An overload in small requests still collapsed a cluster.
 
-[The design](../docs/limits.md#the-scheduler) (e3b58b4) has one kind of queue, one signal and one rule for memory. Every figure below is **one run**, on three nodes with 0.4 of the stand-in, and is a p99 in ms unless it says otherwise.
+[The design](../docs/sharing.md#the-scheduler) (e3b58b4) has one kind of queue, one signal and one rule for memory. Every figure below is **one run**, on three nodes with 0.4 of the stand-in, and is a p99 in ms unless it says otherwise.
 Old and new ran side by side on separate cores of a quiet machine.
 
 ## Why turns are not enough
