@@ -270,8 +270,10 @@ func (s *siege) endure(t *testing.T, f flood) {
 				}
 			}
 		}
+		s.mu.Lock()
 		t.Logf("preparing got %v, and left at most %d MiB resident", s.outcomes, s.peak>>20)
 		clear(s.outcomes)
+		s.mu.Unlock()
 	}
 
 	ctx, cancel := context.WithTimeout(t.Context(), *floodFor)
