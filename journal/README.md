@@ -140,5 +140,6 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A third attack](third-attack.md), on the cache of results, pairs, the pager and the new routes.
 - [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
 - [A newcomer follows the docs](newcomer.md): what tripped a first reader, and how the pages were rearranged.
+- [Taking stock](taking-stock.md): how much the code has grown, its feedback loops, and what its next maintainer should simplify first.
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.

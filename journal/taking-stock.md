@@ -1,0 +1,162 @@
+# Taking stock
+
+We set out to carry more load with fewer mechanisms. This page says whether the code became simpler between b60e70b and 59cad96, and what its next maintainer should do first.
+**It did not.** One scheduler replaced several, but the product grew by three quarters, and its constants and feedback loops grew with it.
+
+The reader had written none of the code, and read about half of it: the paths of a write, a query and a page, the watermark, storage, backups and most of the log.
+The decoders, the query kernels and planner, `ruler/rules`, the catalog, `rpc`, the file formats, most HTTP handlers and the commands were only counted and searched.
+
+## Counts
+
+| | b60e70b | 59cad96 |
+|---|---|---|
+| Lines | 48,360 | 84,775 |
+| Comment lines to a line of code | 0.11 | 0.13 |
+| Longest function, in lines | 55 | 70 (`cmd/tidemark/serve.go`); ten are over 55 |
+| Tuned constants | 548 | 984 |
+| Feedback loops | 24, and 27 or more as counted here | 41 |
+| Places where a write can wait or be refused | 19, and about 24 as counted here | 24 |
+| Ways to sense a shortage of processor time | 4 | 2 |
+
+The first four rows come from this command, in a checkout of each commit. It leaves out tests, the lab, and 10,136 generated lines.
+A tuned constant is a line of a `const` declaration with a number or a duration in it, so some sizes and field numbers count too. An earlier count gave 540 for b60e70b.
+
+    find cmd internal -name '*.go' ! -name '*_test.go' ! -name '*.pb.go' ! -path 'internal/lab/*' | xargs awk '
+      /^[ \t]*\/\// { comments++; next }
+      /[^ \t]/      { code++ }
+      /^func .*[{(]$/ { start = FNR }
+      /^}/ && start { if (FNR - start >= longest) longest = FNR - start + 1; start = 0 }
+      /^const \($/  { block = 1 }
+      /^\)/         { block = 0 }
+      (block || /^\t*const /) && /= .*[0-9]|= .*time\./ && !/iota|"|0x/ { tuned++ }
+      END { print NR, comments / code, longest, tuned }'
+
+The last three rows are counted by hand, and listed below. No list was kept of the earlier 24 and 19, so we looked in b60e70b for the forerunner of each item instead.
+
+### Where the growth is
+
+| Packages, by their present names | b60e70b | 59cad96 |
+|---|---|---|
+| `shard`, `blockstore`, `bucket`, `compactor`, `deletion` | 5,985 | 12,761 |
+| `query` | 8,032 | 12,849 |
+| `cmd`, `cli`, `client`, `backup`, `transfer`, `localcluster` | 2,343 | 6,375 |
+| `api` | 3,385 | 6,914 |
+| `pager` | 0 | 3,223 |
+| `ruler` | 3,629 | 6,806 |
+| `partition` | 1,936 | 4,491 |
+| `cluster`, `server` | 4,541 | 6,756 |
+| `intake`, `scheduler`, `budget` | 5,403 | 7,503 |
+| `watermark`, `heartbeat` | 3,806 | 5,655 |
+| `multiraft`, `rpc` | 7,603 | 8,771 |
+| The rest | 1,697 | 2,671 |
+
+Of the 36,400 new lines, about 18,000 are in files that exist only for a new feature. The pager has 4,600, and history in blocks and a bucket 3,800. Pages ahead of the watermark have 1,900, and import and export 1,500.
+Dashboards, exemplars, usage, pairs and upgrades have 2,300 together, and deleting and the new kinds of backup 800 each. The sandbox, relays, the results cache and some smaller features have 2,600.
+The other half includes those features' commands and routes, joins, defences against hostile tenants, and [statements that were unpacked](names.md). We did not measure these apart.
+
+### Feedback loops
+
+A loop is code that measures the running system, and changes a limit, a pace or a route by what it finds. Timeouts, fixed limits and plain backoff are left out. A star marks the 14 without a forerunner.
+
+| What is sensed | What is changed | Where, under `internal/` |
+|---|---|---|
+| Pressure, and the bytes finished | The window of writes | `scheduler/writes.go` |
+| Pressure | How many queries and rule groups may start | `scheduler/queries.go` |
+| A tenant's recent and usual usage, and pressure | Its pace and its place in the queue | `scheduler/usage.go` |
+| A recent refusal, or a long queue | How long claims wait, and whether the newest goes first | `scheduler/dispatch.go` |
+| ★ An idle queue of writes | Its window, for 40 s | `scheduler/dispatch.go` |
+| ★ Pressure, and the retries booked | `Retry-After` | `scheduler/writes.go` |
+| A tenant's rate of refusals | The delay of each | `intake/limits/limiter.go` |
+| Its points at all intakes | This intake's token bucket | `intake/limits/limiter.go` |
+| Free memory | The size of each pool | `budget/budget.go` |
+| Free memory, and who is growing | Who may create series | `budget/series.go` |
+| The process's memory | The garbage collector's pace | `server/footprint` |
+| ★ Connections, and the accept queue | Keep-alives and evictions | `api/conntrack/limits.go` |
+| ★ An address's wasted handshakes | Its rate of handshakes | `api/conntrack/handshakes.go` |
+| The rate of requests | The flush interval | `intake/forward/policy.go` |
+| When in the interval they arrive | Whether they wait for it | `intake/forward/policy.go` |
+| The number of leaders | How flushes are staggered | `intake/forward/policy.go` |
+| A leader's timeouts | The time that it is given | `intake/forward/call.go` |
+| Proposals, and their overlaps | How long the log lingers | `multiraft/flush.go` |
+| The WAL's size, and unsaved memory | When snapshots are taken | `multiraft/core/compaction.go` |
+| A disk that is slow or full | Who leads, and who is sent entries | `multiraft/core/health.go` |
+| Late ticks | Who leads | `multiraft/core/health.go` |
+| Round trips | Who leads | `multiraft/core/latency.go` |
+| ★ A silent link | Its relay | `rpc/path.go` |
+| The cost of a query's shape | Its queue, its spread and its hedges | `query/costs.go` |
+| Silent or late calls | Hedges, within a budget | `query/fanout/hedge.go` |
+| Slow probes, and lost races | Which replicas are read | `query/probe/probe.go` |
+| A query that lacks memory | Its reserve, or its partitions at a time | `query/engine.go` |
+| ★ How late a tenant writes | Which cached steps are tried | `query/reuse.go` |
+| ★ A failing bucket | Whether reads wait for it | `blockstore/cache.go` |
+| ★ The time of an early pass | The rest after it | `ruler/early.go` |
+| ★ A rule over its limits | How long it is set aside | `ruler/setaside.go` |
+| ★ The time of a pager's template | Its lane and its rest | `pager/receiver/sandbox.go` |
+| ★ An Alertmanager out of reach | Its relay | `ruler/notify/relay.go` |
+| A stream's steady age | Whether it holds the watermark | `watermark/late_stream.go` |
+| Whether series change intakes | Whether a roll call awaits them | `watermark/rollcall.go` |
+| Senders' and peers' clocks | The intake's time | `heartbeat/clock.go` |
+| ★ The number of refused tenants | How coarsely holds are rounded | `heartbeat/tracker.go` |
+| ★ Probes, and tenants falling silent | A freeze of all watermarks | `heartbeat/ingress` |
+| Each partition's series | Where its replicas are | `cluster/balancer/policy.go` |
+| A tenant's series | Its shard size | `cluster/balancer/policy.go` |
+| ★ The time to save the catalog | The pause before the next save | `server/follow.go` |
+
+### Where a write can wait or be refused
+
+Each bound or wait that a valid write can meet counts once, from its connection to its answer.
+
+- **Before the intake, 4:** the limit on connections★, TLS handshakes★, a node that is starting, and the lookup of a token.
+- **At the intake, 13:** creating the tenant, `max_stored_bytes`★, the rate of points, the check for overload, backfill's memory, the pool of bodies, the scheduler's queue, the pool of writes,
+  the first heartbeat, the limits on series, a resharding, storing exemplars★, and the delay of a refusal.
+- **On the way and at the leader, 7:** the forwarder's flush and retries, memory for new series, the pool of proposals, the queue for creating series, the log's pending bytes, its linger, and a full WAL or disk.
+
+The four with a star are new, and [the scheduler](scheduler.md#what-there-is-now) removed four.
+A shortage of processor time is sensed by the scheduler's pressure, and by the log's late ticks. That page counts one way, because it leaves out the log.
+
+## Bugs that the reading found
+
+All were open at 59cad96. We reproduced the first, and only read the others.
+
+1. **One tenant could get other tenants' valid writes a 400.** One series with 3.4 million points fits in a request, but its batch is over the 32 MiB of a log entry.
+   `intake/forward/handler.go` then answered every batch of that entry as malformed, and senders drop such points. With default limits and one partition, two such requests cost the neighbours six writes. `admit` should refuse that batch alone.
+2. **`recover --reset` destroys the bucket's copy of the partition's dashboards and silences.** `backup/documents.go` saves the empty partition over it within 10 s.
+3. **`TidemarkRuleSetAside` can page twice, and resolve while it still fires.** One failed try, as in an election, moves it to the pager in memory, and the logged one lets it lapse. `pager/unlogged.go` also remembers that move by tenant, and not by alert.
+4. **A batch that an Alertmanager always refuses blocks its tenant's later pages** from that partition. `ruler/notify/dispatcher.go` bounds a batch by its count and not its bytes, so a proxy's 413 could do it.
+5. **An incremental backup trusts an earlier archive by its name.** If names are used again, `backup/incremental.go` can report success for a backup that cannot be restored.
+
+## What to simplify, most useful first
+
+The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.
+
+| | What is wrong | What to do | Lines |
+|---|---|---|---|
+| 1 | `scheduler.Queue` is two queues in one type. `favoursUsual` changes its order, its window and its room, and `dispatch.go` cannot be explained on a page. | Give writes their own policy. Measure whether the wider window after a start is needed. | 80 |
+| 2 | Work still takes turns outside the scheduler: `api/rulesapi/admission.go`, `api/rest/limiter.go`, `pager/receiver/sandbox.go`, and `groupParser` in `ruler/tenant_groups.go`. | Use a `scheduler.Queue` for each. | 200 |
+| 3 | `partition/metadata`, `dashboard`, `exemplars`, `usage` and `pager/remote.go` each find the tenant's first partition, call its replicas, and catch up before a read. Each has its own timeouts. | One client for that partition. | 300 |
+| 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. | Unknown |
+| 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
+| 6 | `backup/store.go` is a second `bucket`. `backup/resend.go` and `retry.go` repeat `transfer/cluster.go`. | Keep one of each. | 170 |
+| 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. | 80 |
+| 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer, which is also the place to mend bug 3. | 120 |
+| 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
+| 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. | 150 |
+| 11 | `blockstore/cache.go` shares fetches by hand, and its cache counts every piece as 1 MiB, so small blocks leave most of it unused. | `singleflight`, and a cache that counts bytes. | 40 |
+
+The large parts that are written by hand, which are the decoders, `rpc` and `transfer/promdir`, each give a reason. We would keep them.
+
+### Words
+
+| Word | Its meanings in the code |
+|---|---|
+| window | A rule group's evaluation; the scheduler's bound on work; the time that a block covers; the range of a PromQL function |
+| hold | Of a watermark; of a page's resolution; of memory |
+| sender | An agent; an intake's source of heartbeats; a node that sends a snapshot |
+| half | One of a pair of Prometheus servers, of which there may be more than two |
+| claim | A place in a queue; a node's right to delete from the bucket; a rule's request for state |
+| scheduler | The node's; the ruler's, which the node's also admits |
+| replica | Of a partition; one of a pair, in `ha_replica_label` |
+| epoch, generation, incarnation | Each counts the lives of two or three different things |
+
+Private words that a newcomer must learn: *pressed*, *favoured* and *resuming* in the scheduler; *brief place* and *crowded* in queries; *outruns* and *overtakes* in the ruler; *witness*, *struck*, *relapse* and *doubt* in the watermark; and *judge* in `heartbeat/ingress`.
+The snapshot of a roll still calls its fields `Tail`, `Early` and `Stale`. The renaming also spoilt a few comments, such as "The numClasses" in `intake/forward/message.go` and "of *tally" in `intake/limits/limiter.go`.
