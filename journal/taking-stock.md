@@ -119,7 +119,7 @@ A shortage of processor time is sensed by the scheduler's pressure, and by the l
 All were open at 59cad96. We reproduced the first, and only read the others.
 
 1. **One tenant could get other tenants' valid writes a 400.** One series with 3.4 million points fits in a request, but its batch is over the 32 MiB of a log entry.
-   `intake/forward/handler.go` then answered every batch of that entry as malformed, and senders drop such points. With default limits and one partition, two such requests cost the neighbours six writes. `admit` should refuse that batch alone.
+   `intake/forward/handler.go` then answered every batch of that entry as malformed, and senders drop such points. With default limits and one partition, two such requests cost the neighbours six writes. **Fixed:** such a series is now a batch by itself, which the leader refuses alone. The failure of a whole entry can now always be retried.
 2. **`recover --reset` destroys the bucket's copy of the partition's dashboards and silences.** `backup/documents.go` saves the empty partition over it within 10 s.
 3. **`TidemarkRuleSetAside` can page twice, and resolve while it still fires.** One failed try, as in an election, moves it to the pager in memory, and the logged one lets it lapse. `pager/unlogged.go` also remembers that move by tenant, and not by alert.
 4. **A batch that an Alertmanager always refuses blocks its tenant's later pages** from that partition. `ruler/notify/dispatcher.go` bounds a batch by its count and not its bytes, so a proxy's 413 could do it.

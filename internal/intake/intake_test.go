@@ -389,3 +389,23 @@ func TestNewMetadataIsCharged(t *testing.T) {
 		send().is(t, 503, "max_points_per_second")
 	})
 }
+
+func TestASeriesTooLargeForTheLogIsRefusedAlone(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.Partitions = 1 })
+		now := time.Now()
+		// A sample of zero is a few bytes in a request. In a batch, these jumps in time make it larger.
+		huge := hosts("huge", 0, 1, now, 1e99)
+		for range 1_700_000 {
+			huge[0].Samples = append(huge[0].Samples, prompb.Sample{Timestamp: now.UnixMilli()}, prompb.Sample{Timestamp: now.Add(-time.Hour).UnixMilli()})
+		}
+		c.post("team", hosts("up", 0, 5, now, 1), hosts("huge", 0, 1, now, 1)).is(t, 204, "")
+		later := now.Add(time.Second)
+		c.post("team", hosts("up", 0, 3, later, 2), huge, hosts("up", 3, 5, later, 2)).is(t, 400, "send its points in several requests")
+		points := 0
+		for _, values := range c.stored("team") {
+			points += len(values)
+		}
+		require.Equal(t, 11, points)
+	})
+}

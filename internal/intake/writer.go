@@ -18,7 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// maxBatchBytes splits a huge request into several batches, to keep Raft entries small. A single series may exceed it.
+// maxBatchBytes splits a huge request into several batches, to keep Raft entries small. A series that exceeds it is a batch by itself.
 const maxBatchBytes = 1 << 20
 
 var errStale = errors.New("the tenant is being resharded")
@@ -210,8 +210,11 @@ func (job *write) begin(t *tenant.Tenant) {
 	for _, p := range job.partitions {
 		for next < int(job.ends[p]) {
 			start := next
-			for size := 0; next < int(job.ends[p]) && size < maxBatchBytes; next++ {
+			for size := 0; next < int(job.ends[p]); next++ {
 				size += maxEncodedSize(&job.sorted[next])
+				if size > maxBatchBytes && next > start {
+					break
+				}
 			}
 			job.items = append(job.items, forward.Item{Partition: p, Tag: len(job.spans)})
 			job.spans = append(job.spans, span{start, next})

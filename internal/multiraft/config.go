@@ -24,6 +24,9 @@ type (
 	Inspector    = core.Inspector
 )
 
+// MaxEntry is the size of the largest entry that can be proposed.
+const MaxEntry = core.MaxEntry
+
 // Why a proposal fails, apart from *NotLeader. Only after ErrUnknownOutcome may
 // it still be applied.
 var (

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/budget"
-	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -29,6 +28,8 @@ const (
 	ackDelay = 2 * time.Millisecond
 	// Replicas create maxSeriesInCreation series in a few tens of milliseconds, for which readers of their logs wait.
 	maxSeriesInCreation = 16 << 10
+	// maxBatchBytes leaves room in an entry for the batches, of any tenants, that come before the last in a message.
+	maxBatchBytes = multiraft.MaxEntry - 2*maxMessageBytes
 )
 
 // AppendHandlerConfig configures an AppendHandler.
@@ -252,6 +253,10 @@ func (h *AppendHandler) propose(replica *partition.Replica, batches [][]byte, ac
 // admit checks a batch and takes memory for it. If the batch cannot be proposed as it is, it returns the ack that says
 // why.
 func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (admittedBatch, *Ack) {
+	if len(data) > maxBatchBytes {
+		detail := fmt.Sprintf("one of its series takes over %d MiB; send its points in several requests", maxBatchBytes>>20)
+		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: detail}
+	}
 	// The points are decoded too, because a committed batch that cannot be decoded would halt every replica.
 	if err := p.Decode(data); err != nil {
 		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
@@ -356,6 +361,7 @@ func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.
 	}
 }
 
+// ackFor gives the ack for all the batches of an entry. They are of many tenants, so it never tells a sender to give up.
 func ackFor(err error) Ack {
 	if err == nil {
 		return Ack{Outcome: Stored}
@@ -363,11 +369,8 @@ func ackFor(err error) Ack {
 	if moved, ok := errors.AsType[*multiraft.NotLeader](err); ok {
 		return Ack{Outcome: notLeader, leader: moved.Leader}
 	}
-	switch {
-	case errors.Is(err, multiraft.ErrNoReplica):
+	if errors.Is(err, multiraft.ErrNoReplica) {
 		return Ack{Outcome: notLeader}
-	case errors.Is(err, codec.ErrMalformed), errors.Is(err, multiraft.ErrEntrySize):
-		return Ack{Outcome: Malformed, Detail: err.Error()}
 	}
 	return Ack{Outcome: unavailable, Detail: err.Error()}
 }
