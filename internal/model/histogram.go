@@ -39,6 +39,10 @@ func DecodeHistogram(data []byte, into *histogram.FloatHistogram) error {
 	into.CounterResetHint = histogram.CounterResetHint(r.Byte())
 	into.Schema = int32(r.Varint())
 	into.ZeroThreshold = readNumber(r)
+	// Release 0.1.0 stored a threshold of NaN, with which Prometheus's arithmetic never returns.
+	if math.IsNaN(into.ZeroThreshold) {
+		into.ZeroThreshold = 0
+	}
 	into.ZeroCount = readNumber(r)
 	into.Count = readNumber(r)
 	into.Sum = readNumber(r)

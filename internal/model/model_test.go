@@ -61,6 +61,12 @@ func TestHistogramsComeBackBitForBit(t *testing.T) {
 	}
 }
 
+func TestAStoredZeroThresholdOfNaNIsReadAsZero(t *testing.T) {
+	var got histogram.FloatHistogram
+	require.NoError(t, DecodeHistogram(AppendHistogram(nil, &histogram.FloatHistogram{ZeroThreshold: math.NaN()}), &got))
+	require.Zero(t, got.ZeroThreshold)
+}
+
 func FuzzLabelsAndHistograms(f *testing.F) {
 	f.Add([]byte(FromStrings("a", "1", "b", "2")))
 	f.Add(AppendHistogram(nil, sampleHistogram()))

@@ -2,7 +2,9 @@ package decode
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -22,7 +24,7 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 	if err == nil && tooFine(h.Schema) {
 		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
 	}
-	err = cmp.Or(err, h.Validate())
+	err = cmp.Or(err, h.Validate(), checkZeroThreshold(h.ZeroThreshold))
 	if err != nil {
 		b.invalidHistogram(t, err)
 		return
@@ -57,6 +59,14 @@ func (b *Builder) invalidHistogram(t int64, err error) {
 
 func tooFine(schema int32) bool {
 	return histogram.IsExponentialSchemaReserved(schema) && schema > histogram.ExponentialSchemaMax
+}
+
+// checkZeroThreshold refuses NaN. Prometheus's validation lets it pass, but its arithmetic then never returns.
+func checkZeroThreshold(threshold float64) error {
+	if math.IsNaN(threshold) {
+		return errors.New("its zero threshold is NaN")
+	}
+	return nil
 }
 
 func checkSize(buckets int) error {

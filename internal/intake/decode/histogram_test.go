@@ -63,6 +63,16 @@ func TestNativeHistogramsAreCheckedInEveryFormat(t *testing.T) {
 	}
 }
 
+func TestAZeroThresholdOfNaNIsInvalid(t *testing.T) {
+	h := ones(1)
+	h.ZeroThreshold = math.NaN()
+	var b Builder
+	body := encode1(t, sent{labels: []string{"__name__", "latency"}, histograms: []*histogram.Histogram{h, ones(1)}})
+	require.NoError(t, b.Decode(RemoteWrite1, body, testRules))
+	require.ErrorContains(t, b.Invalid(), "its zero threshold is NaN")
+	require.Equal(t, 1, b.Histograms)
+}
+
 // Prometheus does not add up a float histogram's buckets, since rounding would make valid ones fail.
 func TestAFloatHistogramsCountNeedNotMatch(t *testing.T) {
 	h := ones(23).ToFloat(nil)
