@@ -125,6 +125,13 @@ All were open at 59cad96. We reproduced the first, and only read the others.
 4. **A batch that an Alertmanager always refuses blocks its tenant's later pages** from that partition. `ruler/notify/dispatcher.go` bounds a batch by its count and not its bytes, so a proxy's 413 could do it.
 5. **An incremental backup trusts an earlier archive by its name.** If names are used again, `backup/incremental.go` can report success for a backup that cannot be restored.
 
+A second reader then took the decoders, the limits, the catalog, most of `rpc`, the partition's small stores and the HTTP handlers, and reproduced these:
+
+- **One tenant could stop every query on a node, until its restart.** Prometheus's validation accepts a native histogram whose zero threshold is NaN, and its arithmetic then loops for ever. Most queries meet that in a sandbox, which is killed, but `sum(rate(...))` runs in the node.
+  On two cores, after two such queries, one core spun and another tenant's query got 503. **Fixed:** the intake refuses such a histogram, and one that is already stored is read with a threshold of 0.
+- **The catalog can outgrow the 256 MiB of a call.** Seven tenants with 30 MiB of rule text each are within their default limits, and their catalog of 280 MiB cannot be fetched. Sending it in pieces changes the protocol, so this is a [known limit](../docs/known-limits.md#size-and-load).
+- **Bucket indexes near 2³¹ make Prometheus's arithmetic panic**, and so does a label of over 16 MiB, which needs `max_label_bytes` lifted. In our runs that failed only the tenant's own queries, so we left it.
+
 ## What to simplify, most useful first
 
 The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.
