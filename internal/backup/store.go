@@ -97,10 +97,22 @@ func (b s3Store) Sibling(name string) Store {
 const partSize = 16 << 20
 
 func (b s3Store) Put(ctx context.Context, name string, r io.Reader) (int64, error) {
-	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, -1, minio.PutObjectOptions{
+	info, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), strictReader{r}, -1, minio.PutObjectOptions{
 		PartSize: partSize, DisableContentSha256: true, SendContentMd5: true,
 	})
 	return info.Size, b.refusal(err)
+}
+
+// A strictReader hides io.ErrUnexpectedEOF, which the S3 client takes for the end of what it is to store.
+// That is also the error of a node's answer that is cut short.
+type strictReader struct{ io.Reader }
+
+func (r strictReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the node's answer was cut short")
+	}
+	return n, err
 }
 
 func (b s3Store) Open(ctx context.Context, name string) (io.ReadCloser, error) {
