@@ -6,19 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
-	"maps"
 	"path"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/partition/dashboard"
-	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -33,122 +25,94 @@ func documentsName(cluster uint64, p model.Partition) string {
 	return path.Join(blockstore.ClusterFolder(cluster), "documents", fmt.Sprintf("%04d", p))
 }
 
-// A DocumentSaver keeps a copy in the cluster's bucket of the dashboards and silences in the partitions that this node leads.
-type DocumentSaver struct {
-	Catalog  *catalog.Catalog
-	Replicas *partition.Set
-	Host     *multiraft.Host
-	Bucket   bucket.Bucket
-	Logger   *slog.Logger
+func newDocuments() documents {
+	return documents{Format: formatVersion, Dashboards: map[string]map[string]json.RawMessage{}, Silences: map[string][]Silence{}}
 }
 
-// Run works until ctx ends.
-func (s DocumentSaver) Run(ctx context.Context) error {
-	// saved has only the partitions that this node led at the last round, since another leader may have saved the others.
-	var saved map[*partition.Replica]holdings
-	var failing bool
-	for clock.Sleep(ctx, saveInterval) {
-		current := map[*partition.Replica]holdings{}
-		var failure error
-		for _, r := range s.Replicas.All() {
-			if !r.Status().Leading {
-				continue
-			}
-			h, known := saved[r]
-			if !known || !h.equal(s.holdingsOf(r)) {
-				var err error
-				if h, err = s.save(ctx, r); err != nil {
-					failure = err
-					continue
-				}
-			}
-			current[r] = h
-		}
-		if failure != nil && !failing && ctx.Err() == nil {
-			s.Logger.Warn("cannot save dashboards and silences in the bucket, and will try again", "error", failure)
-		}
-		saved = current
-		failing = failure != nil
+// readDocuments returns none if none were saved.
+func readDocuments(ctx context.Context, from bucket.Bucket, name string) (documents, error) {
+	data, err := bucket.ReadRecord(ctx, from, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return documents{}, nil
 	}
-	return nil
-}
-
-// holdings maps each of a replica's dashboards and silences to its tenant. They never change, but
-// are replaced, so comparing their addresses shows whether there is anything new to save.
-type holdings struct {
-	dashboards map[*dashboard.Dashboard]string
-	silences   map[*pagerstate.Silence]string
-}
-
-func (h holdings) equal(other holdings) bool {
-	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences)
-}
-
-func (s DocumentSaver) holdingsOf(r *partition.Replica) holdings {
-	h := holdings{map[*dashboard.Dashboard]string{}, map[*pagerstate.Silence]string{}}
-	for _, id := range r.Dashboards().Tenants() {
-		for _, d := range r.Dashboards().All(id) {
-			h.dashboards[d] = id
-		}
-	}
-	for _, id := range r.Pagers().Tenants() {
-		state := r.Pagers().Tenant(id)
-		// The silences of a pager that has been deleted must not mute a later one.
-		if pager := s.Catalog.Pager(id); pager == nil || pager.Created > state.GetEpoch() {
-			continue
-		}
-		for _, silence := range state.GetSilences() {
-			h.silences[silence] = id
-		}
-	}
-	return h
-}
-
-func (s DocumentSaver) save(ctx context.Context, r *partition.Replica) (holdings, error) {
-	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
-	defer cancel()
-	// A node that only believes that it leads must not replace a newer copy.
-	if _, err := s.Host.Barrier(ctx, multiraft.Group(r.ID())); err != nil {
-		return holdings{}, err
-	}
-	h := s.holdingsOf(r)
-	data, err := h.encode()
 	if err != nil {
-		return holdings{}, err
+		return documents{}, err
 	}
-	return h, bucket.WriteRecord(ctx, s.Bucket, documentsName(s.Catalog.Cluster().ID, r.ID()), data)
+	var docs documents
+	if err := json.Unmarshal(data, &docs); err != nil || docs.Format != formatVersion {
+		return documents{}, fmt.Errorf("%s has format %d, and this build reads %d", name, docs.Format, formatVersion)
+	}
+	return docs, nil
 }
 
-func (h holdings) encode() ([]byte, error) {
-	docs := documents{Format: formatVersion, Dashboards: map[string]map[string]json.RawMessage{}, Silences: map[string][]Silence{}}
-	for d, id := range h.dashboards {
-		text, err := dashboard.JSON(d)
-		if err != nil {
-			return nil, err
-		}
-		if docs.Dashboards[id] == nil {
-			docs.Dashboards[id] = map[string]json.RawMessage{}
-		}
-		docs.Dashboards[id][d.Id] = text
+func (d documents) setDashboard(tenant, id string, text json.RawMessage) {
+	if d.Dashboards[tenant] == nil {
+		d.Dashboards[tenant] = map[string]json.RawMessage{}
 	}
-	for stored, id := range h.silences {
-		docs.Silences[id] = append(docs.Silences[id], silenceOf(stored))
+	d.Dashboards[tenant][id] = text
+}
+
+func (d documents) add(other documents) {
+	for tenant, texts := range other.Dashboards {
+		for id, text := range texts {
+			d.setDashboard(tenant, id, text)
+		}
 	}
-	return json.Marshal(docs)
+	for tenant, silences := range other.Silences {
+		d.Silences[tenant] = append(d.Silences[tenant], silences...)
+	}
+}
+
+func (d documents) count() (n int) {
+	for _, texts := range d.Dashboards {
+		n += len(texts)
+	}
+	for _, silences := range d.Silences {
+		n += len(silences)
+	}
+	return n
+}
+
+func (d documents) filter(keepDashboard func(tenant, id string) bool, keepSilence func(tenant string, s Silence) bool) documents {
+	kept := newDocuments()
+	for tenant, texts := range d.Dashboards {
+		for id, text := range texts {
+			if keepDashboard(tenant, id) {
+				kept.setDashboard(tenant, id, text)
+			}
+		}
+	}
+	for tenant, silences := range d.Silences {
+		for _, s := range silences {
+			if keepSilence(tenant, s) {
+				kept.Silences[tenant] = append(kept.Silences[tenant], s)
+			}
+		}
+	}
+	return kept
+}
+
+// without leaves out the documents of which other has any version. Silences are stored without their IDs, so their
+// matchers stand for those.
+func (d documents) without(other documents) documents {
+	key := func(tenant string, s Silence) string { return fmt.Sprintf("%q %#v", tenant, s.Matchers) }
+	present := map[string]bool{}
+	for tenant, silences := range other.Silences {
+		for _, s := range silences {
+			present[key(tenant, s)] = true
+		}
+	}
+	return d.filter(
+		func(tenant, id string) bool { return other.Dashboards[tenant][id] == nil },
+		func(tenant string, s Silence) bool { return !present[key(tenant, s)] },
+	)
 }
 
 // replayDocuments restores some tenants' dashboards and silences from a partition's copy, if one was saved.
 func (r *restore) replayDocuments(ctx context.Context, from bucket.Bucket, name string, users []*tenant.Tenant) error {
-	data, err := bucket.ReadRecord(ctx, from, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
+	docs, err := readDocuments(ctx, from, name)
 	if err != nil {
 		return err
-	}
-	var docs documents
-	if err := json.Unmarshal(data, &docs); err != nil || docs.Format != formatVersion {
-		return fmt.Errorf("%s has format %d, and this build reads %d", name, docs.Format, formatVersion)
 	}
 	for _, t := range users {
 		if err := r.saveDashboards(ctx, t, docs.Dashboards[t.ID]); err != nil {

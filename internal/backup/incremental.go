@@ -25,6 +25,7 @@ type EarlierArchive struct {
 }
 
 // loadEarlier returns, by partition, where the blocks of a backup are. With no name it returns none.
+// It leaves out the archives of an earlier backup whose name has since been given to another.
 func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partition][]EarlierArchive, error) {
 	if name == "" {
 		return nil, nil
@@ -33,9 +34,22 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 	if err != nil {
 		return nil, fmt.Errorf("--since %s must name a backup beside the new one: %w", name, err)
 	}
+	archivesOf := map[string][]Archive{name: base.Archives}
 	byPartition := map[model.Partition][]EarlierArchive{}
 	for p, a := range base.Archives {
-		byPartition[model.Partition(p)] = append(a.Earlier, EarlierArchive{Backup: name, SHA256: a.SHA256, Blocks: a.Blocks})
+		for _, e := range append(a.Earlier, EarlierArchive{Backup: name, SHA256: a.SHA256, Blocks: a.Blocks}) {
+			archives, loaded := archivesOf[e.Backup]
+			if !loaded {
+				// The blocks of a backup that cannot be read are copied again.
+				if m, err := loadManifest(ctx, to.Sibling(e.Backup)); err == nil {
+					archives = m.Archives
+				}
+				archivesOf[e.Backup] = archives
+			}
+			if p < len(archives) && archives[p].SHA256 == e.SHA256 {
+				byPartition[model.Partition(p)] = append(byPartition[model.Partition(p)], e)
+			}
+		}
 	}
 	return byPartition, nil
 }

@@ -177,6 +177,13 @@ func TestAnIncrementalBackupCopiesOnlyNewBlocks(t *testing.T) {
 	require.NoError(t, os.Rename(root+"/one", root+"/away"))
 	shell{node: fresh}.run(t, "restore "+root+"/three", 1, "needs the backup one")
 	shell{node: source}.run(t, "backup "+root+"/four --since three", 0)
+	// Another backup takes the name, and its archives are not those that "three" relies on.
+	shell{node: source}.run(t, "backup "+root+"/one", 0)
+	shell{node: source}.run(t, "backup "+root+"/five --since three", 0)
+	third := start(t, 1).Nodes[0]
+	shell{node: third}.run(t, "restore "+root+"/five", 0)
+	f.check(t, third)
+	require.NoError(t, os.RemoveAll(root+"/one"))
 	require.NoError(t, os.Rename(root+"/away", root+"/one"))
 	shell{node: fresh}.run(t, "restore "+root+"/three", 0)
 	f.check(t, fresh)
@@ -221,6 +228,45 @@ func TestALostClusterIsRestoredFromItsBucket(t *testing.T) {
 	f.check(t, fresh)
 	require.Contains(t, call("GET", fresh.URL+"/admin/tenants/a", "").body, "4321")
 	requireDocuments(t, fresh)
+}
+
+func TestAResetPartitionsDocumentsStayInTheBucket(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	withBucket := func(int) []string { return []string{"--bucket", "file://" + root} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: withBucket}).Nodes[0]
+	awaitSaved := func(text string) (saved string) {
+		eventually(t, func(t *assert.CollectT) {
+			names, _ := filepath.Glob(root + "/*/documents/0000")
+			require.Len(t, names, 1)
+			data, _ := os.ReadFile(names[0])
+			saved = string(data)
+			require.Contains(t, saved, text)
+		})
+		return saved
+	}
+	a := team{t, n.URL, "a"}
+	a.configure("http://127.0.0.1:1", true)
+	a.silence("Noisy")
+	team{t, n.URL, "b"}.must("PUT", dashboardPath, `{"title":"of a deleted tenant"}`)
+	a.must("PUT", dashboardPath, `{"title":"before the reset"}`)
+	awaitSaved("before the reset")
+
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	a.must("PUT", dashboardPath+"2", `{"title":"soon deleted"}`)
+	awaitSaved("soon deleted")
+
+	a.must("DELETE", dashboardPath+"2", "")
+	require.Equal(t, 2, call("DELETE", n.URL+"/admin/tenants/b", "").status/100)
+	a.must("PUT", dashboardPath+"3", `{"title":"after the reset"}`)
+	saved := awaitSaved("after the reset")
+	require.NotContains(t, saved, "deleted")
+
+	shell{node: n}.run(t, "restore --tenant a --from-bucket file://"+root, 0)
+	require.Contains(t, a.call("GET", dashboardPath, "").body, "before the reset")
+	require.Equal(t, 1, strings.Count(a.call("GET", "/alertmanager/api/v2/silences", "").body, "Noisy"))
 }
 
 func TestLongRangesAreAnsweredFromDownsampledPoints(t *testing.T) {
