@@ -49,3 +49,17 @@ The price is that a restore reads each of those archives to its end, and that th
 A bucket had every sealed point but could not be read without the log, which says which blocks count and which series have been deleted. The leader now saves that as the state of a shard that has nothing but blocks,
 so the restore opens it with the code that opens any snapshot. The restore stays logical, and so it sends every point again, which for thirteen months of a large cluster is far too slow to be the first resort.
 Adopting the blocks in place would need the new cluster to have the old one's partitions and tenants' numbers, and is not done.
+
+## Three ways to lose the last copy
+
+[A reading](taking-stock.md#bugs-that-the-reading-found) found the first two, and the search for more found the third. Each has a test that failed before its fix.
+
+**A reset partition was saved over its own dashboards and silences.** Its blocks are safe because a new list has a new ID, but a partition has no list until its first seal, and nothing else in it tells one life from the next.
+A leap in Raft's term would, and so would a new field, but the first changes the log for the sake of a copy, and the second needs a cluster version. A note left by `recover` is on one node only, and another may soon lead.
+So the leader does not ask whether there was a reset. It reads the copy before each save, and removes only what it has seen deleted, or what belongs to a tenant or a pager that is gone. The format is the same.
+The price is one more read for each save, and that a dashboard deleted between one leader's last save and the next one's first stays in the copy.
+
+**An incremental backup knew an earlier archive by its name.** It now compares the checksum that it would record with the one in that backup's manifest, and copies the blocks again if they differ.
+
+**A backup to S3 succeeded with half an archive.** An answer that is cut short ends with `io.ErrUnexpectedEOF`, which the S3 client takes for the end of an upload of unknown length.
+The manifest then had the checksum of the half. Backups to a folder were not affected, and no test had failed a node during one to S3.

@@ -120,10 +120,11 @@ All were open at 59cad96. We reproduced the first, and only read the others.
 
 1. **One tenant could get other tenants' valid writes a 400.** One series with 3.4 million points fits in a request, but its batch is over the 32 MiB of a log entry.
    `intake/forward/handler.go` then answered every batch of that entry as malformed, and senders drop such points. With default limits and one partition, two such requests cost the neighbours six writes. **Fixed:** such a series is now a batch by itself, which the leader refuses alone. The failure of a whole entry can now always be retried.
-2. **`recover --reset` destroys the bucket's copy of the partition's dashboards and silences.** `backup/documents.go` saves the empty partition over it within 10 s.
+2. **`recover --reset` destroys the bucket's copy of the partition's dashboards and silences.** `backup/documents.go` saved the empty partition over it within 10 s. **Fixed:** a leader [removes only what it has seen deleted](backups.md#three-ways-to-lose-the-last-copy).
 3. **`TidemarkRuleSetAside` can page twice, and resolve while it still fires.** One failed try, as in an election, moves it to the pager in memory, and the logged one lets it lapse. `pager/unlogged.go` also remembers that move by tenant, and not by alert.
 4. **A batch that an Alertmanager always refuses blocks its tenant's later pages** from that partition. `ruler/notify/dispatcher.go` bounds a batch by its count and not its bytes, so a proxy's 413 could do it.
-5. **An incremental backup trusts an earlier archive by its name.** If names are used again, `backup/incremental.go` can report success for a backup that cannot be restored.
+5. **An incremental backup trusts an earlier archive by its name.** If names are used again, `backup/incremental.go` could report success for a backup that cannot be restored. **Fixed:** it compares checksums with that backup's manifest.
+   Looking for more, we found and fixed a worse one: a backup to S3 took an archive that a failing node had cut short for a whole one.
 
 A second reader then took the decoders, the limits, the catalog, most of `rpc`, the partition's small stores and the HTTP handlers, and reproduced these:
 
