@@ -32,6 +32,7 @@ The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/
 |---|---|---|---|---|---|
 | `abandoned-uploads`\*, starved | 85a0377 | 17/**44**/86 | 20 | 20/112/**121** | median 20, at most 110 |
 | The same, starved again | 6a63a14 | 17/**33**/76 | 20 | **24**/137/**258** | |
+| The same, with cores to spare\* | 6cfb43b | 17/17/24 | 20 | 17/26/101 | |
 | `abandoning-sender` | 2932bdf | 16/17/17 | 20 | 16/106/106 | at most 110 |
 | `lagging-sender`\* | 85a0377 | 16/18/46 | 20 | 16/106/108 | at most 110 |
 | `series-limit`, with 116 stuck senders | 2932bdf | 17/18/103 | 20 | 106/734/**767** | at most 110 |
@@ -48,10 +49,10 @@ The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/
 | `balancer-down` | 2932bdf | 16/64/71 | | 90/166/168 | no false page |
 | `balancer-down-long` | 6a63a14 | 54/107/107 | | 246/400/404 | no false page |
 
-No page was doubled, missed or falsely resolved, and only `abandoned-uploads` had false ones. The two outages without `--external-url` had none either.
+No page was doubled, missed or falsely resolved, and only the starved runs of `abandoned-uploads` had false ones. The two outages without `--external-url` had none either.
 
-- **Both runs of `abandoned-uploads` were starved, and paged falsely twice and once.** Its 24,000 senders stood still for up to 10 s at a time, and writes and queries timed out. We traced one early watermark in each run.
-  One was for a point that Prometheus first sent when it was 18 s old, and one for a request that never left the test. Both are outside the promise, but we did not trace the rest, and **this scenario has had no clean run on this code.**
+- **The first two runs of `abandoned-uploads` were starved, and paged falsely twice and once.** Its 24,000 senders stood still for up to 10 s at a time, and writes and queries timed out. We traced one early watermark in each run.
+  One was for a point that Prometheus first sent when it was 18 s old, and one for a request that never left the test. Both are outside the promise, but we did not trace the rest. A third run, with seed 1701 and processor time ahead of the machine's other work, kept every promise and met every target, with 6,496 real pages.
   The simulation gives it 17/17/18 and 17/29/30, or 16/17/17 and 16/87/107 if no point of a cut upload can be read.
 - **`series-limit` misses because it has far more than one stuck sender.** Every pod that is born in those 20 minutes is refused. A partition tells 64 troubles apart, and then merges them into ones that fit any host.
   In an earlier run of the same seed, the 360 pages about silent hosts in the first six minutes of the fault took 108 s at most. The first slower one was for a window in its eighth minute.
