@@ -12,6 +12,7 @@
 //     that Alertmanager passes it on.
 //   - A page keeps its startsAt, so sending it again does not notify anyone again.
 //   - It keeps trying until the log has recorded that the destination took the page.
+//   - A batch that is refused is sent again in parts, so a page that is never taken holds up no other.
 //   - It repeats a resolution for a while, as Prometheus does, and for as long as an earlier request may still arrive and undo it.
 package notify
 
@@ -186,7 +187,10 @@ func (c *Client) postDirectly(ctx context.Context, destination, tenant string, a
 	status, err := c.post(ctx, destination, tenant, alerts)
 	if status == http.StatusBadRequest {
 		// Alertmanager before 0.27, and later ones in classic mode, refuse names like service.name.
-		_, err = c.post(ctx, destination, tenant, withClassicNames(alerts))
+		status, err = c.post(ctx, destination, tenant, withClassicNames(alerts))
+	}
+	if isRefusal(status) {
+		return fmt.Errorf("%w: %w", errRefused, err)
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%w; %w", err, errUnknownOutcome)

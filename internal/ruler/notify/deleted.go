@@ -3,7 +3,6 @@ package notify
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,23 +16,38 @@ func (c *Client) ResolveAll(ctx context.Context, tenant string, pages []*rulesta
 	now := c.cfg.Clock.Now().UnixMilli()
 	var all errgroup.Group
 	for _, destination := range c.Destinations(tenant) {
-		var alerts []Alert
+		var unresolved []*rulestate.Page
 		for _, page := range pages {
 			// A page without a delivery may have been taken all the same.
 			if delivery, _ := page.Delivery(c.destinationID(destination)); !delivery.Resolved {
-				alerts = append(alerts, Alert{Labels: page.Labels, Annotations: page.Annotations, StartsAt: min(page.StartsAt, now-1), EndsAt: now})
+				unresolved = append(unresolved, page)
 			}
 		}
-		all.Go(func() error {
-			for batch := range slices.Chunk(alerts, batchSize) {
-				for err := c.Post(ctx, destination, tenant, batch); err != nil; err = c.Post(ctx, destination, tenant, batch) {
-					if !clock.Sleep(ctx, minBackoff) {
-						return errors.Join(err, ctx.Err())
-					}
-				}
-			}
-			return nil
-		})
+		all.Go(func() error { return c.resolveAt(ctx, destination, tenant, unresolved, now) })
 	}
 	return all.Wait()
+}
+
+func (c *Client) resolveAt(ctx context.Context, destination, tenant string, pages []*rulestate.Page, now int64) error {
+	for queue := batchesOf(notificationsOf(pages, asResolved)); len(queue) > 0; {
+		batch := queue[0]
+		queue = queue[1:]
+		alerts := make([]Alert, len(batch))
+		for i, n := range batch {
+			alerts[i] = n.alert("")
+			alerts[i].StartsAt = min(n.StartsAt, now-1)
+			alerts[i].EndsAt = now
+		}
+		err := c.Post(ctx, destination, tenant, alerts)
+		switch parts := smaller(batch); {
+		case err == nil:
+		case errors.Is(err, errRefused) && len(parts) > 0:
+			queue = append(parts, queue...)
+		case clock.Sleep(ctx, minBackoff):
+			queue = append(queue, batch)
+		default:
+			return errors.Join(err, ctx.Err())
+		}
+	}
+	return nil
 }

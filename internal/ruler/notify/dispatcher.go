@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -18,7 +19,6 @@ const (
 	// lifetime is how far ahead a firing alert's endsAt lies. Alertmanager resolves the alert at that
 	// time unless it is sent again, so Tidemark can be down for this long without resolving anything.
 	lifetime   = 6 * time.Hour
-	batchSize  = 128
 	minBackoff = 250 * time.Millisecond
 	// maxBackoff is also how soon a change of destinations is noticed.
 	maxBackoff = 5 * time.Second
@@ -61,9 +61,10 @@ type route struct{ tenant, destination string }
 
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
 type routeState struct {
-	// While a task runs, only that task may use the two timers.
+	// While a task runs, only that task may use the timers.
 	holdTimer
 	repeatTimer
+	refusalTimer
 	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -131,7 +132,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(p, stillRepeated, mono)) > 0
-			if repeat || len(p.firing)+len(p.resolved) > 0 {
+			if repeat || len(state.batchesToTry(p.news(), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
@@ -189,19 +190,34 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	}
 	pages := d.State.Pages(r.tenant)
 	p := state.planFor(pages, d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
-	notifications := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
+	notifications := p.news()
 	if repeat {
 		mono := d.Clock.Mono()
 		notifications = append(notifications, state.dueRepeats(p, d.stillRepeated(pages, d.Now(), mono), mono)...)
 	}
-	for batch := range slices.Chunk(notifications, batchSize) {
+	state.keepRefusalsOf(pages)
+	for queue := state.batchesToTry(notifications, d.Clock.Mono()); len(queue) > 0; {
+		batch := queue[0]
+		queue = queue[1:]
 		delivery, err := d.send(ctx, r, batch, confirmed)
-		if err != nil {
-			return err
-		}
 		confirmed = d.Clock.Mono()
-		state.noteSent(batch, confirmed)
-		if err := d.Log.Commit(ctx, delivery); err != nil {
+		var ops []rulestate.Op
+		switch parts := smaller(batch); {
+		case err == nil:
+			state.noteSent(batch, confirmed)
+			state.noteTaken(batch)
+			ops = append(ops, delivery)
+		case !errors.Is(err, errRefused):
+			return err
+		case len(parts) > 0:
+			queue = append(parts, queue...)
+		case state.noteRefused(batch[0].ID, confirmed):
+			return nil // The rest have been refused before too, and must not keep new pages waiting.
+		case len(state.refusedAt) == 1:
+			d.Logger.Warn("an Alertmanager refuses an alert even without its annotations; still trying",
+				"tenant", r.tenant, "alert", fmt.Sprintf("%.200s", batch[0].Labels.Get("alertname")), "error", err)
+		}
+		if err := d.Log.Commit(ctx, ops...); err != nil {
 			return err
 		}
 	}
@@ -220,12 +236,19 @@ const (
 type notification struct {
 	*rulestate.Page
 	purpose
+	// bare leaves out the annotations, and the expression in the link.
+	bare bool
+}
+
+// news returns the notifications that are not repeats.
+func (p plan) news() []notification {
+	return slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
 }
 
 func notificationsOf(pages []*rulestate.Page, p purpose) []notification {
 	notifications := make([]notification, len(pages))
 	for i, page := range pages {
-		notifications[i] = notification{page, p}
+		notifications[i] = notification{Page: page, purpose: p}
 	}
 	return notifications
 }
@@ -239,8 +262,8 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	now := d.latestTime()
 	alerts := make([]Alert, len(batch))
 	for i, n := range batch {
-		alerts[i] = Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, EndsAt: firingUntil(r.destination, max(now, n.StartsAt))}
-		alerts[i].Expr = d.Expr(n.Rule)
+		alerts[i] = n.alert(d.Expr(n.Rule))
+		alerts[i].EndsAt = firingUntil(r.destination, max(now, n.StartsAt))
 		switch n.purpose {
 		case asFiring:
 			delivery.Firing = append(delivery.Firing, n.ID)

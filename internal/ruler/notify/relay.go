@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -182,7 +183,14 @@ func (c *Client) postThrough(ctx context.Context, relay rpc.NodeID, destination,
 		Tenant: tenant, Destination: c.destinationID(destination),
 		Alerts: alerts, Deadline: c.cfg.Clock.Now().Add(time.Until(deadline)),
 	}
-	if _, err := rpc.CallJSON[struct{}](ctx, c.cfg.Network, relay, rpc.Control, methodRelay, r); err != nil {
+	_, err := rpc.CallJSON[struct{}](ctx, c.cfg.Network, relay, rpc.Control, methodRelay, r)
+	// Only the text of an error passes between nodes.
+	if remote, ok := errors.AsType[*rpc.RemoteError](err); ok {
+		if cause, refused := strings.CutPrefix(remote.Message, errRefused.Error()); refused {
+			return fmt.Errorf("posting through node %s: %w%s", relay, errRefused, cause)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("posting through node %s: %w; %w", relay, err, errUnknownOutcome)
 	}
 	return nil

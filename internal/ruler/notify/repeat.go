@@ -39,12 +39,12 @@ func (t *repeatTimer) dueRepeats(p plan, stillRepeated func(*rulestate.Page) boo
 	maps.DeleteFunc(t.sentAt, func(_ uint64, at time.Duration) bool { return mono-at >= repeatEvery })
 	for _, page := range p.repeats {
 		if _, recent := t.sentAt[page.ID]; !recent {
-			due = append(due, notification{page, asRepeat})
+			due = append(due, notification{Page: page, purpose: asRepeat})
 		}
 	}
 	for _, page := range p.finished {
 		if _, recent := t.sentAt[page.ID]; !recent && stillRepeated(page) {
-			due = append(due, notification{page, asResolved})
+			due = append(due, notification{Page: page, purpose: asResolved})
 		}
 	}
 	return due
