@@ -80,9 +80,10 @@ type Service struct {
 	tasks        sync.WaitGroup
 	// led is used only by Run.
 	led map[model.Partition]*leadership
-	// inMemory is the state of the pagers that run without a log, and fellBack has the tenants for which this node uses one.
+	// inMemory is the state of the pagers that run without a log.
 	inMemory pagerstate.State
-	fellBack sync.Map
+	// outageAlerts has a *placement for each placementKey that this node has raised, and has not yet resolved.
+	outageAlerts sync.Map
 
 	mu      sync.Mutex
 	runners map[runnerKey]*runner

@@ -3,13 +3,13 @@ package pager
 import (
 	"context"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 )
 
 // An alert which says that a tenant's rules cannot run must get out even when no log works. It then goes through a second
@@ -19,39 +19,84 @@ const (
 	methodPutUnlogged rpc.Method = "pager.put_unlogged"
 	// unloggedBytes has room for a tenant's few alerts about an outage.
 	unloggedBytes = 16 << 10
+	// giveUpOnPagerAfter is how long the pagers that have an alert may all be out of reach before another gets it, since
+	// they may have failed before they could page. It lets one repeat fail, as one does in an election.
+	giveUpOnPagerAfter = 45 * time.Second
+	// loggedPager stands for the tenant's usual pager, in a list of the nodes that have one in memory.
+	loggedPager rpc.NodeID = 0
 )
 
+type placementKey struct {
+	tenant string
+	alert  uint64
+}
+
+// A placement says which pagers have taken one spell of an alert, and when one of them last did.
+type placement struct {
+	startsAt int64
+	pagers   []rpc.NodeID
+	takenAt  time.Duration
+}
+
 // PutDespiteOutage is Put for an alert that must page even if the pager's partition has no majority. If it has none, the first
-// of its replicas that answers pages from memory, or else this node does.
+// of its replicas that answers pages from memory, or else this node does. The calls for one alert must not overlap.
 //
-// Only the pager that sent a page can resolve it. So once it has fallen back, this node goes on so until the alert ends.
+// A pager pages for an alert that is new to it, and resolves one of which it hears no more. So this node gives the
+// alert to as few as it can, and goes on telling all of those until the alert ends.
 func (s *Service) PutDespiteOutage(ctx context.Context, id string, alert *pagerstate.Alert) error {
 	source := s.cfg.Catalog.Pager(id)
-	if source == nil {
+	t, ok := s.cfg.Catalog.Tenant(id)
+	if source == nil || !ok {
 		return ErrNotConfigured
 	}
 	change := &pagerstate.Change{Tenant: id, Epoch: source.Created, Alerts: []*pagerstate.Alert{alert}}
-	body := codec.AppendProto(nil, change)
-	_, fellBack := s.fellBack.LoadAndDelete(id)
-	if !fellBack {
-		if _, err := s.ask(ctx, id, methodChange, body); err == nil {
+	key := placementKey{id, pagerstate.ID(alert)}
+	stored, _ := s.outageAlerts.LoadOrStore(key, &placement{})
+	p := stored.(*placement)
+	firing := alert.EndsAt > s.Now()
+	if firing && p.startsAt != alert.StartsAt {
+		*p = placement{startsAt: alert.StartsAt}
+	}
+	missed := slices.DeleteFunc(slices.Clone(p.pagers), func(pager rpc.NodeID) bool { return s.putAt(ctx, pager, change) })
+	if !firing {
+		p.pagers = missed
+		if len(missed) > 0 {
+			return ErrUnavailable
+		}
+		s.outageAlerts.Delete(key)
+		return nil
+	}
+	if len(missed) < len(p.pagers) {
+		p.takenAt = s.cfg.Clock.Mono()
+		return nil
+	}
+	if len(missed) > 0 && s.cfg.Clock.Mono()-p.takenAt < giveUpOnPagerAfter {
+		return ErrUnavailable
+	}
+	// The pagers are asked one at a time and in the same order everywhere, so that usually only one pages.
+	replicas := slices.Sorted(slices.Values(s.cfg.Catalog.Replicas(ownerPartition(t))))
+	for _, pager := range slices.Concat([]rpc.NodeID{loggedPager}, replicas, []rpc.NodeID{s.cfg.Network.Self()}) {
+		if !slices.Contains(missed, pager) && s.putAt(ctx, pager, change) {
+			p.pagers = append(p.pagers, pager)
+			p.takenAt = s.cfg.Clock.Mono()
 			return nil
 		}
 	}
-	if alert.EndsAt > s.Now() {
-		s.fellBack.Store(id, true)
+	return ErrUnavailable
+}
+
+// putAt makes one attempt, and reports whether the pager took the change.
+func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, c *pagerstate.Change) bool {
+	var err error
+	switch body := codec.AppendProto(nil, c); pager {
+	case loggedPager:
+		_, err = s.ask(ctx, c.Tenant, methodChange, body)
+	case s.cfg.Network.Self():
+		_, err = s.servePutUnlogged(ctx, pager, body)
+	default:
+		_, err = s.caller(methodPutUnlogged, body)(ctx, pager)
 	}
-	t, ok := s.cfg.Catalog.Tenant(id)
-	if !ok {
-		return ErrNotConfigured
-	}
-	// The nodes are asked one at a time and in the same order everywhere, so that usually only one pages.
-	for _, node := range slices.Sorted(slices.Values(s.cfg.Catalog.Replicas(ownerPartition(t)))) {
-		if _, ok := scatter.First(ctx, []rpc.NodeID{node}, 0, s.caller(methodPutUnlogged, body)); ok {
-			return nil
-		}
-	}
-	return unlogged{s}.commit(ctx, change)
+	return err == nil
 }
 
 func (s *Service) servePutUnlogged(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {

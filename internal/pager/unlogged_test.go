@@ -3,9 +3,13 @@ package pager
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -13,6 +17,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
@@ -68,4 +73,60 @@ func TestAnAlertAboutAnOutagePagesWithoutALog(t *testing.T) {
 	put(time.Hour)
 	put(-time.Second)
 	require.Equal(t, "resolved", <-statuses)
+}
+
+// pagers is the network of a node whose calls reach the log and the other nodes' memory, unless those are down.
+type pagers struct {
+	cutOff
+	mu   sync.Mutex
+	down []string
+	took []string
+}
+
+func (p *pagers) Call(_ context.Context, node rpc.NodeID, _ rpc.Class, m rpc.Method, _ []byte) ([]byte, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	name := fmt.Sprint("memory", uint64(node))
+	if m == methodChange {
+		name = "log"
+	}
+	if slices.Contains(p.down, name) {
+		return nil, rpc.ErrUnreachable
+	}
+	p.took = append(p.took, name)
+	return nil, nil
+}
+
+// A pager that takes an alert for the first time pages, and one that no longer hears of it resolves it.
+func TestAnAlertAboutAnOutageStaysWithThePagersThatHaveIt(t *testing.T) {
+	type post struct {
+		down, took       string
+		resolves, failed bool
+	}
+	for name, posts := range map[string][]post{
+		"an election":               {{took: "log"}, {down: "log", failed: true}, {took: "log"}, {resolves: true, took: "log"}},
+		"an election as it ends":    {{took: "log"}, {resolves: true, down: "log", failed: true}, {resolves: true, took: "log"}},
+		"the log fails and returns": {{took: "log"}, {down: "log", failed: true}, {down: "log", took: "memory2"}, {took: "log memory2"}, {resolves: true, took: "log memory2"}, {took: "log"}},
+		"the log never had it":      {{down: "log", took: "memory2"}, {took: "memory2"}, {resolves: true, took: "memory2"}, {took: "log"}},
+		"an earlier node returns":   {{down: "log memory2", took: "memory3"}, {down: "log", took: "memory3"}, {resolves: true, took: "memory3"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				network := &pagers{cutOff: cutOff{&catalog.Pager{Created: 1}}}
+				s := New(Config{Catalog: network, Network: network, Clock: clock.System()})
+				for i, p := range posts {
+					network.down = strings.Fields(p.down)
+					network.took = nil
+					alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: 1, EndsAt: s.Now()}
+					if !p.resolves {
+						alert.EndsAt += (10 * time.Minute).Milliseconds()
+					}
+					err := s.PutDespiteOutage(t.Context(), "t", alert)
+					time.Sleep(30 * time.Second)
+					require.Equal(t, p.took, strings.Join(network.took, " "), "post %d", i)
+					require.Equal(t, p.failed, err != nil, "post %d: %v", i, err)
+				}
+			})
+		})
+	}
 }

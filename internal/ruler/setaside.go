@@ -99,6 +99,7 @@ func (s *step) noteTooCostly(text string, cause error, certain bool) error {
 // TidemarkAlertsDelayed it is not in the log. The leader repeats it, and it lapses if nobody does.
 type setAsideNotice struct {
 	tenant string
+	owner  model.Partition
 	alert  notify.Alert
 	sentAt time.Duration
 }
@@ -117,7 +118,8 @@ func (w *watchdog) announceSetAside(ctx context.Context) {
 			return nil
 		})
 	}
-	for owner, r := range *w.replicas.Load() {
+	held := *w.replicas.Load()
+	for owner, r := range held {
 		leading := r.Status().Leading
 		for _, source := range w.cfg.Catalog.RuleGroupsAt(owner) {
 			n := before[source.Created]
@@ -133,7 +135,7 @@ func (w *watchdog) announceSetAside(ctx context.Context) {
 				continue // The new leader repeats it.
 			}
 			if n == nil {
-				n = &setAsideNotice{tenant: source.Tenant, alert: notify.Alert{StartsAt: now}, sentAt: mono - delayedRepeat}
+				n = &setAsideNotice{tenant: source.Tenant, owner: source.Owner, alert: notify.Alert{StartsAt: now}, sentAt: mono - delayedRepeat}
 			}
 			w.notices[source.Created] = n
 			if mono-n.sentAt >= delayedRepeat {
@@ -145,6 +147,9 @@ func (w *watchdog) announceSetAside(ctx context.Context) {
 		}
 	}
 	for _, n := range before {
+		if held[n.owner] == nil {
+			continue // The replica has moved, so only the new leader can tell.
+		}
 		send(n, n.alert.Resolved(max(now-slack.Milliseconds(), n.alert.StartsAt+1), now))
 	}
 	_ = posts.Wait() // none fails

@@ -117,9 +117,13 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	now := w.time.now()
 	limit := tooLong + t.Settings.Lateness()
 	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), false, now)
+	unknown := slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late := slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	if ctx.Err() != nil {
 		return
+	}
+	if len(late) == 0 && unknown && r.alert.StartsAt != 0 && w.cfg.Clock.Mono()-r.sentAt < delayedLifetime {
+		return // A group that no replica answers for may still be late.
 	}
 	r.over = len(late) == 0
 	if r.over {
@@ -143,6 +147,7 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
 		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."
 	}
+	r.alert.AboutOutage = true
 	r.alert.Labels = model.FromStrings("alertname", delayedAlert, "severity", "critical")
 	r.alert.Annotations = model.FromStrings(
 		"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
@@ -156,7 +161,6 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 
 // post reports whether every destination took the alert.
 func (w *watchdog) post(ctx context.Context, tenant string, a notify.Alert) bool {
-	a.AboutOutage = true
 	destinations := w.cfg.Notifier.OutageDestinations(tenant)
 	errs := make([]error, len(destinations))
 	var posts sync.WaitGroup

@@ -39,6 +39,7 @@ type world struct {
 	epoch      int64
 	tenant     *tenant.Tenant
 	nodes      [nodes]*node
+	pager      tenantPager
 
 	mu      sync.Mutex
 	groups  []*catalog.RuleGroup
@@ -105,16 +106,19 @@ func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
 		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
-		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Transport: w}),
+		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w}),
 		Replicas: func() []Replica {
 			w.mu.Lock()
 			defer w.mu.Unlock()
+			if i == 0 && w.failing["first node's replicas"] {
+				return nil
+			}
 			return []Replica{n.replicas[0], n.replicas[1]}
 		},
 	})
 	serve := n.scheduler.serveProgress
 	rpc.HandleJSON(n.network, methodProgress, func(ctx context.Context, from rpc.NodeID, request progressRequest) ([]progress, error) {
-		if w.fails("cut") && (from == nodes) != (i == nodes-1) {
+		if w.fails("progress") || (w.fails("cut") && (from == nodes) != (i == nodes-1)) {
 			return nil, errors.New("cut off")
 		}
 		return serve(ctx, from, request)

@@ -1,0 +1,107 @@
+package ruler
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+// A tenantPager notes how each alert was put. The tenant has none until its epoch is set.
+type tenantPager struct {
+	mu    sync.Mutex
+	epoch uint64
+	puts  map[string]bool
+}
+
+func (p *tenantPager) Epoch(string) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.epoch
+}
+
+func (p *tenantPager) Put(_ context.Context, _ string, alerts []*pagerstate.Alert, _ []*pagerstate.Silence) (*pagerstate.Result, error) {
+	for _, a := range alerts {
+		p.note(a, "in the log")
+	}
+	return &pagerstate.Result{}, nil
+}
+
+func (p *tenantPager) PutDespiteOutage(_ context.Context, _ string, a *pagerstate.Alert) error {
+	p.note(a, "despite an outage")
+	return nil
+}
+
+func (p *tenantPager) note(a *pagerstate.Alert, how string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if a.EndsAt <= time.Now().UnixMilli() {
+		how = "resolved"
+	}
+	p.puts[string(model.Labels(a.Labels).Get("alertname"))+" "+how] = true
+}
+
+func (p *tenantPager) has(put string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.puts[put]
+}
+
+// newTroubledWorld returns a world whose tenant has a pager, a rule that is set aside, and delayed alerts.
+func newTroubledWorld(t *testing.T) *world {
+	w := newWorld(t)
+	w.pager.mu.Lock()
+	w.pager.epoch = 1
+	w.pager.puts = map[string]bool{}
+	w.pager.mu.Unlock()
+	w.fail("sandbox", true)
+	w.load("{name: g, interval: 10s, rules: [{alert: A, expr: costly}]}", 0)
+	time.Sleep(2 * time.Minute)
+	w.fail("agents", true)
+	time.Sleep(2*tooLong + time.Second)
+	return w
+}
+
+// TidemarkRuleSetAside passes from leader to leader, and a new one would not know in whose memory it had been put.
+func TestOnlyTheAlertAboutDelaysMayPageWithoutALog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		require.True(t, w.pager.has(delayedAlert+" despite an outage"))
+		require.True(t, w.pager.has(setAsideAlert+" in the log"))
+		require.False(t, w.pager.has(setAsideAlert+" despite an outage"))
+	})
+}
+
+func TestARuleIsStillSetAsideWhenItsLeadersReplicaHasMoved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		w.elect(0, 1, false)
+		w.fail("first node's replicas", true)
+		time.Sleep(time.Minute)
+		require.False(t, w.pager.has(setAsideAlert+" resolved"))
+
+		w.delete("g")
+		time.Sleep(time.Minute)
+		require.True(t, w.pager.has(setAsideAlert+" resolved"))
+	})
+}
+
+func TestAlertsAreStillDelayedWhenNoReplicaSaysHowFarTheyAre(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		w.fail("progress", true)
+		time.Sleep(time.Minute)
+		require.False(t, w.pager.has(delayedAlert+" resolved"))
+
+		w.fail("progress", false)
+		w.fail("agents", false)
+		time.Sleep(2 * time.Minute)
+		require.True(t, w.pager.has(delayedAlert+" resolved"))
+	})
+}
