@@ -122,7 +122,12 @@ All were open at 59cad96. We reproduced the first, and only read the others.
    `intake/forward/handler.go` then answered every batch of that entry as malformed, and senders drop such points. With default limits and one partition, two such requests cost the neighbours six writes. **Fixed:** such a series is now a batch by itself, which the leader refuses alone. The failure of a whole entry can now always be retried.
 2. **`recover --reset` destroys the bucket's copy of the partition's dashboards and silences.** `backup/documents.go` saved the empty partition over it within 10 s. **Fixed:** a leader [removes only what it has seen deleted](backups.md#three-ways-to-lose-the-last-copy).
 3. **`TidemarkRuleSetAside` can page twice, and resolve while it still fires.** One failed try, as in an election, moves it to the pager in memory, and the logged one lets it lapse. `pager/unlogged.go` also remembers that move by tenant, and not by alert.
+   **Fixed:** that alert now goes only through the log, since a new leader could not know in whose memory it was. `TidemarkAlertsDelayed` had the same fault, and also moved between nodes' memories when one returned.
+   A node now goes on telling every pager that took it, and adds another only when all have missed two repeats. We rejected always telling the log too, which needs no state but pages again after each outage.
+   Reading on found two more false resolutions, both reproduced and fixed: of the first alert when the leader's replica moved away, and of the second when no replica said how far a group was.
 4. **A batch that an Alertmanager always refuses blocks its tenant's later pages** from that partition. `ruler/notify/dispatcher.go` bounds a batch by its count and not its bytes, so a proxy's 413 could do it.
+   **Fixed:** a batch is bounded in bytes, a refused one is halved, and an alert that is refused alone goes without its annotations, or else waits behind the others. A deleted tenant's resolutions had the same fault.
+   Only 400, 403, 413 and 422 count as refusals, because halving at every failure would multiply the requests to an Alertmanager that is overloaded.
 5. **An incremental backup trusts an earlier archive by its name.** If names are used again, `backup/incremental.go` could report success for a backup that cannot be restored. **Fixed:** it compares checksums with that backup's manifest.
    Looking for more, we found and fixed a worse one: a backup to S3 took an archive that a failing node had cut short for a whole one.
 
@@ -146,7 +151,7 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 | 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
 | 6 | `backup/store.go` is a second `bucket`. `backup/resend.go` and `retry.go` repeat `transfer/cluster.go`. | Keep one of each. | 170 |
 | 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. | 80 |
-| 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer, which is also the place to mend bug 3. | 120 |
+| 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. | 120 |
 | 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
 | 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. | 150 |
 | 11 | `blockstore/cache.go` shares fetches by hand, and its cache counts every piece as 1 MiB, so small blocks leave most of it unused. | `singleflight`, and a cache that counts bytes. | 40 |
