@@ -138,6 +138,15 @@ A second reader then took the decoders, the limits, the catalog, most of `rpc`, 
 - **The catalog can outgrow the 256 MiB of a call.** Seven tenants with 30 MiB of rule text each are within their default limits, and their catalog of 280 MiB cannot be fetched. Sending it in pieces changes the protocol, so this is a [known limit](../docs/known-limits.md#size-and-load).
 - **Bucket indexes near 2³¹ make Prometheus's arithmetic panic**, and so does a label of over 16 MiB, which needs `max_label_bytes` lifted. In our runs that failed only the tenant's own queries, so we left it.
 
+Another reader took import and export, remote read, the commands, and the fan-out, scans and sandboxes of queries. They found nothing in what a node runs, and reproduced these in the commands:
+
+- **A change could be reported as made when it was not.** Go's client follows a 301 or 302 with a GET, so behind a proxy that redirects to `https`, `tenant delete --yes` read the tenant and said that it was deleted. **Fixed:** a redirect that changes the method is an error.
+- **Deleting a rule group named `.` deleted its whole namespace**, because the node redirects to the cleaned path. **Fixed:** the command escapes the dots.
+- **`delete --start "$UNSET" --yes` deleted from the beginning of time.** **Fixed:** an empty bound is refused.
+- **The preview of a deletion dropped the `incomplete:` warning**, and could say that no series matches. **Fixed:** it asks for a whole answer.
+- **A copy that carried on could leave a gap.** A part was noted as done although its span had not ended, so the points that came later in it were never copied. **Fixed:** such a part is not noted.
+- **A `--progress-file` does not say whose it is.** A different copy that is given the same file passes over the first one's parts. Mending that changes the file, so it is a [known limit](../docs/known-limits.md#running-it-as-a-service).
+
 ## What to simplify, most useful first
 
 The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.

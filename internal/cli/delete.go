@@ -22,11 +22,15 @@ const (
 func deleteCommand(c *invocation) *cobra.Command {
 	var start, end string
 	var yes bool
-	cmd := action("delete SELECTOR...", "Delete the points of the series that match any selector", 1, many, func(selectors []string) error {
+	var cmd *cobra.Command
+	cmd = action("delete SELECTOR...", "Delete the points of the series that match any selector", 1, many, func(selectors []string) error {
 		form := url.Values{"match[]": selectors}
 		for name, text := range map[string]string{"start": start, "end": end} {
-			if text == "" {
+			if !cmd.Flags().Changed(name) {
 				continue
+			}
+			if text == "" {
+				return misuse("--%s is empty; give a time, or leave it out to delete without that bound", name)
 			}
 			at, err := parseTime(name, text)
 			if err != nil {
@@ -51,6 +55,7 @@ func deleteCommand(c *invocation) *cobra.Command {
 
 func (c *invocation) previewDeletion(form url.Values) error {
 	form.Set("limit", strconv.Itoa(previewSeries+1))
+	form.Set("partial_response", "false")
 	found, err := get[struct{ Data []model.Metric }](c, "/api/v1/series?"+form.Encode())
 	if err != nil {
 		return err

@@ -134,10 +134,18 @@ func (c *invocation) applyRules(paths []string, replace bool) error {
 	})
 }
 
+// pathSegment also escapes the names "." and "..", which would otherwise lead to another path, such as the namespace's.
+func pathSegment(name string) string {
+	if name == "." || name == ".." {
+		return strings.Repeat("%2E", len(name))
+	}
+	return url.PathEscape(name)
+}
+
 func (c *invocation) applyChange(change ruleChange) (err error) {
-	path := rulesPath + "/" + url.PathEscape(change.Namespace)
+	path := rulesPath + "/" + pathSegment(change.Namespace)
 	if change.After == "" {
-		_, err = c.send(http.MethodDelete, path+"/"+url.PathEscape(change.Group), nil)
+		_, err = c.send(http.MethodDelete, path+"/"+pathSegment(change.Group), nil)
 	} else {
 		_, err = c.send(http.MethodPost, path, []byte(change.After))
 	}
@@ -150,7 +158,7 @@ func (c *invocation) deleteRules(names []string) error {
 		if name == "" {
 			return misuse("a namespace or a group cannot have an empty name")
 		}
-		path += "/" + url.PathEscape(name)
+		path += "/" + pathSegment(name)
 	}
 	if _, err := c.send(http.MethodDelete, path, nil); err != nil {
 		return err

@@ -36,7 +36,7 @@ func (r *transferRun) addFlags(cmd *cobra.Command) {
 	f.StringVar(&r.match, "match", "", "a selector of the series to copy (default all)")
 	f.StringVar(&r.start, "start", "", "the first time to copy, in RFC 3339 or Unix seconds (default as far back as the tenant's retention)")
 	f.StringVar(&r.end, "end", "", "the last time to copy (default the latest)")
-	f.StringVar(&r.progressFile, "progress-file", "", "where to note what is done, until all is (default in your cache folder)")
+	f.StringVar(&r.progressFile, "progress-file", "", "where to note what is done, until all is; never share one between copies (default in your cache folder)")
 }
 
 func importCommand(c *invocation) *cobra.Command {

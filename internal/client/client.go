@@ -59,7 +59,9 @@ func (c Cluster) do(ctx context.Context, method, path string, body []byte, heade
 		req.Header.Set(pair[0], pair[1])
 	}
 	c.Identify(req.Header)
-	resp, err := http.DefaultClient.Do(req)
+	caller := *http.DefaultClient
+	caller.CheckRedirect = checkRedirect
+	resp, err := caller.Do(req)
 	if err != nil {
 		return nil, fmt.Errorf("cannot reach Tidemark; is --url right? %w", err)
 	}
@@ -72,6 +74,18 @@ func (c Cluster) do(ctx context.Context, method, path string, body []byte, heade
 		return nil, fmt.Errorf("%w; give --token, or set TIDEMARK_TOKEN", refusal)
 	}
 	return nil, refusal
+}
+
+// checkRedirect refuses a redirect that turns a change into a GET, whose 200 would be taken for the change's.
+func checkRedirect(next *http.Request, before []*http.Request) error {
+	const mostRedirects = 10
+	switch method := before[0].Method; {
+	case next.Method != method:
+		return fmt.Errorf("a redirect to this address would turn the %s into a %s, so nothing was changed", method, next.Method)
+	case len(before) >= mostRedirects:
+		return errors.New("there are too many redirects")
+	}
+	return nil
 }
 
 // Identify adds the headers that say who is calling.

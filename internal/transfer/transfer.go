@@ -92,7 +92,7 @@ type Progress struct {
 }
 
 // Copy copies the parts that a file of progress does not list, and calls report after each. A part that had points
-// rejected is not added to the file. The file is deleted once the last part has been tried.
+// rejected is not added to the file, nor is one whose span was not over. The file is deleted once the last part has been tried.
 func Copy(ctx context.Context, parts []Part, to Sink, progressFile string, report func(Part, Progress)) (Progress, error) {
 	progress := Progress{Parts: len(parts)}
 	done, log, err := openProgress(progressFile)
@@ -107,10 +107,11 @@ func Copy(ctx context.Context, parts []Part, to Sink, progressFile string, repor
 			continue
 		}
 		rejections := len(progress.Rejections)
+		over := p.MaxT < time.Now().UnixMilli()
 		if err := copyPart(ctx, p, to, &progress); err != nil {
 			return progress, fmt.Errorf("%v: %w", p, err)
 		}
-		if len(progress.Rejections) == rejections {
+		if over && len(progress.Rejections) == rejections {
 			if _, err := fmt.Fprintln(log, p); err != nil {
 				return progress, err
 			}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -212,4 +213,24 @@ func TestAnExportThatWasInterruptedCarriesOnAndPrometheusReadsIt(t *testing.T) {
 			require.Equal(t, value, got[key])
 		}
 	}
+}
+
+func TestAPartThatWasNotOverYetIsCopiedAgain(t *testing.T) {
+	now := time.Now().UnixMilli()
+	source := promql.Series{Metric: labels.FromStrings("__name__", "up"), Floats: []promql.FPoint{{T: now}}}
+	interruption := errors.New("interrupted")
+	parts := []Part{
+		{Span: Span{now, now + hour}, read: func(_ context.Context, _ Span, yield func(*promql.Series) error) error { return yield(&source) }},
+		{Span: Span{now + hour + 1, now + 2*hour}, read: func(context.Context, Span, func(*promql.Series) error) error { return interruption }},
+	}
+	got := points{}
+	progressFile := filepath.Join(t.TempDir(), "progress")
+	_, err := Copy(t.Context(), parts, got, progressFile, func(Part, Progress) {})
+	require.ErrorIs(t, err, interruption)
+
+	source.Floats = append(source.Floats, promql.FPoint{T: now + minute})
+	interruption = nil
+	_, err = Copy(t.Context(), parts, got, progressFile, func(Part, Progress) {})
+	require.NoError(t, err)
+	require.Len(t, got, 2)
 }

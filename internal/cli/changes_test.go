@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runAt runs a command line against a server, and returns what it prints.
+func runAt(t *testing.T, server http.Handler, line string) string {
+	listening := httptest.NewServer(server)
+	defer listening.Close()
+	return (&script{}).run(t, line+" --url "+listening.URL)
+}
+
+func TestARedirectThatDropsAChangeIsNoSuccess(t *testing.T) {
+	for status, followed := range map[int]bool{http.StatusMovedPermanently: false, http.StatusFound: false, http.StatusPermanentRedirect: true} {
+		deleted := make(chan struct{}, 1)
+		node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodDelete {
+				deleted <- struct{}{}
+			}
+		}))
+		t.Cleanup(node.Close)
+		out := runAt(t, http.RedirectHandler(node.URL+"/admin/tenants/a", status), "tenant delete a --yes")
+		require.Equal(t, followed, len(deleted) == 1, out)
+		require.Equal(t, followed, strings.Contains(out, "a is deleted"), out)
+	}
+}
+
+func TestDeletingAGroupWithADotInItsPathLeavesTheNamespace(t *testing.T) {
+	deleted := make(chan string, 1)
+	node := http.NewServeMux()
+	for _, pattern := range []string{"/{namespace}", "/{namespace}/{group}"} {
+		node.HandleFunc("DELETE "+rulesPath+pattern, func(_ http.ResponseWriter, r *http.Request) {
+			deleted <- r.PathValue("namespace") + " " + r.PathValue("group")
+		})
+	}
+	for _, names := range []string{"hosts .", ". hosts", "hosts .."} {
+		out := runAt(t, node, "rules delete "+names)
+		require.Len(t, deleted, 1, out)
+		require.Equal(t, names, <-deleted)
+	}
+}
+
+func TestAnEmptyBoundDoesNotWidenADeletion(t *testing.T) {
+	node := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("it sent %s", r.URL) })
+	for _, flag := range []string{"--start=", "--end="} {
+		require.Contains(t, runAt(t, node, "delete up --yes "+flag), "exit 2")
+	}
+}
+
+func TestThePreviewOfADeletionSaysIfItIsIncomplete(t *testing.T) {
+	node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.FormValue("partial_response") == "false" {
+			http.Error(w, "incomplete: partition 3", http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprint(w, `{"data":[],"warnings":["incomplete: partition 3"]}`)
+	})
+	require.Contains(t, runAt(t, node, "delete up"), "incomplete: partition 3")
+}
