@@ -147,6 +147,12 @@ Another reader took import and export, remote read, the commands, and the fan-ou
 - **A copy that carried on could leave a gap.** A part was noted as done although its span had not ended, so the points that came later in it were never copied. **Fixed:** such a part is not noted.
 - **A `--progress-file` does not say whose it is.** A different copy that is given the same file passes over the first one's parts. Mending that changes the file, so it is a [known limit](../docs/known-limits.md#running-it-as-a-service).
 
+A reading of the shard, its file formats, the bucket and the cache of blocks found one more:
+
+- **Deleting one series again and again could crash a node.** Each deletion leaves a forgotten incarnation in the series table until the next snapshot, all under one hash. At the 417th, the hash table doubled its directory until memory ran out, while the entry was being applied.
+  We reproduced that on a shard, and not on a cluster. By our estimate a tenant can get about 360 deletions through in the five minutes between snapshots, so it takes a late snapshot or a replica that is catching up.
+  **Fixed:** a new incarnation takes the forgotten one's place in the hash table. No lookup gives another result, so entries are applied as before.
+
 ## What to simplify, most useful first
 
 The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.

@@ -194,10 +194,20 @@ func (r *Table) Add(rec Record) uint32 {
 	r.records = slab.Grow(r.pool, r.records, slot+1)
 	r.records[slot] = rec
 	r.noteEnd(uint32(slot), rec.Lifetime.Last)
-	r.byID.Insert(r.pool, r.hash(rec.ID), uint32(slot))
+	hash := r.hash(rec.ID)
+	r.unlistForgotten(hash)
+	r.byID.Insert(r.pool, hash, uint32(slot))
 	r.firstFree = slot + 1
 	r.count++
 	return uint32(slot)
+}
+
+// unlistForgotten takes a forgotten series with this hash out of byID, where Find has no use for it. A series that is
+// deleted and written again and again would otherwise be there once for each time, and only a few hundred may share a hash.
+func (r *Table) unlistForgotten(hash uint32) {
+	if slot, ok := r.byID.Find(hash, func(slot uint32) bool { return r.records[slot].Forgotten }); ok {
+		r.byID.Delete(hash, slot)
+	}
 }
 
 // Get returns the record in a slot, which may be changed until the next Add.
