@@ -153,6 +153,17 @@ A reading of the shard, its file formats, the bucket and the cache of blocks fou
   We reproduced that on a shard, and not on a cluster. By our estimate a tenant can get about 360 deletions through in the five minutes between snapshots, so it takes a late snapshot or a replica that is catching up.
   **Fixed:** a new incarnation takes the forgotten one's place in the hash table. No lookup gives another result, so entries are applied as before.
 
+### In the rules
+
+One more reader took `ruler/rules`, the query planner, pipeline and kernels, and the newest changes to `shard/index` and `shard/table`. Only the rules had bugs. Each was shown by a test that failed, and is fixed.
+
+- **An alert could resolve early when a join's partner was replaced.** In `x > on (service) group_left limit`, the old `limit` gets a stale marker on time, and the first point of the new one is late.
+  A series counted as complete for three quarters of an interval after its marker. It now waits like an unseen one from the marker on.
+  Treating every such join as an aggregate would also have worked, but would have delayed its pages in every hold.
+- **`histogram_quantile` was not taken for an aggregate.** The buckets of a new recorded histogram are written early one by one, so a quantile of some of them could page. On recorded series it now waits for the tenant's watermark, as `sum` does.
+- **Durations that are expressions were taken for zero,** which is how the parser leaves them. So a group did not wait for `offset (-5m)`, and read data that had yet to arrive. A replay also gave `step()` and `range()` in a duration other values than a window does.
+- **A retired rule's stale markers could hide the points of the rule that took over its series.** They were written with the window's first flush, and of two points at one time the first stays. They now wait for the group's last rule of that metric.
+
 ## What to simplify, most useful first
 
 The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.

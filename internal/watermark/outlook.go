@@ -189,6 +189,10 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if gap.From > gap.To || gap.To <= o.Tenant {
 			continue
 		}
+		if e.IsStale(i) {
+			// A series that has never been seen may have taken this one's place from the marker on.
+			gap.From = t
+		}
 		if gap.From > watermark {
 			break
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model/regex"
@@ -38,6 +39,14 @@ func (s selector) admits(label, value string) bool {
 
 func (s selector) seesAlerts() bool {
 	return s.admits(model.MetricNameLabel, alertsMetric) || s.admits(model.MetricNameLabel, forStateMetric)
+}
+
+// resolveDurations works out the ranges and offsets that are written as expressions, which the parser leaves at zero.
+// It changes the expression as the engine does for an instant query. The time is one before any window, so that
+// "@ start()" pins nothing.
+func resolveDurations(expr parser.Expr) {
+	// A duration that is not valid fails the rule in each window, where the tenant sees the error.
+	_, _ = promql.PreprocessExpr(expr, time.Time{}, time.Time{}, 0)
 }
 
 // inspect returns what an expression reads, and how far past its evaluation time.

@@ -204,9 +204,11 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	if err != nil {
 		return fail(places.Expr.Line, err)
 	}
+	r.analysis = analyse(r, expr)
+	patternBytes := patternCharge(expr)
+	resolveDurations(expr)
 	var ahead time.Duration
 	r.reads, ahead = inspect(expr)
-	r.analysis = analyse(r, expr)
 	r.pinned = pinned(expr)
 	r.line = places.Expr.Line
 	g.Ahead = max(g.Ahead, ahead)
@@ -217,7 +219,7 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	r.Key = rulestate.RuleKey(xxh3.HashString(identity + strconv.Itoa(twins[kin])))
 	twins[kin]++
 	g.Rules = append(g.Rules, r)
-	g.Bytes += ruleOverhead + heapBytes(r) + patternCharge(expr) + alternativeBytes*strings.Count(written.Expr, "|")
+	g.Bytes += ruleOverhead + heapBytes(r) + patternBytes + alternativeBytes*strings.Count(written.Expr, "|")
 	return nil
 }
 

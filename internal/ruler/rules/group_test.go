@@ -1,16 +1,21 @@
 package rules
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/datadriven"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -42,6 +47,14 @@ func mustParse(t testing.TB, rules string) *Group {
 	g, err := Parse([]byte("{name: g, rules: [" + rules + "]}"))
 	require.NoError(t, err)
 	return g
+}
+
+func TestAGroupWaitsForAnOffsetThatIsAnExpression(t *testing.T) {
+	for _, expr := range []string{`x offset (-2m)`, `x offset -(1m * 2)`, `max_over_time(x[5m:] offset (1m - 3m))`} {
+		assert.Equal(t, 2*time.Minute, mustParse(t, "{alert: A, expr: '"+expr+"'}").Ahead, expr)
+	}
+	assert.EqualValues(t, 220_000, mustParse(t, "{alert: A, expr: 'x @ 100 offset (-2m)'}").Pinned)
+	assert.Zero(t, mustParse(t, "{alert: A, expr: 'x @ end() offset (-2m)'}").Pinned)
 }
 
 func TestAGroupCannotOutgrowItsText(t *testing.T) {
@@ -152,6 +165,24 @@ func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {
 	require.Equal(t, 5, store.queries)
 	require.Len(t, op.Changes, 2)
 	require.Equal(t, "1", string(op.Changes[1].Put[0].Annotations.Get("n")))
+}
+
+// Of two points at one time the first stays, so a stale marker that is written too soon hides the series for a window.
+func TestASeriesThatAnotherRuleTakesOverDoesNotEnd(t *testing.T) {
+	g := mustParse(t, `{record: a, expr: load}, {alert: A, expr: a}, {record: b, expr: load}, {alert: B, expr: absent(b)}`)
+	kept := model.FromStrings("__name__", "b", "host", "h0")
+	ended := model.FromStrings("__name__", "b", "host", "gone")
+	retired := rulestate.Rule{Key: 1, Retired: true, Outputs: map[string]struct{}{string(kept): {}, string(ended): {}}}
+	store := &cannedStore{vector: hosts(1)}
+	_, err := NewWindow(g, &rulestate.Group{Next: 1000, Rules: []rulestate.Rule{retired}}, NewGraph(nil), External{}).Run(t.Context(), store)
+	require.NoError(t, err)
+	first := func(ls model.Labels) int {
+		return slices.IndexFunc(store.written, func(s model.Series) bool { return bytes.Equal(s.Labels, ls) })
+	}
+	require.Equal(t, 1.5, store.written[first(kept)].Points[0].V)
+	require.True(t, value.IsStaleNaN(store.written[first(ended)].Points[0].V))
+	alert := model.FromStrings("__name__", "ALERTS", "alertname", "B", "alertstate", "firing", "host", "h0")
+	require.Less(t, first(ended), first(alert), "the marker comes before the rule that reads it")
 }
 
 func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {

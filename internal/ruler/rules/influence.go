@@ -129,7 +129,7 @@ func analyse(r *Rule, expr parser.Expr) analysis {
 func (a *analysis) walk(node parser.Node, in influence) {
 	switch n := node.(type) {
 	case *parser.VectorSelector:
-		a.opaque = a.opaque || n.StartOrEnd != 0 || n.Smoothed
+		a.opaque = a.opaque || n.StartOrEnd != 0 || n.Smoothed || dependsOnSteps(n.OriginalOffsetExpr)
 		in.equal = slices.DeleteFunc(slices.Clone(n.LabelMatchers), func(m *labels.Matcher) bool { return m.Type != labels.MatchEqual })
 		a.influences = append(a.influences, in)
 	case *parser.AggregateExpr:
@@ -139,13 +139,22 @@ func (a *analysis) walk(node parser.Node, in influence) {
 	case *parser.Call:
 		a.walkCall(n, in)
 	case *parser.SubqueryExpr:
-		a.opaque = a.opaque || n.StartOrEnd != 0
+		a.opaque = a.opaque || n.StartOrEnd != 0 || dependsOnSteps(n.RangeExpr) || dependsOnSteps(n.StepExpr) || dependsOnSteps(n.OriginalOffsetExpr)
 		a.walk(n.Expr, in)
+	case *parser.MatrixSelector:
+		a.opaque = a.opaque || dependsOnSteps(n.RangeExpr)
+		a.walk(n.VectorSelector, in)
 	default:
 		for child := range parser.ChildrenIter(node) {
 			a.walk(child, in)
 		}
 	}
+}
+
+// dependsOnSteps reports whether a duration uses step() or range(), which are zero in a window but not in a replay.
+func dependsOnSteps(duration parser.Expr) bool {
+	d, _ := duration.(*parser.DurationExpr)
+	return d != nil && (d.Op == parser.STEP || d.Op == parser.RANGE || dependsOnSteps(d.LHS) || dependsOnSteps(d.RHS))
 }
 
 // everywhere is the influence of series that can change any output, even by not existing.
@@ -212,8 +221,10 @@ func (a *analysis) walkCall(n *parser.Call, in influence) {
 		in.kept = a.withoutNamed(in.kept, n.Args[1])
 	case "histogram_quantile", "histogram_fraction":
 		in.kept = in.kept.without(prommodel.BucketLabel)
+		in.exposure = max(in.exposure, aggregated)
 	case "histogram_quantiles":
 		in.kept = a.withoutNamed(in.kept.without(prommodel.BucketLabel), n.Args[1])
+		in.exposure = max(in.exposure, aggregated)
 	case "info", "start", "end", "range", "step":
 		a.opaque = true
 	}

@@ -2,16 +2,20 @@ package rules
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -150,4 +154,74 @@ func TestRulesThatARangeQueryCannotReplayAreNotEvaluatedEarly(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, g.Rules[0].analysis.opaque, fields)
 	}
+}
+
+func TestDurationsThatDependOnTheStepsAreNotEvaluatedEarly(t *testing.T) {
+	for expr, opaque := range map[string]bool{
+		`rate(x[5m * 2] offset (1m))`:              false,
+		`rate(x[max_of(4 * step(), 1m)])`:          true,
+		`x offset range()`:                         true,
+		`max_over_time(x[1m + range():])`:          true,
+		`max_over_time(x[5m:max_of(step(), 10s)])`: true,
+		`max_over_time(x[5m:] offset step())`:      true,
+	} {
+		assert.Equal(t, opaque, mustParse(t, "{alert: A, expr: '"+expr+"'}").Rules[0].analysis.opaque, expr)
+	}
+}
+
+// In each case the series that have arrived give another answer than all of them do.
+func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
+	const held, at = 400_000, 450_000
+	series := func(from, to int64, v float64, ls ...string) promql.Series {
+		s := promql.Series{Metric: labels.FromStrings(ls...)}
+		for t := from; t <= to; t += 10_000 {
+			s.Floats = append(s.Floats, promql.FPoint{T: t, F: v})
+		}
+		return s
+	}
+	replaced := series(205_000, 445_000, 1, "__name__", "limit", "service", "a", "instance", "old")
+	replaced.Floats[len(replaced.Floats)-1].F = math.Float64frombits(value.StaleNaN)
+	for name, c := range map[string]struct {
+		expr            string
+		arrived, unseen promql.Matrix
+		output          model.Labels
+	}{
+		"a join's partner has been replaced": {
+			expr:    `x > on (service) group_left limit`,
+			arrived: promql.Matrix{series(200_000, at, 5, "__name__", "x", "service", "a", "host", "h"), replaced},
+			unseen:  promql.Matrix{series(448_000, at, 1, "__name__", "limit", "service", "a", "instance", "new")},
+			output:  model.FromStrings("service", "a", "host", "h"),
+		},
+		"a recorded histogram lacks a bucket": {
+			expr: `histogram_quantile(0.99, recorded) > 1`,
+			arrived: promql.Matrix{
+				series(410_000, at, 100, "__name__", "recorded", "host", "h", "le", "10"),
+				series(410_000, at, 100, "__name__", "recorded", "host", "h", "le", "+Inf"),
+			},
+			unseen: promql.Matrix{series(410_000, at, 100, "__name__", "recorded", "host", "h", "le", "0.5")},
+			output: model.FromStrings("host", "h"),
+		},
+	} {
+		g := mustParse(t, "{alert: A, expr: '"+c.expr+"'}")
+		pass := EarlyPass{
+			State: &rulestate.Group{Last: held}, Graph: NewGraph(map[uint64]Flow{1: mustParse(t, "{record: recorded, expr: y}").Flow()}),
+			Outlook: watermark.Outlook{Tenant: held, Unseen: held, Limit: at + 1, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: at}}}},
+		}
+		require.NotEqual(t, len(evaluateOn(t, c.expr, at, c.arrived)), len(evaluateOn(t, c.expr, at, slices.Concat(c.arrived, c.unseen))), name)
+		if o, early := pass.outlookFor(g.Rules[0]); early {
+			doubts := querytest.Doubts(&o, c.arrived, func(ls labels.Labels) bool { return ls.Get("__name__") == "recorded" })
+			assert.LessOrEqual(t, g.Rules[0].analysis.watermarks(&o, doubts).of(c.output), int64(at), name)
+		}
+	}
+}
+
+func evaluateOn(t *testing.T, expr string, at int64, data promql.Matrix) promql.Vector {
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	q, err := engine.NewInstantQuery(t.Context(), querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+		return slices.DeleteFunc(slices.Clone(data), func(s promql.Series) bool { return !labels.Selector(matchers).Matches(s.Metric) })
+	}), nil, expr, time.UnixMilli(at))
+	require.NoError(t, err)
+	vector, err := q.Exec(t.Context()).Vector()
+	require.NoError(t, err, expr)
+	return vector
 }

@@ -77,6 +77,9 @@ type Window struct {
 	// gaps are those of the group's own rules, with what this window has added.
 	gaps           map[*Rule]rulestate.Gap
 	dependencyGaps []ShortOutput
+	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
+	// That rule may take them over, so their stale markers wait for it.
+	retiring map[*Rule][]model.Labels
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
@@ -89,13 +92,35 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 			}
 		}
 	}
+	var retired output
 	for _, r := range state.Rules {
 		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
-			w.out.retire(state.ID, r, graph)
+			retired.retire(state.ID, r, graph)
 			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
 		}
 	}
+	if len(retired.markers) > 0 {
+		w.placeMarkers(retired.markers)
+	}
 	return w
+}
+
+// placeMarkers marks series stale at once, unless a rule of the group records their metric.
+func (w *Window) placeMarkers(series []model.Labels) {
+	lastRecorder := map[string]*Rule{}
+	for _, r := range w.group.Rules {
+		if r.Recording {
+			lastRecorder[r.Name] = r
+		}
+	}
+	w.retiring = map[*Rule][]model.Labels{}
+	for _, ls := range series {
+		if r := lastRecorder[string(ls.Get(prommodel.MetricNameLabel))]; r != nil {
+			w.retiring[r] = append(w.retiring[r], ls)
+		} else {
+			w.out.stale(ls)
+		}
+	}
 }
 
 // Follows reports whether the window was begun from the given state.
@@ -112,6 +137,9 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 			if err := w.evaluate(ctx, store, r, before); err != nil {
 				return rulestate.Advance{}, err
 			}
+		}
+		for _, ls := range w.retiring[r] {
+			w.out.stale(ls)
 		}
 		w.strikes = 0
 	}
