@@ -15,6 +15,10 @@ const (
 	maxFetches = 64
 	// MinCacheBytes is the smallest cache.
 	MinCacheBytes = maxFetches * pieceBytes
+	// A small block is one short piece. The cache has room for maxShortPieces beyond the whole ones that would fill it,
+	// which bounds the memory that it takes to know them.
+	maxShortPieces = 32 << 10
+	diskBlockBytes = 4 << 10
 
 	// A reader waits for maxWait. Once the bucket has failed one, the others do not wait at all
 	// until a piece arrives or failFastFor has passed, so that queries do not pile up behind it.
@@ -30,6 +34,12 @@ type pieceID struct {
 func (id pieceID) bounds() (offset, length int64) {
 	offset = id.index * pieceBytes
 	return offset, min(pieceBytes, id.block.Size-offset)
+}
+
+// diskBytes is what a cached piece takes of the disk.
+func (id pieceID) diskBytes() int64 {
+	_, length := id.bounds()
+	return (length + diskBlockBytes - 1) / diskBlockBytes * diskBlockBytes
 }
 
 // A Miss is the error of a read that needs a piece that is not in the cache. It matches ErrUnavailable.
@@ -84,7 +94,18 @@ func (b *Block) DropPieces() {
 func (s *Store) evictPiece(id pieceID, f *file) {
 	_, length := id.bounds()
 	s.metrics.cacheBytes.Sub(float64(length))
+	s.cacheRoom.Add(id.diskBytes())
 	f.discard()
+}
+
+// makeRoom takes room in the cache, from the pieces that were read longest ago if need be.
+func (s *Store) makeRoom(bytes int64) {
+	s.cacheRoom.Add(-bytes)
+	for s.cacheRoom.Load() < 0 {
+		if _, _, ok := s.pieces.RemoveOldest(); !ok {
+			return
+		}
+	}
 }
 
 // A fetch is one piece on its way from the bucket. It outlasts the readers that wait for it.
@@ -192,6 +213,7 @@ func (s *Store) fetchPiece(id pieceID, began time.Duration) error {
 		return err
 	}
 	s.metrics.cacheBytes.Add(float64(length))
+	s.makeRoom(id.diskBytes())
 	s.pieces.Add(id, f)
 	if id.block.released.Load() {
 		s.pieces.Remove(id)

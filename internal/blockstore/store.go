@@ -76,6 +76,8 @@ type Store struct {
 	pieces  *lru.Cache[pieceID, *file]
 	files   atomic.Uint64 // counts the files made, to give each its own name
 	fetches chan struct{} // has an element for each piece being fetched
+	// cacheRoom is how many more bytes of the disk the pieces may take.
+	cacheRoom atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
 
@@ -106,7 +108,9 @@ func New(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.pieces, err = lru.NewWithEvict(int(max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))/pieceBytes), s.evictPiece)
+	cacheBytes := max(MinCacheBytes, cmp.Or(cfg.CacheBytes, free/10))
+	s.cacheRoom.Store(cacheBytes)
+	s.pieces, err = lru.NewWithEvict(int(cacheBytes/pieceBytes)+maxShortPieces, s.evictPiece)
 	if err != nil {
 		return nil, err
 	}

@@ -168,3 +168,18 @@ func TestOnlyOneReadWaitsForABucketThatHangs(t *testing.T) {
 		f.store.Close()
 	})
 }
+
+func TestSmallBlocksTakeOnlyTheirOwnSizeOfTheCache(t *testing.T) {
+	f := newFixture(t)
+	var blocks []*blockstore.Block
+	for i := range 500 {
+		b, _ := f.createInBucket(fmt.Sprint(i), 1000)
+		blocks = append(blocks, b)
+	}
+	before := f.bucket.Gets.Load()
+	for _, b := range append(blocks, blocks...) {
+		_, err := f.read(b, 0, 1)
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, len(blocks), f.bucket.Gets.Load()-before)
+}
