@@ -142,4 +142,5 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A newcomer follows the docs](newcomer.md): what tripped a first reader, and how the pages were rearranged.
 - [Taking stock](taking-stock.md): how much the code has grown, its feedback loops, and what its next maintainer should simplify first.
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
+- [Earlier benchmarks](earlier-benchmarks.md): the baseline, the rivals, five kinds of fault, floods and overload, each on the commit of its day.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.

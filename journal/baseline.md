@@ -6,7 +6,7 @@ Later work is measured against it.
 
 It holds the whole stand-in. This is its first run, on six nodes of an otherwise idle 32-core AMD EPYC virtual machine,
 with `tidemark bench --binary OLD --duration 60s --fill-requests 128`.
-[docs/benchmarks.md](../docs/benchmarks.md) has later runs of it, alternating with a current commit.
+[The page of earlier benchmarks](earlier-benchmarks.md) has later runs of it, alternating with a current commit.
 
 | 5 million series, 300,000 points/s, 15,000 rules, 50 queries/s | Count | p50, ms | p99, ms | Worst, ms |
 |---|---|---|---|---|

@@ -80,9 +80,9 @@ installed on the idle machine that most runs used. It ran on the development mac
 --query.max-samples=500000000 --query.max-concurrency=32`, an out-of-order window of 30 minutes and a
 `rule_query_offset` of 15 s. Tenants were a label (`--tenant-label`).
 
-## The last comparison
+## The comparison with the baseline
 
-Every run behind [the tables](../docs/benchmarks.md#against-the-baseline), in the order in which they ran, on one machine that ran nothing else. Times are in milliseconds.
+Every run behind [the tables](earlier-benchmarks.md#against-the-baseline), in the order in which they ran, on one machine that ran nothing else. Times are in milliseconds.
 Of the 16 largest panels in a run, Prometheus timed out on all, and the baseline on 8, 5 and 4.
 
 | Round | | Query p50 / p99 | Host, service and tenant p99 | Largest, p50 / worst | Write p50 / p99 | Visible, p99 | Evaluated, p99, s | Cores | GiB | Bytes a point | Fill, million a second |
@@ -130,7 +130,7 @@ partly through [a slowdown since undone](query-floods.md#a-large-panel-is-no-flo
 
 ## The last pairs with VictoriaMetrics
 
-Every run behind [that table](../docs/benchmarks.md#against-victoriametrics-cluster), in order. Between the first two pairs the machine did other work, and one run of VictoriaMetrics was stopped in its fill to make room for it.
+Every run behind [that table](earlier-benchmarks.md#against-victoriametrics-cluster), in order. Between the first two pairs the machine did other work, and one run of VictoriaMetrics was stopped in its fill to make room for it.
 
 | Pair | | Query p50 / p99 | Largest, p50 / worst | Write p99 | Cores | GiB |
 |---|---|---|---|---|---|---|
@@ -140,3 +140,36 @@ Every run behind [that table](../docs/benchmarks.md#against-victoriametrics-clus
 | | `b763ee3` | 3.9 / 30 | 57 / 143 | 150 | 6.72 | 6.84 |
 | 3 | VictoriaMetrics | 7.7 / 255 | 1,170 / 1,797 | 6.0 | 15.44 | 35.24 |
 | | `b763ee3` | 3.8 / 29 | 49 / 96 | 148 | 6.55 | 6.80 |
+
+## Against b60e70b
+
+Every run behind [the present table](../docs/benchmarks.md#results), in order, on one machine that ran nothing else. Times are in milliseconds.
+
+The benchmark of `6cfb43b` drove both, so that they got the same load and panels. `b60e70b` expected an operator to widen its large tenants, and its own benchmark did that.
+So for its runs alone we put those lines of `createTenants` back: 8 partitions for a small tenant, and up to all 512 in proportion to its size. `6cfb43b` was given no widths. `b60e70b` has no results cache, so both had `--no-cache`.
+
+| Pair | | Cores withheld by the host | Query p50 / p99 | Host, service and tenant p99 | Largest, p50 / worst | Write p50 / p99 | Cores | GiB | Bytes a point | Fill, million a second |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `b60e70b` | 3.9 | 4.6 / 45 | 14, 18, 89 | 64 / 118 | 87 / 154 | 5.74 | 6.86 | 5.34 | 11.5 |
+| | `6cfb43b` | 1.2 | 4.7 / 39 | 12, 15, 85 | 78 / 162 | 46 / 79 | 5.51 | 6.76 | 5.77 | 19.9 |
+| 2 | `b60e70b` | 1.8 | 6.0 / 49 | 20, 24, 92 | 93 / 123 | 94 / 163 | 6.32 | 6.84 | 5.45 | 15.1 |
+| | `6cfb43b` | 0.03 | 3.5 / 28 | 7, 10, 67 | 60 / 101 | 44 / 76 | 4.58 | 6.77 | 5.73 | 21.6 |
+| 3 | `b60e70b` | 0.2 | 4.0 / 34 | 11, 13, 79 | 64 / 81 | 84 / 146 | 5.29 | 6.80 | 5.46 | 18.0 |
+| | `6cfb43b` | 0.3 | 3.7 / 28 | 7, 12, 85 | 62 / 103 | 44 / 75 | 4.82 | 6.77 | 5.83 | 23.6 |
+
+Each run went on with one node killed for 20 s. Writes are those to the other five.
+
+| Pair | | Query p99 / worst | Query p99 just after | Write p99 | Last held-up write ended, s | Ready after its start, s | Windows evaluated after, p99, s | Latest of 87 pages, s |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `b60e70b` | 150 / 813 | 463 | 1,219 | 6.9 | 13.1 | 128 | 157 |
+| | `6cfb43b` | 42 / 80 | 36 | 535 | 1.6 | 2.7 | 71 | 95 |
+| 2 | `b60e70b` | 54 / 129 | 49 | 1,357 | 1.7 | 2.9 | 127 | 150 |
+| | `6cfb43b` | 32 / 87 | 47 | 701 | 1.6 | 3.1 | 73 | 102 |
+| 3 | `b60e70b` | 27 / 97 | 49 | 1,176 | 1.6 | 2.3 | 127 | 155 |
+| | `6cfb43b` | 31 / 73 | 43 | 604 | 1.6 | 2.8 | 73 | 98 |
+
+**The host favoured the new code in the first two pairs,** so the medians overstate its gain in queries, cores and filling. What was withheld is the average of a whole run, its fill included.
+The third pair is even. There the new code had 0.84 of the query p99, 0.91 of the cores and 0.51 of the write p99. Its wider panels were no faster, nor were its queries while the node was dead.
+It used 5 to 8% more disk in every pair, and we have not looked into why. Disk is measured when the last page has come, which was a minute sooner in its runs.
+
+Each run had 6,463 to 6,811 answers checked. None was wrong, and no page was false or missed.

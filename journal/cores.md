@@ -41,7 +41,7 @@ A node was meant to let 160 MiB of garbage gather. The percentage for that was w
 It is now 320 MiB, and not rounded. That spends memory, of which there was some to spare.
 
 With all of this (72e524a), and a warm-up of 35 s, one run took **5.5 cores and 6.6 GiB**, with writes at 90 ms and a p99 of 213 (149 later in the same run). It had five minutes of history and not an hour, so it flatters the queries,
-and it can't be set against the table. [docs/benchmarks.md](../docs/benchmarks.md) has the full runs.
+and it can't be set against the table. [The page of earlier benchmarks](earlier-benchmarks.md) has the full runs.
 
 ## Reading requests together, and why it came out
 

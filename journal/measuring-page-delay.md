@@ -25,7 +25,7 @@ Each then batches, shards and retries by its own code, through a tap that notes 
 ## The last measurements
 
 Each row is one run of `verify` at true speed, behind HAProxy: three nodes, 64 partitions, about 42,000 series and 2,266 rules. `abandoned-uploads` has 235,000 series. Prometheus carried one tenant,
-and vmagent another in the runs that began after it had been built, which are those without a star. **That is far below the stand-in's load,** at which only [a crash every minute](../docs/benchmarks.md#how-late-pages-come) has been run.
+and vmagent another in the runs that began after it had been built, which are those without a star. **That is far below the stand-in's load,** at which only [a crash every minute](earlier-benchmarks.md#how-late-pages-come) has been run.
 The machine was shared, with a load of 60 to 300 on 32 cores. Times are p50/p99/max in seconds, and figures in bold miss their target. The commit is the one as which that code landed.
 
 | Scenario | Commit | Arrived | Target, p99 | Doubtful | Target |

@@ -4,7 +4,7 @@
 The cure is a *window*: a bound on the requests under way, which narrows while they are slow. It took three designs, and [three ranks](#three-ranks) is the one that runs.
 
 Unless it says otherwise, a figure is from one run on a few fenced cores of a machine that others were using. There the same steady load gave a query p99
-of 39 to 200 ms within four minutes, so the neighbours' figures were taken on another machine, and are in [the benchmarks](../docs/benchmarks.md#surges-of-writes).
+of 39 to 200 ms within four minutes, so the neighbours' figures were taken on another machine, and are in [the benchmarks](earlier-benchmarks.md#surges-of-writes).
 
 ## The collapse
 
@@ -97,7 +97,7 @@ one leader to become an entry each. With over 256 shipments open, labels now wai
 
 ## Ten minutes at full size
 
-[The run](../docs/benchmarks.md#ten-minutes-of-overload) refused no neighbour, and its worst 30 s were 44% of its best. We had three suspects. It is not the window: the cores were never more than a few percent idle. It is not the collector, at 2%.
+[The run](earlier-benchmarks.md#ten-minutes-of-overload) refused no neighbour, and its worst 30 s were 44% of its best. We had three suspects. It is not the window: the cores were never more than a few percent idle. It is not the collector, at 2%.
 
 **Mostly it is the machine.** The same steady load took from 3.2 to 5.8 cores that day, as others came and went. The surge gets only what the stand-in leaves, which about doubles each swing. So we ran a fixed chase through memory on the same cores.
 Its time varied by 26%, and the half-minutes' rates followed it with a correlation of -0.91. Divided by the fitted line, the worst half-minute is 74% of the best. That is a correction, and no substitute for a quiet machine.

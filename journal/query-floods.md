@@ -114,4 +114,4 @@ the reads of `BenchmarkNode`, and 13% off the fleet-wide one.
 The large panels are as flat. Of a scan's time, on one node at half the stand-in, the kernels took 43%, reading and decoding 33% and labels 9%. Finding `rate`'s windows in the loop that computes them, and searching a rising counter once and not twice,
 took `BenchmarkSeries` from 3.2 to 2.3 µs (medians of 15 alternating runs on a shared machine; the best were 2.2 and 1.9). Nothing else was made cheaper.
 
-[The benchmarks](../docs/benchmarks.md#many-queries-and-large-ones) have the outcome.
+[The benchmarks](earlier-benchmarks.md#many-queries-and-large-ones) have the outcome.
