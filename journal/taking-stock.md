@@ -164,6 +164,12 @@ One more reader took `ruler/rules`, the query planner, pipeline and kernels, and
 - **Durations that are expressions were taken for zero,** which is how the parser leaves them. So a group did not wait for `offset (-5m)`, and read data that had yet to arrive. A replay also gave `step()` and `range()` in a duration other values than a window does.
 - **A retired rule's stale markers could hide the points of the rule that took over its series.** They were written with the window's first flush, and of two points at one time the first stays. They now wait for the group's last rule of that metric.
 
+That reader left three suspicions. A failing test proved each, and they are fixed.
+
+- **The early resolution remained for a recorded partner.** A recorded series now counts as complete only up to its first stale marker in the hold, even if it comes back. That delays the alerts on such a series until their group gets there. Keeping all joins with recorded series from being evaluated early would have delayed them in every hold.
+- **A subquery's offset was set against that of an `@ end()` inside it,** which the engine does not do. `(x @ end() offset -5m)[5m:] offset 10m` read five minutes ahead and waited for none.
+- **`count(a + on (__name__, host) b)` answered where Prometheus finds two results alike.** A one-to-one join checked only that its keys were distinct. If the operator drops a part of the key, it now checks the results' labels, and leaves a clash to Prometheus's engine.
+
 ## What to simplify, most useful first
 
 The savings are estimates, and come to about 1,300 lines. So the size is in the features, and tidying will not bring it back down.

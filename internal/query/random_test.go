@@ -48,6 +48,20 @@ func TestNamesFromJoinsInSubqueriesMatchPrometheus(t *testing.T) {
 	})
 }
 
+// Series that match different partners by their name or unit can be alike once the operator has dropped those.
+func TestJoinsOnWhatTheyDropMatchPrometheus(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		compareRandomly(t, seed, 3, 8, 0, 100, func(d dice) question {
+			q := d.question()
+			side := d.of(`{__name__=~"cpu.load|odd"}`, "typed", "odd")
+			matching := d.of("on (__name__, host)", "on (__name__, __unit__, host)", "ignoring (Zone)", "")
+			q.expr = fmt.Sprintf("%s(%s %s %s %[2]s)", d.of("count", "group by (host)", ""), side, d.of("+", ">=", ">= bool"), matching)
+			return q
+		})
+	}
+}
+
 func FuzzQueriesMatchPrometheus(f *testing.F) {
 	f.Add(uint64(100), uint8(4), uint8(9), uint8(1))
 	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions, more uint8) {

@@ -217,13 +217,19 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 }
 
 // recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
+// But while it is stale, one that has never been seen may have taken its place, and may be written much later.
 func (o *Outlook) recordedSeries(e Evidence) (watermark int64, awaited bool) {
 	if len(e.Times) == 0 {
 		return o.Recorded, false
 	}
 	last := len(e.Times) - 1
+	for i, t := range e.Times {
+		if e.IsStale(i) && (i == last || e.Times[i+1] > o.Recorded) {
+			return min(max(o.Recorded, t-1), o.Limit), false
+		}
+	}
 	watermark = max(o.Recorded, e.Times[last]+max(shortestInterval(e.Times)*3/4, 1)-1)
-	return min(watermark, o.Limit), watermark < o.Limit && !e.IsStale(last)
+	return min(watermark, o.Limit), watermark < o.Limit
 }
 
 // awaitedFrom returns the start of the first trouble that explains the gap after a point,

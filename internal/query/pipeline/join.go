@@ -203,6 +203,9 @@ func (w *Worker) join(ctx context.Context, i int, l model.Labels, row []float64)
 		unique := key.Lo
 		if j.Kind != OneToOne {
 			unique = xxh3.Hash(s.labels)
+		} else if len(s.labels) < len(w.key) {
+			// The result has lost a name, type or unit that is in its key, so those of other keys may be like it.
+			unique = xxh3.Hash128(s.labels).Lo
 		}
 		if err := w.noteMatch(unique+uint64(i), row, s.row); err != nil {
 			return err

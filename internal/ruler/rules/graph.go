@@ -67,9 +67,10 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 				ranges += min(outer.Range, longestHold)
 			}
 		}
-		ahead = max(ahead, -offset)
+		anchored := anchoredOffset(v, path)
+		s := selector{back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
+		ahead = max(ahead, s.ahead)
 
-		s := selector{back: offset + ranges, ahead: -offset}
 		for _, m := range v.LabelMatchers {
 			switch {
 			case m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != "":
@@ -82,6 +83,20 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 		return nil
 	})
 	return reads, ahead
+}
+
+// anchoredOffset adds up a selector's offsets as far out as the first "@ start()" or "@ end()".
+// Those are the evaluation time itself, whatever the offsets of the subqueries around them.
+func anchoredOffset(v *parser.VectorSelector, path []parser.Node) time.Duration {
+	offset := v.OriginalOffset
+	anchor := v.StartOrEnd
+	for _, outer := range slices.Backward(path) {
+		if sub, ok := outer.(*parser.SubqueryExpr); ok && anchor == 0 {
+			anchor = sub.StartOrEnd
+			offset += sub.OriginalOffset
+		}
+	}
+	return offset
 }
 
 // pinned returns the latest time that an expression reads by an @ with a number, or 0.

@@ -57,6 +57,24 @@ func TestAGroupWaitsForAnOffsetThatIsAnExpression(t *testing.T) {
 	assert.Zero(t, mustParse(t, "{alert: A, expr: 'x @ end() offset (-2m)'}").Pinned)
 }
 
+func TestASubquerysOffsetDoesNotShortenTheWaitForWhatIsReadAtTheEnd(t *testing.T) {
+	const at = 3_600_000
+	data := promql.Matrix{{Metric: labels.FromStrings("__name__", "x")}}
+	for when := int64(0); when <= 2*at; when += 10_000 {
+		data[0].Floats = append(data[0].Floats, promql.FPoint{T: when, F: float64(when)})
+	}
+	for _, expr := range []string{
+		`max_over_time((x @ end() offset -5m)[5m:1m] offset 10m)`,
+		`max_over_time((x @ start() offset -5m)[5m:1m] offset 2m)`,
+		`max_over_time(max_over_time(x[1m] @ end() offset -5m)[5m:1m] offset 10m)`,
+		`max_over_time(max_over_time((x offset -2m)[5m:1m] @ end() offset -3m)[5m:1m] offset 10m)`,
+		`max_over_time((x offset -5m)[5m:1m] @ end() offset 2m)`,
+	} {
+		latestRead := evaluateOn(t, expr, at, data)[0].F
+		assert.EqualValues(t, latestRead-at, mustParse(t, "{alert: A, expr: '"+expr+"'}").Ahead.Milliseconds(), expr)
+	}
+}
+
 func TestAGroupCannotOutgrowItsText(t *testing.T) {
 	long := strings.Repeat("a", 15_000)
 	for _, c := range []struct{ head, more, says string }{

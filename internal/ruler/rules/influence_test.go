@@ -181,6 +181,9 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 	}
 	replaced := series(205_000, 445_000, 1, "__name__", "limit", "service", "a", "instance", "old")
 	replaced.Floats[len(replaced.Floats)-1].F = math.Float64frombits(value.StaleNaN)
+	ended := promql.Series{Metric: labels.FromStrings("__name__", "recorded", "service", "a", "instance", "old"), Floats: replaced.Floats}
+	returned := series(205_000, 465_000, 1, "__name__", "recorded", "service", "a", "instance", "old")
+	copy(returned.Floats, replaced.Floats)
 	for name, c := range map[string]struct {
 		expr            string
 		arrived, unseen promql.Matrix
@@ -190,6 +193,18 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 			expr:    `x > on (service) group_left limit`,
 			arrived: promql.Matrix{series(200_000, at, 5, "__name__", "x", "service", "a", "host", "h"), replaced},
 			unseen:  promql.Matrix{series(448_000, at, 1, "__name__", "limit", "service", "a", "instance", "new")},
+			output:  model.FromStrings("service", "a", "host", "h"),
+		},
+		"a recorded partner has been replaced": {
+			expr:    `x > on (service) group_left recorded`,
+			arrived: promql.Matrix{series(200_000, at, 5, "__name__", "x", "service", "a", "host", "h"), ended},
+			unseen:  promql.Matrix{series(445_000, at, 1, "__name__", "recorded", "service", "a", "instance", "new")},
+			output:  model.FromStrings("service", "a", "host", "h"),
+		},
+		"a recorded partner was replaced for a while": {
+			expr:    `x > on (service) group_left recorded`,
+			arrived: promql.Matrix{series(200_000, at, 5, "__name__", "x", "service", "a", "host", "h"), returned},
+			unseen:  promql.Matrix{series(445_000, at, 1, "__name__", "recorded", "service", "a", "instance", "new")},
 			output:  model.FromStrings("service", "a", "host", "h"),
 		},
 		"a recorded histogram lacks a bucket": {
@@ -216,7 +231,7 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 }
 
 func evaluateOn(t *testing.T, expr string, at int64, data promql.Matrix) promql.Vector {
-	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser()})
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: query.Parser(), EnableAtModifier: true, EnableNegativeOffset: true})
 	q, err := engine.NewInstantQuery(t.Context(), querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		return slices.DeleteFunc(slices.Clone(data), func(s promql.Series) bool { return !labels.Selector(matchers).Matches(s.Metric) })
 	}), nil, expr, time.UnixMilli(at))
