@@ -173,3 +173,6 @@ The third pair is even. There the new code had 0.84 of the query p99, 0.91 of th
 It used 5 to 8% more disk in every pair, and we have not looked into why. Disk is measured when the last page has come, which was a minute sooner in its runs.
 
 Each run had 6,463 to 6,811 answers checked. None was wrong, and no page was false or missed.
+
+One run of `a616a2a` followed, with the cache on, on another machine whose host withheld 0.4 cores. Queries took 4.0 / 32, the largest panel 40 / 69 and writes 44 / 75, on 4.89 cores and 6.74 GiB.
+With the node dead, the p99 of queries was 31 and that of writes 725. None of 6,464 answers was wrong, and all 87 pages came, the latest after 93 s, with no false one.
