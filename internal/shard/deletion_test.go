@@ -221,3 +221,20 @@ func TestADeletionThatIsRepeatedSparesLaterPointsAndTooManyMustWait(t *testing.T
 	settleBlocks(t, sh, start)
 	require.NoError(t, deleteNow(t, sh, maxUnpurged, other))
 }
+
+func TestDeletedSeriesStopCountingAsStoredBeforeTheNextSnapshot(t *testing.T) {
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	for _, tenant := range []string{"a", "b"} {
+		sh.Append(tenant, Origin{At: start}, []model.Series{point(tenant, start, 1, "__name__", "leak")})
+	}
+	snapshotNow(t, sh)
+	sh.Cut(1)
+	settleBlocks(t, sh, start)
+	neighbour := sh.Usage()["b"].Bytes
+
+	require.NoError(t, deleteNow(t, sh, 1, everything("a", "__name__", "leak")))
+	require.Equal(t, neighbour, sh.Usage()["b"].Bytes)
+	settleBlocks(t, sh, start)
+	require.Zero(t, sh.Usage()["a"].Bytes)
+}

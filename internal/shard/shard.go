@@ -370,6 +370,11 @@ func (sh *Shard) Usage() map[string]Usage {
 	files := sh.files
 	served := sh.served
 	deleted := sh.tombstones().deletedTenants()
+	// Files of labels are rewritten only by a snapshot. A full tenant that has deleted series should not wait for one.
+	deleting := map[uint32]bool{}
+	for _, t := range sh.tombstones() {
+		deleting[t.tenant] = true
+	}
 	byNumber := make([]Usage, len(tenants))
 	for number, t := range tenants {
 		byNumber[number].Series = t.known
@@ -395,7 +400,7 @@ func (sh *Shard) Usage() map[string]Usage {
 			continue
 		}
 		for _, e := range f.Extents() {
-			if f.period <= deleted[e.Tenant] {
+			if f.period <= deleted[e.Tenant] || (kind != chunkFiles && deleting[e.Tenant]) {
 				continue
 			}
 			byNumber[e.Tenant].Bytes += int64(e.Bytes)
