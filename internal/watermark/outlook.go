@@ -182,16 +182,20 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if i > 0 {
 			longest = max(longest, t-times[i-1])
 		}
+		stale := e.IsStale(i)
 		gap := Span{From: t + spacing, To: math.MaxInt64}
 		if i+1 < len(times) {
 			gap.To = times[i+1] - spacing
 		}
+		if stale {
+			// A series that has never been seen, of any sender, may have taken this one's place until its next point.
+			gap.From = t
+			if i+1 < len(times) {
+				gap.To = times[i+1] - 1
+			}
+		}
 		if gap.From > gap.To || gap.To <= o.Tenant {
 			continue
-		}
-		if e.IsStale(i) {
-			// A series that has never been seen may have taken this one's place from the marker on.
-			gap.From = t
 		}
 		if gap.From > watermark {
 			break
@@ -200,7 +204,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		if i+1 >= leastPoints {
 			dueBy = min(dueBy, t+longest*5/4)
 		}
-		if !e.IsStale(i) {
+		if !stale {
 			if catchingUp {
 				return max(gap.From-1, o.Tenant), true
 			}
@@ -209,7 +213,7 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 				return max(gap.From-1, o.Tenant, min(from-1, o.Unseen)), true
 			}
 		}
-		if gap.To > o.Unseen && (!unaffected || gap.To == math.MaxInt64) {
+		if gap.To > o.Unseen && (stale || !unaffected || gap.To == math.MaxInt64) {
 			watermark = min(watermark, max(gap.From-1, o.Unseen))
 		}
 	}

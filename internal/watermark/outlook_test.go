@@ -157,3 +157,13 @@ func TestMergedRefusalsKeepTheirSources(t *testing.T) {
 	}
 	require.Len(t, s.Outlook(terms).Refused, hosts)
 }
+
+func TestASeriesThatWasStaleForOneScrapeMayHaveBeenReplacedMeanwhile(t *testing.T) {
+	for name, failed := range map[string]Identity{"its own sender may have failed": {}, "another sender failed": {Address: 4}} {
+		o := Outlook{Tenant: 100, Unseen: 150, Limit: 200, Troubles: []Trouble{{Span: Span{101, 120}, Identity: failed}}}
+		e := Evidence{Times: []int64{80, 100, 120, 140, 160, 180, 200}, Sender: 8}
+		e.IsStale = func(i int) bool { return e.Times[i] == 160 }
+		mark, _ := o.Series(e)
+		require.EqualValues(t, 159, mark, name)
+	}
+}
