@@ -169,6 +169,8 @@ That reader left three suspicions. A failing test proved each, and they are fixe
 - **The early resolution remained for a recorded partner.** A recorded series now counts as complete only up to its first stale marker in the hold, even if it comes back. That delays the alerts on such a series until their group gets there. Keeping all joins with recorded series from being evaluated early would have delayed them in every hold.
 - **A subquery's offset was set against that of an `@ end()` inside it,** which the engine does not do. `(x @ end() offset -5m)[5m:] offset 10m` read five minutes ahead and waited for none.
 - **`count(a + on (__name__, host) b)` answered where Prometheus finds two results alike.** A one-to-one join checked only that its keys were distinct. If the operator drops a part of the key, it now checks the results' labels, and leaves a clash to Prometheus's engine.
+- **A series that was stale for just one scrape left no gap,** so its late replacement was not awaited. The time from a stale marker to the next point is now always a gap, whoever's sender has failed.
+- **A full tenant could stay full for five minutes after it had deleted everything.** A test of the cluster failed about one time in ten, when a snapshot fell between its write and its deletion. The snapshot's file of labels went on counting until the next one. It no longer counts while its tenant has a tombstone.
 
 ## What to simplify, most useful first
 
@@ -186,7 +188,7 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 | 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. | 120 |
 | 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
 | 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. | 150 |
-| 11 | `blockstore/cache.go` shares fetches by hand, and its cache counts every piece as 1 MiB, so small blocks leave most of it unused. | `singleflight`, and a cache that counts bytes. | 40 |
+| 11 | `blockstore/cache.go` shares fetches by hand. | `singleflight`. | 40 |
 
 The large parts that are written by hand, which are the decoders, `rpc` and `transfer/promdir`, each give a reason. We would keep them.
 
