@@ -515,4 +515,32 @@ A second reader found it as strict, since only the explanation changes. The sile
 
 ## More floods
 
-`TestFloods` has seven more cases that run only on request. Its case `random` mixes the requests of all the others, so it now sends OTLP deltas, previews, exports and pages of `/admin` too. No limit changed. This has had no second reader.
+`TestFloods` has seven more cases that run only on request. Its case `random` mixes the requests of all the others, so it now sends OTLP deltas, previews, exports and pages of `/admin` too. No limit changed. [A second reader](#a-second-reader-before-the-final-check) has judged it.
+
+## A second reader before the final check
+
+Its author had written no part of Tidemark, and judged by reading. It also went through the tests' history since 31c34a1 for changes that were not listed.
+
+**As strict.** The first five had a second reader already, and this one agrees.
+
+- **The benchmark's blame** (e609027). A false page fails the run whoever is blamed, and a test demands that. The new excuse needs points that were still unacknowledged and a silence of more than the whole horizon, and its test has both sides of that edge.
+- **The mill** (bc31d4e) lets no simulated time pass. It now plays only one order of two simultaneous events, and the bounds are the old ones.
+- **The stranger** (d4827ab). The victim must still be called, ignore the call, and then take a write.
+- **`TestOrdinaryDashboardsRecover…`** (8b61f1b) has the same load and the same exact demand, of a tenant with a tenth of the series. That is less than its first version asked, and as much as [is promised](../docs/sharing.md#the-scheduler). No test says how a tenant with few series recovers from a burst of panels.
+- **The series with too few points** (9a1697d) expects 101 s for 100, to the same millisecond. A new test holds the mark just before the trouble's start.
+- **The simulation's two restored checks** (19c8e35). The excuse for a page behind a blocked one is gone. `unknown-sender` fails its target, and runs only on request.
+- **The harness of the floods** (f11b39e, e414256) has the old limits on memory, answers and pages. Tenants get one more scope and private receivers, and a missed page logs more.
+
+**As strict in its limits, with another workload: the flood `random`** (cb0710b). It draws evenly from the floods that have requests, so five more make each old one rarer, and a seed no longer sends what it did.
+The old mix had failed 5 runs of 6, and was mended and passed *before* this change, so nothing was hidden. But that mix can no longer be replayed, and [the journal](third-attack.md#the-floods-that-were-left) has no run of the new one. CI runs neither.
+
+**Not listed before:**
+
+- **The flood of inhibitions** (d85c6bd) has 512 rules where 3,000 had killed a node. 512 is the new limit, so 3,000 would be refused and test nothing. It is as strict as the limit.
+- **The floods' large dashboard** (d85c6bd) shrank from 480 KiB of noise to 360, in the commit that bounded dashboards. That is **a quarter lighter**, and we found no reason written down. The journal says that the heavier one had broken nothing. Two other floods doubled and tripled their tenants there.
+- **The scenario `upgrade`** (d4827ab) lost its last rolling restart nine minutes after it was written, and before it was in CI, while its world was lengthened to cover the others. That is **weaker**: it no longer restarts every node once the upgrade is finalized. Only the node that is refused the way back restarts then.
+
+**`stall-partition` is left out of clusters that are split from outside.** The test was wrong. The order to stall is sent once to each replica, and its seconds count from when it arrives, but the checker counts them from when it asked.
+So an order that waits behind a split stalls a partition when no fault is on record. The code allows that, though the failure's cause was only inferred from its times. No check was loosened.
+**But nothing as strict has replaced it.** The final check stalls a partition only in `three-failures`, with no split or power cut beside it. A stall together with cut links is left to the local mixes, where the checker makes both.
+The cure is to give the order a time at which it ends.
