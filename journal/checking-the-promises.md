@@ -114,3 +114,82 @@ A leader collected its garbage only when it had nothing to compact, and while de
 
 **One failure was the test's.** With `--url`, seed 310501 injected `stall-partition` while two nodes were cut off from outside. The order to stall reached them only when the link was back, so the partition was down for its 21 s after the checker had
 seen the fault end: 56 `not-visible` and 11 `writes-stalled`. That is inferred from the times, which agree to the second. On a cluster elsewhere, `stall-partition` should not be mixed with splits.
+
+[A second reader](changed-fault-tests.md#a-second-reader-before-the-final-check) agrees, and notes that nothing as strict has taken its place.
+
+## The final check, on separate machines
+
+Its author had written no part of Tidemark. Three clusters ran side by side, each with its own machine for the checker. The power cuts were real: they dropped whatever had not been synced.
+The machines' network took some of their processor time, about a quarter of the smallest ones'.
+
+| Cluster; seed | Nodes | Load | Faults |
+|---|---|---|---|
+| A; 320410 | 5 of 8 cores | 1,000 tenants, 5 million series and a burst of 3 million, 15,003 rules and 512 partitions, at true speed, with panels | `three-failures`: the burst, a stalled disk, and a partition 90 s behind in a failover |
+| B; 320411 | 6 of 8 cores | The same, with deletions and items | 2 power cuts of all and 3 of one (one silent, and one node came back empty), a pause, a split of 2 from 4, a one-way cut, a lossy link, a burst, a flood, refusals, reshardings and a receiver that was down |
+| C; 320412 | 4 of 2 cores | 32,334 series at twice true speed, with varied senders, pairs, panels, items and a deletion every 2 s, sealed every 30 s into an S3 server | 8 power cuts of all and 3 of one, a pause, a split, a disk at 20 operations a second, 27 stepped clocks, reshardings and a receiver that was down |
+
+**A and B kept every promise that they were judged on. C never did.** No run showed a lost point, a wrong value, a lost item or a false page. But C's audit did not read everything back, and its first run's alerts never caught up.
+
+| Run | Commit | Points | Real pages; items | Broke |
+|---|---|---|---|---|
+| A | eda6ddd | 250,905,840 | 8,097; none | |
+| B | eda6ddd | 370,963,800 | 13,798; 1,890 | |
+| C | eda6ddd | 7,010,817 | 800; 1,763 | **51 `short-answer`, all in one answer; 15,966 `not-visible`; 28 `alerts-stalled`.** 103 of the audit's 159 queries timed out. |
+| C, with a fix of the cache | eda6ddd with one like 4f3c528 | 3,806,640 | 958; 1,873 | **170 `not-visible`.** 6 of the audit's 103 queries timed out. |
+| A | 475fb11 | 249,487,620 | 8,122; none | |
+| B, **stopped before its audit** | 475fb11 | 337,723,860 | Not counted | Nothing in 16 minutes, which had all its faults |
+| C, **stopped as its audit began** | 475fb11 | 3,905,937 | Not counted | **2 `short-answer`, 160 `not-visible`** |
+
+About a dozen fixes came between eda6ddd and 475fb11, among them the cache's, so the same seeds were run again. Time ran out for two of them. Their answers and pages were judged as they came,
+but neither read its points back, and B never got to the judging of missed pages. Their longest delays of a window were 420 and 233 s. No commit after 475fb11 has had this check.
+
+These are the pages' delays in seconds, as the median, the 99th percentile and the longest. B and C had a fault every half minute or so, which no target covers.
+
+| Run | Pages whose points had arrived | Doubtful pages | Caught up after the faults |
+|---|---|---|---|
+| A on eda6ddd | 16.5, 19.4, 110 | 16.5, 118, 195 | 92 |
+| B on eda6ddd | 16.2, 102, 327 | 113, 362, 419 | 96 |
+| C on eda6ddd | 9.5, 140, 162 | 73, 310, 671 | Never |
+| C with the fix | 9.5, 141, 170 | 66, 201, 225 | 88 |
+| A on 475fb11 | 16.5, 20.6, 108 | 16.5, 180, 202 | 91 |
+
+An evaluator with a fixed delay would have raised 42, 352, 71 and 63 false pages in the first four runs. The tenants' pagers sent 2,489 pages in them, and repeated none. No checker's machine took a scrape late.
+
+In the first runs of B and C, and in C with the fix, nodes were unready only for a planned fault. B's were all ready within 18 s of being started after a cut of all, and no write was refused while there was a majority. Its slowest took 9.05 s, of the 10 allowed.
+One of A's nodes failed its health check for 2 s with no fault, in the first seconds, when 5 million series were new at once and writes took up to 7.6 s.
+
+### A pair without a steady interval hid its newest point
+
+At 961 s, two and a half minutes after the last fault, a complete answer lacked one acknowledged scrape of one host's 51 series. Later answers had it.
+
+The host was scraped by a pair, at irregular intervals of 2 to 11 s. Only four hosts were both. Its preferred half had sent the scrape before. The next came 4.4 s later from the other half, which was still delivering a backlog.
+So that half's nearest point was far away, and the merge took the interval from earlier points, as 7.65 s. It uses the other half's newest point only once the preferred one is nine tenths of an interval late.
+
+The checker does not record the second copies, so the backlog is inferred from its schedule. Given the same timestamps, `pair.Merge` hides the point until the backlog is complete, and only if `b` is preferred. A probe of that tenant showed that it was.
+With both halves complete, the merge hides no point of that world.
+
+On 475fb11 it happened to another of the four hosts, as a split began. Two complete answers lacked one scrape, 1.4 and 5.2 s after it was acknowledged. It had come 3.7 s after the one before, from a half with a backlog, and the replay and the probe agree again.
+
+**This was not mended, and the promise was narrowed instead:** [the guarantees](../docs/guarantees.md) now state the case. The checker was not changed, so `--pairs` with `--varied` still fails this way now and then.
+
+### The bucket's cache brought C down, and it stayed down
+
+From the twelfth minute until the run gave up, 15 minutes after the last fault, about a quarter of all queries took over 10 s, in all 20 tenants. Alerts fell further behind, to over 14 minutes, and 17 tenants were told so. Writes took under a second throughout.
+
+This is [the cache that counted each piece as 1 MiB](#what-they-found). It had room for about 800 pieces, and each node had 2,200 blocks, and later 5,000. So it held 35 to 45 MB of some 800, while each node fetched 600 to 1,300 pieces a second. Fetching was 27% of a profile.
+With the pieces counted by their size, the same seed and faults ended with 10,000 fetches in a node's last four minutes, and alerts caught up in 88 s.
+We sampled the first run's nodes every 3 s from minute 7 to minute 12, and took two short profiles. That added a little load as the collapse began, but it went on for 17 minutes without. The later runs were not sampled.
+
+### C's largest tenants still wait over 10 s
+
+The fix leaves 170 `not-visible`. Away from the pause, nearly all slow queries were those of two tenants, and mostly of the largest. The first run had such waits too, before its cache was full.
+**They were growing when the run ended:** 119 came in its last two minutes, with no fault, and on 475fb11 126 of the 160 did. So these runs do not show that the cluster would have stayed up.
+
+The cause is only partly known. In the first run the nodes had about one core each for Tidemark, with a pressure of 0.3 to 1, and tens of reads waited for a turn whenever queries were slow. Before the cache was full, reading small blocks was a quarter of a profile.
+A node gains about 200 blocks a minute here, and the checker reads the whole run's range after each deletion, so each minute costs more than the last. We did not tell waiting for a processor from being paced.
+Blocks of 30 s on 2 cores are far from the defaults, but the promise has no such exception.
+
+### Also seen
+
+During B's split and after its power cuts, replicas logged 94 times that they could not fetch a block that the log had named, in some cases because no other replica had a copy. They keep their own files until they can.
+The failures stopped by themselves, and the audit found every point. We did not trace where those blocks had gone.
