@@ -538,7 +538,9 @@ The old mix had failed 5 runs of 6, and was mended and passed *before* this chan
 
 - **The flood of inhibitions** (d85c6bd) has 512 rules where 3,000 had killed a node. 512 is the new limit, so 3,000 would be refused and test nothing. It is as strict as the limit.
 - **The floods' large dashboard** (d85c6bd) shrank from 480 KiB of noise to 360, in the commit that bounded dashboards. That is **a quarter lighter**, and we found no reason written down. The journal says that the heavier one had broken nothing. Two other floods doubled and tripled their tenants there.
+  We then ran the heavier one. Both floods passed, but none of its dashboards was stored, since each is over a tenant's limit and gets 422. So the lighter one stays.
 - **The scenario `upgrade`** (d4827ab) lost its last rolling restart nine minutes after it was written, and before it was in CI, while its world was lengthened to cover the others. That is **weaker**: it no longer restarts every node once the upgrade is finalized. Only the node that is refused the way back restarts then.
+  **That restart has been put back,** and the world lengthened to cover it. Three runs at once passed.
 
 **`stall-partition` is left out of clusters that are split from outside.** The test was wrong. The order to stall is sent once to each replica, and its seconds count from when it arrives, but the checker counts them from when it asked.
 So an order that waits behind a split stalls a partition when no fault is on record. The code allows that, though the failure's cause was only inferred from its times. No check was loosened.

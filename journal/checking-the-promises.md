@@ -106,7 +106,9 @@ took it for a flood. A unit test showed a wait of 10.4 s. Such a turn is now cha
 **Deleted points stayed in the bucket.** The documents give a replaced block a minute or two. After the 30-minute run the bucket had 18,854 blocks, of which about 5,000 were in use, and the partitions with the most deletions still had nearly every block that they had ever written.
 A leader collected its garbage only when it had nothing to compact, and while deletions keep coming it always has. Collecting now comes first. In one pair of five-minute runs with a block every 5 s, the bucket ended with 179 blocks beyond those in use, where it had had 517.
 
-**Deleting without pause wears a cluster down.** This is most of the two long runs' failures, which grew with time. It is not fully explained, and **only its first part is mended**: a node now passes on two of a tenant's deletions at a time, and the others wait there without polling. The long runs have not been repeated since.
+**Deleting without pause wears a cluster down.** This is most of the two long runs' failures, which grew with time. It is not fully explained, and **only its first part is mended**: a node now passes on two of a tenant's deletions at a time, and the others wait there without polling. The cache was mended later too.
+The 30-minute run was then repeated on bd6333a, before the cache's fix, with the same seed and kinds of load, and with processor time ahead of the machine's other work. It kept every promise, with 38,629,980 points, 1,938 real pages and 643 deletions.
+It had more cores than the first, so it does not show how much the fix did.
 
 - After about 12 minutes the largest tenant had its 64 deletions waiting, as the documents say it may. The test went on adding more, and retried each for ever. Each waiting request polls every replica, and in one profile they were a fifth of the processor time.
 - A partition came to have about 160 blocks after 26 minutes, and the test reads the whole run's range after each deletion. The cache of the bucket counts each piece as 1 MiB however small it is, so it dropped pieces at 100 MB. Fetching them again was 17 and 38% of two profiles.

@@ -62,8 +62,8 @@ func (r *run) drawPlan(ctx context.Context) error {
 		r.Duration = r.plan.Length() + 30*time.Second/time.Duration(r.Speed)
 		wanted = r.plan.Kinds()
 		if r.OldBinary != "" {
-			// Hosts must go on dying and breaching until the end, and each node restarts three times before it.
-			r.Duration += time.Duration(3*r.Nodes) * restartTakes
+			// Hosts must go on dying and breaching until the end, and each node restarts four times before it.
+			r.Duration += time.Duration(4*r.Nodes) * restartTakes
 		}
 		if r.scenario.timed {
 			r.Duration = max(r.plan.Length(), time.Minute/time.Duration(r.Speed)) + delay.After/time.Duration(r.Speed)

@@ -105,6 +105,7 @@ func upgradeScenario() Scenario {
 			{fault.Upgrade, 0, 15, 1},
 			{fault.Finalize, 0, 0, 0},
 			{fault.LateRollBack, 45, 0, 2},
+			{fault.RollingRestart, 0, 0, 0},
 		}},
 	}
 }
