@@ -143,7 +143,7 @@ The machines' network took some of their processor time, about a quarter of the 
 | C, **stopped as its audit began** | 475fb11 | 3,905,937 | Not counted | **2 `short-answer`, 160 `not-visible`** |
 
 About a dozen fixes came between eda6ddd and 475fb11, among them the cache's, so the same seeds were run again. Time ran out for two of them. Their answers and pages were judged as they came,
-but neither read its points back, and B never got to the judging of missed pages. Their longest delays of a window were 420 and 233 s. No commit after 475fb11 has had this check.
+but neither read its points back, and B never got to the judging of missed pages. Their longest delays of a window were 420 and 233 s. Later commits have had only [one run of C on larger nodes](#c-on-larger-nodes).
 
 These are the pages' delays in seconds, as the median, the 99th percentile and the longest. B and C had a fault every half minute or so, which no target covers.
 
@@ -190,6 +190,14 @@ The fix leaves 170 `not-visible`. Away from the pause, nearly all slow queries w
 The cause is only partly known. In the first run the nodes had about one core each for Tidemark, with a pressure of 0.3 to 1, and tens of reads waited for a turn whenever queries were slow. Before the cache was full, reading small blocks was a quarter of a profile.
 A node gains about 200 blocks a minute here, and the checker reads the whole run's range after each deletion, so each minute costs more than the last. We did not tell waiting for a processor from being paced.
 Blocks of 30 s on 2 cores are far from the defaults, but the promise has no such exception.
+
+### C on larger nodes
+
+C had never read all its points back, so nothing showed that sealing into S3 survives power cuts. One of Tidemark's authors therefore ran the same checker, seed and faults on 1865872, which has all the fixes, with 8 cores for each node and not 2.
+That is an easier test, and it does not replace the one that failed.
+
+Its audit found every one of 3,494,163 points, after 398 deletions. All 949 real pages came, and no false one. The slowest query with a majority took 420 ms, so the long waits above need scarce cores.
+**It broke promise 2 once,** for the same host and at the same moment as on 475fb11. We take that for the pair without a steady interval again, but did not replay it.
 
 ### Also seen
 
