@@ -389,7 +389,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		}
 		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
 		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
-			return cmp.Or(in.writer.handOver(ctx, &j.write, in.heartbeats.Now()), err)
+			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
 		}
 		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && (refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries) {
 			r.watch.LeavesOut(j.omitted())

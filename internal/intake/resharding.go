@@ -23,14 +23,14 @@ func (w *Writer) awaitResharded(ctx context.Context, t *tenant.Tenant) (*tenant.
 	}
 }
 
-// handOver follows a live write of a recently resharded tenant. It sends the IDs of the series that have moved,
-// without points, to the partitions that they moved out of. See tenant.Layout.Handovers for why.
+// tellFormerPartitions follows a live write of a recently resharded tenant. It sends the IDs of the series that have moved,
+// without points, to the partitions that they moved out of. See tenant.Layout.FormerPartitions for why.
 //
 // A partition remembers which intake each series last came through. If that intake is lost, the partition holds the
 // tenant's watermark until those series come through another. So a series that the old partition must keep waiting for
 // is sent as a live write, which records this intake. One that it may stop waiting for is sent as a derived write,
 // which records no intake.
-func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) error {
+func (w *Writer) tellFormerPartitions(ctx context.Context, stored *write, now time.Time) error {
 	layout := stored.tenant.Layout
 	if layout.Fixed() {
 		return nil
@@ -38,7 +38,7 @@ func (w *Writer) handOver(ctx context.Context, stored *write, now time.Time) err
 	var kept, released []piece
 	for i := range stored.pieces {
 		s := &stored.pieces[i].Series
-		for old, release := range layout.Handovers(s, now.UnixMilli()) {
+		for old, release := range layout.FormerPartitions(s, now.UnixMilli()) {
 			name := piece{Series: model.Series{ID: s.ID}, partition: old}
 			if release {
 				released = append(released, name)

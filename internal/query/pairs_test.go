@@ -100,7 +100,7 @@ func TestAPairOfNativeHistogramsCountsOnce(t *testing.T) {
 	})
 }
 
-func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
+func TestAPairLagsOnlyIfNeitherHalfIsWhole(t *testing.T) {
 	simulate(t, func(w world) {
 		const held, limit = epoch + 600_000, epoch + 700_000
 		w.Write("t",
@@ -114,7 +114,7 @@ func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
 		a, err := w.Nodes[0].Instant(w.Context(), "t", "sum(n)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
 		require.NoError(w, err)
 		got := map[string]int64{}
-		for _, d := range a.Doubts {
+		for _, d := range a.Lagging {
 			require.True(w, d.Awaited)
 			got[string(d.Labels.Get("host"))] = (d.Watermark - epoch) / 1000
 		}
@@ -126,7 +126,7 @@ func TestAPairIsInDoubtOnlyIfNeitherHalfIsWhole(t *testing.T) {
 		w.WriteFrom(shard.Origin{Via: 1}, "t", scraped("m", "h", "b", 404, 634))
 		a, err = w.Nodes[0].Instant(w.Context(), "t", "sum(m)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
 		require.NoError(w, err)
-		require.Len(w, a.Doubts, 1)
+		require.Len(w, a.Lagging, 1)
 	})
 }
 

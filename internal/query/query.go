@@ -78,7 +78,7 @@ type Options struct {
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller
 	// that may be slow to pass the answer on.
 	HoldMemory bool
-	// Outlook, if set, has every selected series judged by it, which gives Coverage.Doubts.
+	// Outlook, if set, has every selected series checked against it, which gives Coverage.Lagging.
 	Outlook *watermark.Outlook
 
 	spent    time.Duration // on parsing, which counts towards the timeout
@@ -97,16 +97,16 @@ type Coverage struct {
 	// Unreadable are those of them that have a majority, but no replica that could serve the read.
 	Unreadable []model.Partition
 	// Watermark is the time before which no more data was on its way when the
-	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were judged.
+	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were checked against an outlook.
 	Watermark int64
-	// Doubts are the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
-	Doubts []Doubt
+	// Lagging has the selected series that are not complete up to the limit of Options.Outlook. One may be listed twice.
+	Lagging []LaggingSeries
 	// Downsampled says that some series were read at the resolution of an hour, so that the values of a long range may be estimates.
 	Downsampled bool
 }
 
-// A Doubt is a series and its watermark.
-type Doubt = scan.Doubt
+// A LaggingSeries is a series and its watermark.
+type LaggingSeries = scan.LaggingSeries
 
 // Answer is the result of a PromQL query. The caller owns all of it.
 type Answer struct {

@@ -250,18 +250,18 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	return results, nil
 }
 
-// takeResults adds one node's results to those of each task, and its doubts to the coverage.
+// takeResults adds one node's results to those of each task, and its lagging series to the coverage.
 func (r *read) takeResults(results [][][]byte, reply *scan.Reply) error {
 	for i, result := range reply.Results {
 		if i < len(results) {
 			results[i] = append(results[i], result)
 			continue
 		}
-		doubts, err := scan.AppendDoubts(r.coverage.Doubts, result)
+		lagging, err := scan.AppendLagging(r.coverage.Lagging, result)
 		if err != nil {
 			return failure{ErrUnavailable, err}
 		}
-		r.coverage.Doubts = doubts
+		r.coverage.Lagging = lagging
 	}
 	return nil
 }

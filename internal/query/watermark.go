@@ -15,15 +15,15 @@ import (
 
 // An answer first has its tenant's watermark. If some failed write holds that back, the series that the query selected
 // may well be complete for longer. The tenant's outlook lists the spans of time in which points may still be on their
-// way, and a series is in doubt only if it has a gap within one. The nodes must look for such gaps before they read
+// way, and a series lags only if it has a gap within one. The nodes must look for such gaps before they read
 // the points, so the query is run again with the outlook.
 //
 // Since a failed node holds every tenant at once, that is done only for
 // small queries, and only where it can make a difference.
 
 const (
-	// maxJudgedSeries is the most that a query may select to be run again.
-	maxJudgedSeries = 2000
+	// maxCheckedSeries is the most that a query may select to be run again.
+	maxCheckedSeries = 2000
 	// heldBy is how far beyond its lateness a watermark must be behind for the tenant to be looked into.
 	heldBy = 4 * time.Second
 	// outlookTimeout keeps a partition that does not answer from slowing the query.
@@ -41,7 +41,7 @@ func (e *Engine) refine(ctx context.Context, id string, first *Answer, again fun
 	}
 	// A source's new series arrive with its old ones, so a selector that has found one need not wait for any that is unseen.
 	oneSource := len(first.selectors) == 1 && slices.ContainsFunc(first.selectors[0], namesSource)
-	if first.Stats.Series > maxJudgedSeries {
+	if first.Stats.Series > maxCheckedSeries {
 		if o.Refusal != "" && o.Tenant < o.Limit-o.Horizon {
 			first.Late = "late: some of the selected series may be waiting in a sender that was turned away: " + o.Refusal
 		}
@@ -62,7 +62,7 @@ func (e *Engine) refine(ctx context.Context, id string, first *Answer, again fun
 		mark = o.Limit
 	}
 	waiting := false
-	for _, d := range a.Doubts {
+	for _, d := range a.Lagging {
 		mark = min(mark, d.Watermark)
 		waiting = waiting || d.Awaited
 	}

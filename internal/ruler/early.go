@@ -26,7 +26,7 @@ const (
 // earlyWork is what a job remembers of its early passes, to know when another is worth running.
 type earlyWork struct {
 	progress rules.EarlyProgress
-	// There is a new window to judge once the outlook's Limit or Unseen passes these.
+	// There is a new window to evaluate once the outlook's Limit or Unseen passes these.
 	limitDue, unseenDue int64
 	// retryAt is the monotonic time at which to look for awaited series again, or zero if none is.
 	retryAt time.Duration
@@ -96,7 +96,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 // earlyStore implements rules.EarlyStore.
 type earlyStore struct{ *step }
 
-func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.Doubt, error) {
+func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error) {
 	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, costly.err
 	}
@@ -113,7 +113,7 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
 	}
-	return matrix, answer.Doubts, nil
+	return matrix, answer.Lagging, nil
 }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {

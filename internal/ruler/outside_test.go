@@ -117,7 +117,7 @@ func (w *world) answer(ctx context.Context, p *query.Prepared, o query.Options, 
 	coverage := query.Coverage{Complete: true}
 	q, err := prepare(querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
-		coverage.Doubts = append(coverage.Doubts, querytest.Doubts(o.Outlook, found, w.isRecorded)...)
+		coverage.Lagging = append(coverage.Lagging, querytest.Lagging(o.Outlook, found, w.isRecorded)...)
 		return found
 	}))
 	if err != nil {

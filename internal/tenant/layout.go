@@ -15,7 +15,7 @@ type Span struct {
 	From      int64 `json:"from"`
 	ShardSize int   `json:"shard_size"`
 	// Settled is when the tenant's watermark was first seen to have caught up with the span, or zero. See
-	// Layout.Handovers.
+	// Layout.FormerPartitions.
 	Settled int64 `json:"settled,omitzero"`
 }
 
@@ -90,13 +90,13 @@ func (l Layout) Route(id model.SeriesID, t int64) model.Partition {
 // Every live series is expected to have a point in that time.
 const releaseWindow = 2 * 60_000
 
-// Handovers yields the partitions that resharding has moved a series out of, and that must still be told of this write
+// FormerPartitions yields the partitions that resharding has moved a series out of, and that must still be told of this write
 // of it. With false, such a partition is to keep holding the watermark for the series if its intake is lost. With
 // true, it is to release the series.
 //
 // The new partition has never waited for the series, so its watermark may be past points that the sender has yet to
 // deliver. The old partition therefore stays responsible for the series until the span is settled.
-func (l Layout) Handovers(s *model.Series, now int64) iter.Seq2[model.Partition, bool] {
+func (l Layout) FormerPartitions(s *model.Series, now int64) iter.Seq2[model.Partition, bool] {
 	return func(yield func(model.Partition, bool) bool) {
 		for _, span := range l.Spans[1:] {
 			until := span.Settled + releaseWindow

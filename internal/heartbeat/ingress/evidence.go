@@ -41,8 +41,8 @@ type report struct {
 	Probed bool `json:"probed,omitempty"`
 }
 
-// evidence is what a judge has learnt from reports. It is pure. Its time is the number of
-// intervals that it has been told of, so a judge that was paused does not take that for silence.
+// evidence is what an observer has learnt from reports. It is pure. Its time is the number of
+// intervals that it has been told of, so an observer that was paused does not take that for silence.
 type evidence struct {
 	now time.Duration
 	// probed is when a probe last succeeded, or zero if none has.

@@ -7,8 +7,8 @@
 //   - Most tenants stop writing at the same moment.
 //   - A program that has been checking the nodes' health stops, and all writes stop with it. That serves for one or two tenants.
 //
-// One intake may see too little traffic to tell. So all of them report to the first three, the judges,
-// which also send the probes. A judge that sees a sign says so in its heartbeats, and that holds the watermarks.
+// One intake may see too little traffic to tell. So all of them report to the first three, the observers,
+// which also send the probes. An observer that sees a sign says so in its heartbeats, and that holds the watermarks.
 //
 // Invariants:
 //   - Only writes that have passed authentication count, and each tenant counts once.
@@ -35,7 +35,7 @@ import (
 const (
 	methodReport rpc.Method = "ingress.report"
 
-	judgeCount        = 3
+	observerCount     = 3
 	interval          = 500 * time.Millisecond
 	intervalsPerProbe = 2
 	callTimeout       = 3 * time.Second
@@ -68,7 +68,7 @@ type Monitor struct {
 	refused  map[uint64]bool
 	checkers []uint64
 	probed   bool
-	// evidence is nil unless this intake is a judge.
+	// evidence is nil unless this intake is an observer.
 	evidence *evidence
 	sign     string
 }
@@ -96,7 +96,7 @@ func New(cfg Config) *Monitor {
 	return m
 }
 
-// Down reports whether this intake is a judge, and sees a sign that the load balancer is down.
+// Down reports whether this intake is an observer, and sees a sign that the load balancer is down.
 func (m *Monitor) Down() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -141,23 +141,23 @@ func (r *Request) End(refused bool) {
 	}
 }
 
-// Run reports to the judges, and acts as one if this intake is among them, until ctx ends.
+// Run reports to the observers, and acts as one if this intake is among them, until ctx ends.
 func (m *Monitor) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()
-		judges := intakes[:min(len(intakes), judgeCount)]
-		isJudge := slices.Contains(judges, self)
+		observers := intakes[:min(len(intakes), observerCount)]
+		isObserver := slices.Contains(observers, self)
 		r := m.endInterval()
-		m.judge(r, isJudge)
-		for _, judge := range judges {
-			if judge != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
-				calls.Go(func() { m.send(ctx, judge, r) })
+		m.observe(r, isObserver)
+		for _, observer := range observers {
+			if observer != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
+				calls.Go(func() { m.send(ctx, observer, r) })
 			}
 		}
-		if isJudge && m.cfg.Probe != nil && round%intervalsPerProbe == 0 {
+		if isObserver && m.cfg.Probe != nil && round%intervalsPerProbe == 0 {
 			calls.Go(func() { m.probe(ctx) })
 		}
 	}
@@ -190,10 +190,10 @@ func (m *Monitor) endInterval() report {
 	return r
 }
 
-func (m *Monitor) judge(own report, isJudge bool) {
+func (m *Monitor) observe(own report, isObserver bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if !isJudge {
+	if !isObserver {
 		m.evidence = nil
 		m.sign = ""
 		return
@@ -213,10 +213,10 @@ func (m *Monitor) judge(own report, isJudge bool) {
 	m.sign = sign
 }
 
-func (m *Monitor) send(ctx context.Context, judge rpc.NodeID, r report) {
+func (m *Monitor) send(ctx context.Context, observer rpc.NodeID, r report) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	_, _ = rpc.CallJSON[struct{}](ctx, m.cfg.Network, judge, rpc.Control, methodReport, r) // The next report replaces a lost one.
+	_, _ = rpc.CallJSON[struct{}](ctx, m.cfg.Network, observer, rpc.Control, methodReport, r) // The next report replaces a lost one.
 }
 
 func (m *Monitor) probe(ctx context.Context) {

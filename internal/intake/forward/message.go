@@ -22,7 +22,7 @@ const (
 // Class says what kind of points a batch holds. Classes travel in separate messages.
 type Class byte
 
-// The numClasses.
+// The classes of points.
 const (
 	// Live points come from agents.
 	Live Class = iota

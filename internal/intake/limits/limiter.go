@@ -53,7 +53,7 @@ type Limiter struct {
 	owner        *QuotaOwner
 	unresponsive func(rpc.NodeID) bool
 	failed       failedNodes
-	tenants      sync.Map // of *tally, by tenant
+	tenants      sync.Map // of *tenantState, by tenant
 }
 
 // A tenantState is one intake's view of one tenant.

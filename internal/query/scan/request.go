@@ -50,7 +50,7 @@ type Request struct {
 	ChangesSince int64
 	Sources      []Source
 	Tasks        []Task
-	// Outlook, if set, asks for one more result after those of the tasks: see AppendDoubts.
+	// Outlook, if set, asks for one more result after those of the tasks: see AppendLagging.
 	Outlook *watermark.Outlook
 
 	// bytes is the memory that a decoded request holds. It can be large if the partners of a join are in it.

@@ -166,7 +166,7 @@ func (s *Server) execute(ctx context.Context, q *Request, partitions []model.Par
 	}
 	run := x.run
 	if q.Outlook != nil {
-		run = x.runWithDoubts
+		run = x.runWithLagging
 	}
 	err = x.turn(ctx, func(ctx context.Context) (err error) {
 		results, err = run(ctx)

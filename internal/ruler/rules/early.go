@@ -16,7 +16,7 @@ import (
 type EarlyStore interface {
 	Store
 	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
-	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.Doubt, error)
+	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error)
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
 }
@@ -124,7 +124,7 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	return failure
 }
 
-// outlookFor returns the outlook by which to judge the series of a rule, unless the rule cannot be evaluated early.
+// outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
 func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if gap := e.State.Rule(r.Key).Gap; gap.To != 0 && gap.To == e.State.Last && slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
 		return watermark.Outlook{}, false // Its input may still be short.

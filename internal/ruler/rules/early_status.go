@@ -17,22 +17,22 @@ const (
 type EarlyStatus struct {
 	Through int64 `json:"through"`
 	// Awaited counts the series that were incomplete in that window. Examples has a few of those that are furthest behind.
-	Awaited  int           `json:"awaited,omitempty"`
-	Examples []query.Doubt `json:"examples,omitempty"`
+	Awaited  int                   `json:"awaited,omitempty"`
+	Examples []query.LaggingSeries `json:"examples,omitempty"`
 }
 
-func earlyStatusOf(through, wait int64, doubts []query.Doubt) EarlyStatus {
+func earlyStatusOf(through, wait int64, lagging []query.LaggingSeries) EarlyStatus {
 	status := EarlyStatus{Through: through}
 	seen := map[string]bool{}
-	byWatermark := func(a, b query.Doubt) int { return cmp.Compare(a.Watermark, b.Watermark) }
-	for _, d := range slices.SortedStableFunc(slices.Values(doubts), byWatermark) {
+	byWatermark := func(a, b query.LaggingSeries) int { return cmp.Compare(a.Watermark, b.Watermark) }
+	for _, d := range slices.SortedStableFunc(slices.Values(lagging), byWatermark) {
 		if d.Watermark > through+wait || seen[string(d.Labels)] {
 			continue
 		}
 		seen[string(d.Labels)] = true
 		status.Awaited++
 		if len(status.Examples) < maxExamples && len(d.Labels) <= maxExampleBytes {
-			status.Examples = append(status.Examples, query.Doubt{Labels: slices.Clone(d.Labels), Watermark: d.Watermark})
+			status.Examples = append(status.Examples, query.LaggingSeries{Labels: slices.Clone(d.Labels), Watermark: d.Watermark})
 		}
 	}
 	return status

@@ -259,21 +259,21 @@ func (a analysis) unseenBound(o *watermark.Outlook, has func(label string) bool)
 type outputWatermarks struct {
 	analysis
 	outlook *watermark.Outlook
-	// doubts has, for each influence, the least watermark among its doubtful series that share their kept labels.
-	doubts []map[string]int64
+	// lagging has, for each influence, the least watermark among its lagging series that share their kept labels.
+	lagging []map[string]int64
 }
 
-func (a analysis) watermarks(o *watermark.Outlook, doubts []query.Doubt) outputWatermarks {
-	w := outputWatermarks{analysis: a, outlook: o, doubts: make([]map[string]int64, len(a.influences))}
+func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
+	w := outputWatermarks{analysis: a, outlook: o, lagging: make([]map[string]int64, len(a.influences))}
 	for i, in := range a.influences {
-		w.doubts[i] = map[string]int64{}
-		for _, d := range doubts {
+		w.lagging[i] = map[string]int64{}
+		for _, d := range lagging {
 			if !in.selects(d.Labels) {
 				continue
 			}
 			key := in.kept.project(d.Labels)
-			if mark, ok := w.doubts[i][key]; !ok || d.Watermark < mark {
-				w.doubts[i][key] = d.Watermark
+			if mark, ok := w.lagging[i][key]; !ok || d.Watermark < mark {
+				w.lagging[i][key] = d.Watermark
 			}
 		}
 	}
@@ -284,8 +284,8 @@ func (a analysis) watermarks(o *watermark.Outlook, doubts []query.Doubt) outputW
 func (w outputWatermarks) of(output model.Labels) int64 {
 	mark := w.unseenBound(w.outlook, func(label string) bool { return len(output.Get(label)) > 0 })
 	for i, in := range w.influences {
-		if doubt, ok := w.doubts[i][in.kept.project(output)]; ok {
-			mark = min(mark, doubt)
+		if least, ok := w.lagging[i][in.kept.project(output)]; ok {
+			mark = min(mark, least)
 		}
 		for _, refused := range w.outlook.Refused {
 			if refused.Watermark < mark && in.couldReach(refused.Pattern, output) {

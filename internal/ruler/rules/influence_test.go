@@ -77,11 +77,11 @@ func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
 		g, err := Parse(fmt.Appendf(nil, "{name: g, rules: [{alert: A, expr: %q}]}", expr))
 		require.NoError(t, err)
 		r := g.Rules[0]
-		evaluate := func(data promql.Matrix, o *watermark.Outlook) (map[string]float64, []query.Doubt) {
-			var doubts []query.Doubt
+		evaluate := func(data promql.Matrix, o *watermark.Outlook) (map[string]float64, []query.LaggingSeries) {
+			var lagging []query.LaggingSeries
 			q, err := engine.NewInstantQuery(t.Context(), querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 				found := slices.DeleteFunc(slices.Clone(data), func(s promql.Series) bool { return !labels.Selector(matchers).Matches(s.Metric) })
-				doubts = append(doubts, querytest.Doubts(o, found, func(labels.Labels) bool { return false })...)
+				lagging = append(lagging, querytest.Lagging(o, found, func(labels.Labels) bool { return false })...)
 				return found
 			}), nil, expr, time.UnixMilli(at))
 			require.NoError(t, err)
@@ -91,12 +91,12 @@ func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
 			for _, s := range vector {
 				values[string(model.FromPrometheus(s.Metric.DropReserved(func(name string) bool { return name == "__name__" })))] = s.F
 			}
-			return values, doubts
+			return values, lagging
 		}
 
 		decided := map[bool]int{}
 		for seed := range uint64(200) {
-			// With newcomers, whole hosts have never been seen. Without them, Unseen has passed and only the doubts count.
+			// With newcomers, whole hosts have never been seen. Without them, Unseen has passed and only the lagging series count.
 			newcomers := seed%2 == 0
 			o := watermark.Outlook{Tenant: held, Unseen: at + 1, Limit: at + 1, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: at}}}}
 			if newcomers {
@@ -104,8 +104,8 @@ func TestDecidedOutputsDoNotDependOnLatePoints(t *testing.T) {
 			}
 			all, arrived := lateData(rand.New(rand.NewPCG(seed, 0)), held, at, newcomers)
 			truth, _ := evaluate(all, nil)
-			early, doubts := evaluate(arrived, &o)
-			marks := r.analysis.watermarks(&o, doubts)
+			early, lagging := evaluate(arrived, &o)
+			marks := r.analysis.watermarks(&o, lagging)
 			// An output that is missing matters only if it was there before, so that it would be resolved.
 			before, _ := evaluate(slices.DeleteFunc(slices.Clone(all), func(s promql.Series) bool {
 				return !slices.ContainsFunc(arrived, func(a promql.Series) bool { return labels.Equal(a.Metric, s.Metric) })
@@ -224,8 +224,8 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 		}
 		require.NotEqual(t, len(evaluateOn(t, c.expr, at, c.arrived)), len(evaluateOn(t, c.expr, at, slices.Concat(c.arrived, c.unseen))), name)
 		if o, early := pass.outlookFor(g.Rules[0]); early {
-			doubts := querytest.Doubts(&o, c.arrived, func(ls labels.Labels) bool { return ls.Get("__name__") == "recorded" })
-			assert.LessOrEqual(t, g.Rules[0].analysis.watermarks(&o, doubts).of(c.output), int64(at), name)
+			lagging := querytest.Lagging(&o, c.arrived, func(ls labels.Labels) bool { return ls.Get("__name__") == "recorded" })
+			assert.LessOrEqual(t, g.Rules[0].analysis.watermarks(&o, lagging).of(c.output), int64(at), name)
 		}
 	}
 }

@@ -29,14 +29,14 @@ var errUnfinished = errors.New("there is more to page or record early than there
 //
 // At first that is the group's committed state. But one sender can hold a tenant for hours, and replaying them all for
 // each new window would cost ever more. So a replay leaves behind its state as of settleAfter ago, for the next to start
-// from. That state is right for every output that was not in doubt. The others stay undecided until a replay starts afresh.
+// from. That state is right for every output whose series did not lag. The others stay undecided until a replay starts afresh.
 type base struct {
 	// next is the first window that the state does not include.
 	next    int64
 	alerts  map[string]rulestate.Alert
 	outputs map[string]struct{}
-	// doubts, by labels, and refused are the series that were incomplete in earlier windows.
-	doubts  map[string]int64
+	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
+	lagging map[string]int64
 	refused []watermark.Refusal
 	// replayedAt is the outlook's limit when a replay last started from the committed state.
 	replayedAt int64
@@ -64,7 +64,7 @@ func (e *replay) upTo(ctx context.Context, last int64) error {
 		return e.from(ctx, e.committedBase(), last)
 	}
 	if e.refreshDue(b) {
-		// A replay from the start may be over a query limit by now. Then only the doubtful outputs have to wait.
+		// A replay from the start may be over a query limit by now. Then only the outputs of lagging series have to wait.
 		b.replayedAt = e.outlook.Limit
 		if err := e.from(ctx, e.committedBase(), last); !isFault(err) {
 			return err
@@ -78,10 +78,10 @@ func (e *replay) committedBase() *base {
 	return &base{next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs, replayedAt: e.outlook.Limit}
 }
 
-// refreshDue reports whether the doubts of a base are due another look. The longer the replay, the rarer, so its share of the cost stays the same.
+// refreshDue reports whether the lagging series of a base are due another look. The longer the replay, the rarer, so its share of the cost stays the same.
 func (e *replay) refreshDue(b *base) bool {
 	pause := max(settleAfter/3, (b.next-e.State.Next)/20)
-	return len(b.doubts)+len(b.refused) > 0 && e.outlook.Limit-b.replayedAt >= pause && e.Outlook.Unseen >= b.next
+	return len(b.lagging)+len(b.refused) > 0 && e.outlook.Limit-b.replayedAt >= pause && e.Outlook.Unseen >= b.next
 }
 
 // from evaluates the windows from a base on, and leaves a later base if all went well.
@@ -98,21 +98,21 @@ func (e *replay) from(ctx context.Context, b *base, last int64) error {
 		sinceBase.Tenant = max(sinceBase.Tenant, b.next-interval+e.Wait+1)
 		sinceBase.Unseen = max(sinceBase.Unseen, sinceBase.Tenant)
 	}
-	matrix, doubts, err := e.store.QueryRange(ctx, e.rule.Expr, e.first, last, interval, &sinceBase)
+	matrix, lagging, err := e.store.QueryRange(ctx, e.rule.Expr, e.first, last, interval, &sinceBase)
 	if err != nil {
 		return err
 	}
 	settled := e.outlook.Limit - settleAfter
-	e.progress.waiting = slices.ContainsFunc(doubts, func(d query.Doubt) bool {
+	e.progress.waiting = slices.ContainsFunc(lagging, func(d query.LaggingSeries) bool {
 		return d.Awaited && settled < d.Watermark && d.Watermark <= last+e.Wait
 	})
 
 	outlook := e.outlook.WithRefused(b.refused)
-	for labels, mark := range b.doubts {
-		doubts = append(doubts, query.Doubt{Labels: model.Labels(labels), Watermark: mark})
+	for labels, mark := range b.lagging {
+		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: mark})
 	}
-	e.marks = e.rule.analysis.watermarks(&outlook, doubts)
-	next := e.baseAt(min(e.lastBehind(min(e.Outlook.Unseen, settled)), last)+interval, b, doubts)
+	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
+	next := e.baseAt(min(e.lastBehind(min(e.Outlook.Unseen, settled)), last)+interval, b, lagging)
 
 	windows := byWindow(matrix, e.first, last, interval)
 	if e.rule.Recording {
@@ -121,21 +121,21 @@ func (e *replay) from(ctx context.Context, b *base, last int64) error {
 		err = e.alert(ctx, windows, b, next)
 	}
 	if err == nil {
-		e.progress.status = earlyStatusOf(last, e.Wait, doubts)
+		e.progress.status = earlyStatusOf(last, e.Wait, lagging)
 	}
-	if err == nil && len(next.doubts) <= maxEarlyItems {
+	if err == nil && len(next.lagging) <= maxEarlyItems {
 		e.progress.base = next
 	}
 	return err
 }
 
 // baseAt returns the base that precedes a window, but for its alerts and outputs.
-func (e *replay) baseAt(window int64, from *base, doubts []query.Doubt) *base {
-	b := &base{next: max(window, from.next), doubts: map[string]int64{}, replayedAt: from.replayedAt}
+func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries) *base {
+	b := &base{next: max(window, from.next), lagging: map[string]int64{}, replayedAt: from.replayedAt}
 	needed := b.next - e.Group.Interval.Milliseconds() + e.Wait
-	for _, d := range doubts {
-		if mark, known := b.doubts[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
-			b.doubts[string(d.Labels)] = d.Watermark
+	for _, d := range lagging {
+		if mark, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
+			b.lagging[string(d.Labels)] = d.Watermark
 		}
 	}
 	b.refused = slices.DeleteFunc(slices.Clone(e.marks.outlook.Refused), func(r watermark.Refusal) bool { return r.Watermark > needed })

@@ -31,7 +31,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 			return
 		}
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-			coverage.Doubts = append(coverage.Doubts, t.doubts(sources, matchers, o.Outlook)...)
+			coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook)...)
 			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
 		})
 		q, err := t.engine.NewRangeQuery(ctx, source, nil, expr.String(), start, end, step)
@@ -42,7 +42,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 	})
 }
 
-func (t *team) doubts(sources []*replica, matchers []*labels.Matcher, o *watermark.Outlook) (doubts []query.Doubt) {
+func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *watermark.Outlook) (lagging []query.LaggingSeries) {
 	var samples shard.Samples
 	for _, r := range sources {
 		set, err := r.store.Select(r.ctx, shard.Selection{
@@ -50,15 +50,15 @@ func (t *team) doubts(sources []*replica, matchers []*labels.Matcher, o *waterma
 		})
 		t.w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
-			mark, awaited, err := scan.Judge(context.Background(), o, set, i, &samples)
+			mark, awaited, err := scan.SeriesWatermark(context.Background(), o, set, i, &samples)
 			t.w.Require(err == nil, "query: %v", err)
 			if mark < o.Limit {
-				doubts = append(doubts, query.Doubt{Labels: set.Labels(i, nil), Watermark: mark, Awaited: awaited})
+				lagging = append(lagging, query.LaggingSeries{Labels: set.Labels(i, nil), Watermark: mark, Awaited: awaited})
 			}
 		}
 		set.Close()
 	}
-	return doubts
+	return lagging
 }
 
 func sameEarlyTransitions(a, b rulestate.Rule) bool {

@@ -26,7 +26,7 @@ const (
 
 func balancerScenarios() []scenario {
 	down := func(w *world, _ *team, end time.Duration) { w.balancerDownUntil = end }
-	// The judge that restarts has forgotten who used to write, so the others must keep the watermarks held.
+	// The observer that restarts has forgotten who used to write, so the others must keep the watermarks held.
 	downWithRestart := func(w *world, t *team, end time.Duration) {
 		down(w, t, end)
 		w.After(20*sec, func() { w.nodes[0].bounce(5 * sec) })

@@ -104,7 +104,7 @@ func (l *life) accept(r *request) {
 					l.followFence(r.team, t)
 					l.after(w.UpTo(sec), try)
 				case err == nil:
-					l.handOver(t, route(t, batch), deadline, finish)
+					l.tellFormerPartitions(t, route(t, batch), deadline, finish)
 				default:
 					finish(err)
 				}

@@ -151,11 +151,11 @@ func (t *team) settle(span int) {
 	})
 }
 
-// handOver tells partitions of the series that resharding has lately taken from them.
-func (l *life) handOver(t *tenant.Tenant, stored seriesByPartition, deadline time.Duration, done func(error)) {
+// tellFormerPartitions tells them of the series that resharding has lately taken from them.
+func (l *life) tellFormerPartitions(t *tenant.Tenant, stored seriesByPartition, deadline time.Duration, done func(error)) {
 	var kept, signedOff seriesByPartition
 	for _, s := range slices.Concat(stored[:]...) {
-		for old, signOff := range t.Layout.Handovers(&s, l.sender.Now().UnixMilli()) {
+		for old, signOff := range t.Layout.FormerPartitions(&s, l.sender.Now().UnixMilli()) {
 			to, path := &kept, "series_handed_over"
 			if signOff {
 				to, path = &signedOff, "series_signed_off"

@@ -14,8 +14,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// BenchmarkDoubts compares a rule's scan of one window with an early one of three, over series with a point every 15 s.
-func BenchmarkDoubts(b *testing.B) {
+// BenchmarkLagging compares a rule's scan of one window with an early one of three, over series with a point every 15 s.
+func BenchmarkLagging(b *testing.B) {
 	const count, interval, held, limit = 10_000, 15_000, 600_000, 690_000
 	n := newNode(b, 0)
 	for i := range count {

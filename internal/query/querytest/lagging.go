@@ -10,8 +10,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// Doubts judges series by an outlook, as the nodes of a cluster do if none has been written late. Without an outlook there are none.
-func Doubts(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.Labels) bool) (doubts []query.Doubt) {
+// Lagging finds the series that lag by an outlook, as the nodes of a cluster do if none has been written late. Without an outlook there are none.
+func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.Labels) bool) (lagging []query.LaggingSeries) {
 	if o == nil {
 		return nil
 	}
@@ -26,8 +26,8 @@ func Doubts(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.L
 		}
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
 		if mark, awaited := o.Series(evidence); mark < o.Limit {
-			doubts = append(doubts, query.Doubt{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited})
+			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited})
 		}
 	}
-	return doubts
+	return lagging
 }

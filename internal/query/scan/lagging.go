@@ -14,24 +14,24 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// A Doubt is a selected series whose watermark is before the limit of the request's outlook.
-type Doubt struct {
+// A LaggingSeries is a selected series whose watermark is before the limit of the request's outlook.
+type LaggingSeries struct {
 	Labels    model.Labels
 	Watermark int64
 	// Awaited says that the series was running, and stopped during a trouble.
 	Awaited bool
 }
 
-// runWithDoubts runs the tasks, and adds one more result: the doubts about the series that they select.
+// runWithLagging runs the tasks, and adds one more result: the lagging series among those that they select.
 //
-// Doubts are found first, on the replicas that the tasks then read, so a series that had no gap
-// has none in the results. If series were created meanwhile, those have to be judged as well.
-func (x *execution) runWithDoubts(ctx context.Context) ([]pieces, error) {
-	tasks, err := x.doubtTasks(ctx)
+// Those are found first, on the replicas that the tasks then read, so a series that had no gap
+// has none in the results. If series were created meanwhile, those have to be checked as well.
+func (x *execution) runWithLagging(ctx context.Context) ([]pieces, error) {
+	tasks, err := x.widenedTasks(ctx)
 	if err != nil {
 		return nil, err
 	}
-	doubts, judged, err := x.findDoubts(ctx, tasks)
+	lagging, checked, err := x.findLagging(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
@@ -43,18 +43,18 @@ func (x *execution) runWithDoubts(ctx context.Context) ([]pieces, error) {
 	if err != nil {
 		return nil, err
 	}
-	if selected != judged {
-		more, _, err := x.findDoubts(ctx, tasks)
+	if selected != checked {
+		more, _, err := x.findLagging(ctx, tasks)
 		if err != nil {
 			return nil, err
 		}
-		doubts = append(doubts, more...)
+		lagging = append(lagging, more...)
 	}
-	return append(results, doubts), nil
+	return append(results, lagging), nil
 }
 
-// doubtTasks widens each task to every series that it could come to select when more points arrive.
-func (x *execution) doubtTasks(ctx context.Context) ([]*Task, error) {
+// widenedTasks widens each task to every series that it could come to select when more points arrive.
+func (x *execution) widenedTasks(ctx context.Context) ([]*Task, error) {
 	tasks := make([]*Task, len(x.Tasks))
 	for i, t := range x.Tasks {
 		tasks[i] = &Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
@@ -65,19 +65,19 @@ func (x *execution) doubtTasks(ctx context.Context) ([]*Task, error) {
 	return tasks, nil
 }
 
-// findDoubts also returns how many series it judged. They do not count against the request's limit a second time.
-func (x *execution) findDoubts(ctx context.Context, tasks []*Task) (doubts pieces, judged int64, err error) {
+// findLagging also returns how many series it checked. They do not count against the request's limit a second time.
+func (x *execution) findLagging(ctx context.Context, tasks []*Task) (lagging pieces, checked int64, err error) {
 	counted := x.series
 	defer func() { x.series = counted }()
 	x.series = 0
 	for _, t := range tasks {
-		found, err := x.collect(ctx, t, x.appendDoubt)
+		found, err := x.collect(ctx, t, x.appendIfLagging)
 		if err != nil {
 			return nil, 0, err
 		}
-		doubts = append(doubts, found...)
+		lagging = append(lagging, found...)
 	}
-	return doubts, x.series, nil
+	return lagging, x.series, nil
 }
 
 func (x *execution) countSeries(ctx context.Context, tasks []*Task) (selected int64, err error) {
@@ -92,8 +92,8 @@ func (x *execution) countSeries(ctx context.Context, tasks []*Task) (selected in
 	return selected, nil
 }
 
-func (x *execution) appendDoubt(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
-	mark, awaited, err := Judge(ctx, x.Outlook, c.set, c.index, &c.samples)
+func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
+	mark, awaited, err := SeriesWatermark(ctx, x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
 	if err != nil || mark >= x.Outlook.Limit {
 		return dst, err
@@ -102,11 +102,11 @@ func (x *execution) appendDoubt(ctx context.Context, dst []byte, c *cursor) ([]b
 	return codec.AppendBytes(dst, c.labels()), nil
 }
 
-// Judge is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
+// SeriesWatermark is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
 //
-// The halves of a pair are judged apart, because their merged points would hide which sender stopped when. The pair is
+// The halves of a pair are checked apart, because their merged points would hide which sender stopped when. The pair is
 // complete as far as both halves are, and also as far as either has come without any gap.
-func Judge(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
+func SeriesWatermark(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
 	halves, from, to := set.Halves(i)
 	mark = math.MaxInt64
 	unbroken := int64(math.MinInt64)
@@ -162,15 +162,15 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	return e, nil
 }
 
-// AppendDoubts decodes the last result of a request that had an outlook. The labels are parts of it.
-func AppendDoubts(doubts []Doubt, result []byte) ([]Doubt, error) {
+// AppendLagging decodes the last result of a request that had an outlook. The labels are parts of it.
+func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, error) {
 	r := codec.NewReader(result)
 	for r.Err() == nil && r.Len() > 0 {
-		d := Doubt{Watermark: r.Varint(), Awaited: r.Bool(), Labels: r.Bytes()}
+		d := LaggingSeries{Watermark: r.Varint(), Awaited: r.Bool(), Labels: r.Bytes()}
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")
 		}
-		doubts = append(doubts, d)
+		lagging = append(lagging, d)
 	}
-	return doubts, r.Finish()
+	return lagging, r.Finish()
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-func TestAnAnswerNamesTheSelectedSeriesThatAreInDoubt(t *testing.T) {
+func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
 		const second, held, limit = 1000, epoch + 3_600_000, epoch + 3_660_000
 		write := func(metric, host string, from, to int64) {
@@ -41,7 +41,7 @@ func TestAnAnswerNamesTheSelectedSeriesThatAreInDoubt(t *testing.T) {
 			require.NoError(w, err)
 			require.True(w, a.Complete, expr)
 			got := map[string]int64{}
-			for _, d := range a.Doubts {
+			for _, d := range a.Lagging {
 				got[string(d.Labels.Get("host"))] = d.Watermark
 			}
 			require.Equal(w, want, got, expr)
