@@ -29,6 +29,7 @@ func (c *Client) ResolveAll(ctx context.Context, tenant string, pages []*rulesta
 }
 
 func (c *Client) resolveAt(ctx context.Context, destination, tenant string, pages []*rulestate.Page, now int64) error {
+	var finder refusalFinder
 	for queue := batchesOf(notificationsOf(pages, asResolved)); len(queue) > 0; {
 		batch := queue[0]
 		queue = queue[1:]
@@ -41,7 +42,7 @@ func (c *Client) resolveAt(ctx context.Context, destination, tenant string, page
 		err := c.Post(ctx, destination, tenant, alerts)
 		switch parts := smaller(batch); {
 		case err == nil:
-		case errors.Is(err, errRefused) && len(parts) > 0:
+		case len(parts) > 0 && finder.isRefused(ctx, c, route{tenant, destination}, err):
 			queue = append(parts, queue...)
 		case clock.Sleep(ctx, minBackoff):
 			queue = append(queue, batch)

@@ -61,10 +61,11 @@ type route struct{ tenant, destination string }
 
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
 type routeState struct {
-	// While a task runs, only that task may use the timers.
+	// While a task runs, only that task may use the timers and the finder.
 	holdTimer
 	repeatTimer
 	refusalTimer
+	refusalFinder
 	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -200,26 +201,29 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 		batch := queue[0]
 		queue = queue[1:]
 		delivery, err := d.send(ctx, r, batch, confirmed)
-		confirmed = d.Clock.Mono()
 		var ops []rulestate.Op
 		switch parts := smaller(batch); {
 		case err == nil:
-			state.noteSent(batch, confirmed)
+			state.noteSent(batch, d.Clock.Mono())
 			state.noteTaken(batch)
 			ops = append(ops, delivery)
-		case !errors.Is(err, errRefused):
+		case !state.isRefused(ctx, d.Client, r, err):
 			return err
 		case len(parts) > 0:
 			queue = append(parts, queue...)
-		case state.noteRefused(batch[0].ID, confirmed):
+		case state.noteRefused(batch[0].ID, d.Clock.Mono()):
 			return nil // The rest have been refused before too, and must not keep new pages waiting.
 		case len(state.refusedAt) == 1:
 			d.Logger.Warn("an Alertmanager refuses an alert even without its annotations; still trying",
 				"tenant", r.tenant, "alert", fmt.Sprintf("%.200s", batch[0].Labels.Get("alertname")), "error", err)
 		}
+		confirmed = d.Clock.Mono()
 		if err := d.Log.Commit(ctx, ops...); err != nil {
 			return err
 		}
+	}
+	if len(state.refusedAt) == 0 {
+		state.doubts = 0
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	// 1 MiB that proxies commonly allow, since one may hang up on a larger request without saying why.
 	batchSize  = 128
 	batchBytes = 256 << 10
+	// failuresOfDoubt is how many failures are put down to chance although the destination took an empty request after each.
+	failuresOfDoubt = 3
 )
 
 // errRefused marks a request that may have failed for what was in it, so that sending the same again is of no use.
@@ -27,6 +30,25 @@ func isRefusal(status int) bool {
 		return true
 	}
 	return false
+}
+
+// A refusalFinder tells an outage from a destination that fails on some alerts without saying so, by a 5xx or by hanging up.
+// The second kind takes an empty list of alerts.
+type refusalFinder struct {
+	// doubts counts the failures in a row after which it did.
+	doubts int
+}
+
+// isRefused reports whether a request that failed with err is to be taken as refused for what was in it.
+func (f *refusalFinder) isRefused(ctx context.Context, c *Client, r route, err error) bool {
+	if errors.Is(err, errRefused) {
+		return true
+	}
+	f.doubts++
+	if c.Post(ctx, r.destination, r.tenant, nil) != nil {
+		f.doubts = 0
+	}
+	return f.doubts > failuresOfDoubt
 }
 
 func batchesOf(notifications []notification) (batches [][]notification) {

@@ -2,12 +2,14 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -25,6 +27,8 @@ import (
 type proxy struct {
 	// hangsUp makes it close the connection in place of answering 413.
 	hangsUp bool
+	// status, if set, is what it answers in place of 413.
+	status int
 
 	mu              sync.Mutex
 	limit, requests int
@@ -40,7 +44,7 @@ func (p *proxy) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, io.ErrClosedPipe
 	}
 	if len(body) > p.limit {
-		return &http.Response{StatusCode: http.StatusRequestEntityTooLarge, Body: http.NoBody}, nil
+		return &http.Response{StatusCode: cmp.Or(p.status, http.StatusRequestEntityTooLarge), Body: http.NoBody}, nil
 	}
 	var alerts []postable
 	err := json.NewDecoder(bytes.NewReader(body)).Decode(&alerts)
@@ -138,18 +142,56 @@ func TestAlertsThatAreAlwaysRefusedHoldUpNoOthersAndAreNotGivenUp(t *testing.T) 
 	})
 }
 
-func TestARefusedAlertDoesNotKeepADeletedTenantsOthersFiring(t *testing.T) {
+func TestAlertsThatLookLikeAnOutageHoldUpNoOthers(t *testing.T) {
+	for _, p := range []*proxy{{limit: 5000, status: http.StatusInternalServerError}, {limit: 5000, hangsUp: true}} {
+		bubble.Test(t, func(t *testing.T) {
+			fire := dispatchTo(t, p)
+			fire(slices.Concat(alertsOf(300, "Huge", 10_000, 1), alertsOf(1, "Beside", 1, 1), alertsOf(1, "Wordy", 1, 10_000))...)
+			p.after(3*time.Second, func() {
+				require.Contains(t, p.taken, "Beside0")
+				require.Contains(t, p.taken, "Wordy0")
+				p.requests = 0
+			})
+			p.after(time.Minute, func() { require.Less(t, p.requests, 300) })
+			fire(alertsOf(1, "Later", 1, 1)...)
+			p.after(time.Millisecond, func() {
+				require.Contains(t, p.taken, "Later0")
+				p.limit = 1 << 30
+			})
+			p.after(2*maxBackoff, func() { require.Equal(t, 303, len(p.taken)) })
+		})
+	}
+}
+
+func TestAnOutageCostsFewRequestsAndNoAnnotations(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		var pages []*rulestate.Page
-		for _, a := range append(alertsOf(1, "Huge", 10_000, 1), alertsOf(200, "Wordy", 1, 10_000)...) {
-			pages = append(pages, &rulestate.Page{Labels: a.Labels, Annotations: a.Annotations})
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		p := &proxy{limit: 5000}
-		require.Error(t, p.client().ResolveAll(ctx, "t", pages))
-		require.Equal(t, 200, len(p.taken))
+		p := &proxy{status: http.StatusServiceUnavailable}
+		dispatchTo(t, p)(alertsOf(300, "A", 1, 1)...)
+		p.after(time.Minute, func() {
+			require.Less(t, p.requests, 40)
+			p.limit = 1 << 30
+			p.requests = 0
+		})
+		p.after(maxBackoff, func() {
+			require.Equal(t, 3, p.requests)
+			require.Equal(t, "x", p.taken["A0"].Annotations["description"])
+		})
 	})
+}
+
+func TestARefusedAlertDoesNotKeepADeletedTenantsOthersFiring(t *testing.T) {
+	var pages []*rulestate.Page
+	for _, a := range append(alertsOf(1, "Huge", 10_000, 1), alertsOf(200, "Wordy", 1, 10_000)...) {
+		pages = append(pages, &rulestate.Page{Labels: a.Labels, Annotations: a.Annotations})
+	}
+	for p, within := range map[*proxy]time.Duration{{limit: 5000}: time.Second, {limit: 5000, hangsUp: true}: 3 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), within)
+			defer cancel()
+			require.Error(t, p.client().ResolveAll(ctx, "t", pages))
+			require.Equal(t, 200, len(p.taken))
+		})
+	}
 }
 
 func TestARefusalIsKnownForOneThroughARelay(t *testing.T) {
