@@ -125,7 +125,7 @@ func describeIntegration(in pagerapi.Integration) string {
 	case in.FailingGroups > 0:
 		return "failing for " + since(in.FailingSince) + ": " + in.Error
 	case in.TemplateError != "":
-		return "notified " + since(in.LastNotified) + " ago, but a template failed: " + in.TemplateError
+		return "notified " + since(in.LastNotified) + " ago, but not in full: " + in.TemplateError
 	case !in.LastNotified.IsZero():
 		return "notified " + since(in.LastNotified) + " ago"
 	}

@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -171,12 +172,39 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 	}
 }
 
+// errNotSent means that a notification was not sent, for a reason that is not the receiver's.
+var errNotSent = errors.New("this node cannot send the notification just now")
+
 // attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
 func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.Message) *pagerstate.Record {
-	expanded, err := r.cfg.Sandbox.Expand(ctx, m)
-	if err != nil {
-		return m.Failed(r.Now(), "the server could not expand the templates just now")
+	var thread *pagerstate.Thread
+	var templateError string
+	send := func(n *plan.Notification) error {
+		m := m
+		m.Notification = n
+		expanded, err := r.cfg.Sandbox.Expand(ctx, m)
+		if err != nil {
+			return errors.New("the server could not expand the templates just now")
+		}
+		templateError = expanded.TemplateError()
+		started, err := r.send(ctx, source, m, expanded)
+		thread = cmp.Or(thread, started)
+		return err
 	}
+	switch err := send(m.Notification); {
+	case err == nil:
+		return m.Sent(thread, templateError)
+	case errors.Is(err, errNotSent):
+		return nil
+	case m.SendShorter(err, send):
+		return m.Sent(thread, err.Error()+", so it was sent a shorter message")
+	default:
+		return m.Failed(r.Now(), err.Error())
+	}
+}
+
+// send returns what Expanded.Send does, or else errNotSent.
+func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Message, expanded receiver.Expanded) (*pagerstate.Thread, error) {
 	memory := r.cfg.Memory
 	if m.Attempts() > 0 {
 		memory = r.cfg.RetryMemory
@@ -184,7 +212,7 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 	holder := budget.Holder{Tenant: r.tenant}
 	bytes := min(expanded.Bytes(), memory.Most()/2)
 	if !memory.Take(holder, bytes) {
-		return nil
+		return nil, errNotSent
 	}
 	defer memory.Give(holder, bytes)
 
@@ -194,15 +222,15 @@ func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.
 	defer cancel()
 	t, ok := r.cfg.Catalog.Tenant(r.tenant)
 	if !ok || r.Epoch(r.tenant) != source.Created || r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created}) != nil {
-		return nil
+		return nil, errNotSent
 	}
 	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate)
-	if err == nil {
-		r.sent.WithLabelValues(m.Integration.Kind).Inc()
-		return m.Sent(thread, expanded.TemplateError())
+	if err != nil {
+		r.failed.WithLabelValues(m.Integration.Kind).Inc()
+		r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
+			"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
+		return nil, err
 	}
-	r.failed.WithLabelValues(m.Integration.Kind).Inc()
-	r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
-		"tenant", r.tenant, "receiver", m.Group.Route.Receiver.Name, "integration", m.Integration.Name, "error", err)
-	return m.Failed(r.Now(), err.Error())
+	r.sent.WithLabelValues(m.Integration.Kind).Inc()
+	return thread, nil
 }

@@ -123,7 +123,7 @@ type Integration struct {
 	FailingSince  Time   `json:"failingSince,omitzero"`
 	FailingGroups int    `json:"failingGroups,omitempty"`
 	Error         string `json:"lastNotifyAttemptError,omitempty"`
-	// TemplateError is set if the last notification was sent without the text of a template.
+	// TemplateError is set if the last notification was sent without the text of a template, or was refused and sent shorter.
 	TemplateError string `json:"templateError,omitempty"`
 }
 

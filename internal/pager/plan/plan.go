@@ -168,10 +168,7 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 		// A new route or receiver is not told of alerts that had ended before it was made.
 		r = &pagerstate.Record{Key: key, Receiver: g.Route.Receiver.Name, Integration: in.Name, FlushedAt: w.planner.configuredAt}
 	}
-	told := make(map[uint64]bool, len(r.Firing))
-	for _, id := range r.Firing {
-		told[id] = true
-	}
+	told := toldOf(r)
 	failedForLong := r.Failure != nil && w.now-r.Failure.Since > giveUpAfter.Milliseconds()
 	var members []*Alert
 	for _, a := range g.Alerts {
@@ -196,6 +193,15 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
 	w.sort(ctx, n, members, told, due)
 	w.flush(n, members, told)
+}
+
+// toldOf returns the alerts that a record's receiver believes to be firing.
+func toldOf(r *pagerstate.Record) map[uint64]bool {
+	told := make(map[uint64]bool, len(r.Firing))
+	for _, id := range r.Firing {
+		told[id] = true
+	}
+	return told
 }
 
 // sort picks the alerts that a flush which was due at a time has to report as firing and as resolved.

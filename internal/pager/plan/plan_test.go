@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,7 @@ type world struct {
 	configuredAt int64
 	now          int64
 	failing      map[string]bool
+	refused      string
 	silences     int
 	logBytes     int64
 }
@@ -59,7 +61,9 @@ func (w *world) post(lines []string, endsAt int64) {
 	var alerts []*pagerstate.Alert
 	for _, line := range lines {
 		pairs := append([]string{"alertname"}, strings.Fields(strings.ReplaceAll(line, "=", " "))...)
-		alerts = append(alerts, &pagerstate.Alert{Labels: model.FromStrings(pairs...), StartsAt: w.now, EndsAt: endsAt})
+		alerts = append(alerts, &pagerstate.Alert{
+			Labels: model.FromStrings(pairs...), Annotations: model.FromStrings("summary", "wordy"), StartsAt: w.now, EndsAt: endsAt,
+		})
 	}
 	w.commit(&pagerstate.Change{Alerts: alerts})
 }
@@ -75,14 +79,12 @@ func (w *world) run(until int64) (lines []string) {
 		var sent []string
 		var records []*pagerstate.Record
 		for _, n := range p.Notifications {
-			to := n.Group.Route.Receiver.Name + "/" + n.Integration.Name
-			if w.failing[to] {
-				records = append(records, n.Failed(w.now, "down"))
-				continue
+			send := func(n *Notification) error { return w.send(n, &sent) }
+			if err := send(n); err == nil || n.SendShorter(err, send) {
+				records = append(records, n.Sent(nil, ""))
+			} else {
+				records = append(records, n.Failed(w.now, err.Error()))
 			}
-			records = append(records, n.Sent(nil, ""))
-			sent = append(sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels),
-				list(" firing", n.Firing), list(" resolved", n.Resolved), n.Reason))
 		}
 		w.commit(&pagerstate.Change{Records: records})
 		slices.Sort(sent)
@@ -97,6 +99,22 @@ func (w *world) run(until int64) (lines []string) {
 	}
 	w.now = until
 	return lines
+}
+
+// send adds a line to sent if the receiver takes the notification.
+func (w *world) send(n *Notification, sent *[]string) error {
+	to := n.Group.Route.Receiver.Name + "/" + n.Integration.Name
+	if w.failing[to] {
+		return errors.New("down")
+	}
+	for _, a := range slices.Concat(n.Firing, n.Resolved) {
+		if w.refused != "" && strings.Contains(string(a.Labels)+string(a.Annotations), w.refused) {
+			return ErrRefused
+		}
+	}
+	*sent = append(*sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels),
+		list(" firing", n.Firing), list(" resolved", n.Resolved), n.Reason))
+	return nil
 }
 
 func list(title string, alerts []*Alert) string {
@@ -118,6 +136,7 @@ func list(title string, alerts []*Alert) string {
 //	resolve           the same
 //	silence for=1m    one matcher to a line
 //	fail R/I, mend    an integration of a receiver stops or starts to take notifications
+//	refuse            receivers refuse any message with the word that follows; each alert's annotation is "wordy"
 //	run to=1m         prints the notifications until then
 //	skip to=1m        lets time pass with the cluster down
 //	state             counts what is stored
@@ -147,7 +166,10 @@ func TestScenarios(t *testing.T) {
 				w.commit(&pagerstate.Change{Silences: []*pagerstate.Silence{s}})
 			case "fail":
 				w.failing[d.Input] = true
+			case "refuse":
+				w.refused = d.Input
 			case "mend":
+				w.refused = ""
 				clear(w.failing)
 			case "run":
 				return strings.Join(w.run(epoch+to.Milliseconds()), "\n")

@@ -23,6 +23,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"syscall"
 	texttemplate "text/template"
 	"time"
 
@@ -236,6 +237,11 @@ var (
 	refusedMail = regexp.MustCompile(`^[\w *.:]+: \d{3}\b`)
 )
 
+// A refusal is a failure that another message might not meet.
+type refusal struct{ error }
+
+func (refusal) Is(target error) bool { return target == plan.ErrRefused }
+
 // explain words a failure for the tenant.
 func (e Expanded) explain(ctx context.Context, err, connection error) error {
 	status := badStatus.FindStringSubmatch(err.Error())
@@ -243,13 +249,19 @@ func (e Expanded) explain(ctx context.Context, err, connection error) error {
 	switch {
 	case status != nil:
 		code, _ := strconv.Atoi(status[1]) // It is three digits.
-		return fmt.Errorf("the receiver answered %d %s", code, http.StatusText(code))
+		err := fmt.Errorf("the receiver answered %d %s", code, http.StatusText(code))
+		if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
+			return err
+		}
+		return refusal{err}
 	case mail != "":
-		return fmt.Errorf("the mail server refused: %s", mail)
+		return refusal{fmt.Errorf("the mail server refused: %s", mail)}
 	case ctx.Err() != nil:
 		return fmt.Errorf("the receiver did not answer within %v", AttemptTimeout)
+	case errors.Is(connection, syscall.ECONNRESET):
+		return refusal{errors.New("the receiver hung up")}
 	case connection != nil:
 		return fmt.Errorf("cannot reach the receiver: %w", connection)
 	}
-	return errors.New(e.message.Config.Secrets.Hide(err.Error()))
+	return refusal{errors.New(e.message.Config.Secrets.Hide(err.Error()))}
 }

@@ -177,6 +177,7 @@ func TestAHostileReceiverCostsOneAttemptAndLeaksNothing(t *testing.T) {
 	url, _ := startService(t)
 	_, err := send(t, s, `webhook_configs: [{url: "`+url+`/s3cret/echo", http_config: {basic_auth: {username: u, password: p}}}]`, true)
 	require.EqualError(t, err, "the receiver answered 403 Forbidden")
+	require.ErrorIs(t, err, plan.ErrRefused)
 	_, err = send(t, s, `webhook_configs: [{url: "`+url+`/endless"}]`, true)
 	require.EqualError(t, err, "the receiver answered 500 Internal Server Error")
 
@@ -187,6 +188,7 @@ func TestAHostileReceiverCostsOneAttemptAndLeaksNothing(t *testing.T) {
 	defer cancel()
 	_, err = e.Send(ctx, true)
 	require.ErrorContains(t, err, "did not answer")
+	require.NotErrorIs(t, err, plan.ErrRefused)
 }
 
 func TestATemplateThatRunsAwayStillPages(t *testing.T) {

@@ -1,0 +1,98 @@
+package plan
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+)
+
+const (
+	// shortenAfter failures in a row, which take half a minute, a notification is no longer sent only in full.
+	shortenAfter = 5
+	// maxParts is enough tries to set one alert apart from 128.
+	maxParts = 14
+	// standInName is the name of a stand-in for alerts that have several names.
+	standInName = "TidemarkNotificationRefused"
+)
+
+// ErrRefused is matched by the error of an attempt that may have failed for what was in its message.
+var ErrRefused = errors.New("the receiver refused the notification")
+
+// SendShorter is for a notification that has just failed with err. If the receiver keeps refusing it, one alert or their
+// number may be the cause, and would keep the whole group from paging for good. So it is sent without annotations, or else
+// one alert stands in for all. The new alerts then follow in halves, so that each is named if it can be.
+//
+// It reports whether the receiver has been told. A receiver that refuses everything is sent two messages.
+func (n *Notification) SendShorter(err error, send func(*Notification) error) bool {
+	if n.Attempts() < shortenAfter || !errors.Is(err, ErrRefused) {
+		return false
+	}
+	firing := withoutAnnotations(n.Firing)
+	if err := send(n.with(firing, withoutAnnotations(n.Resolved))); !errors.Is(err, ErrRefused) {
+		return err == nil
+	}
+	if send(n.standIn()) != nil {
+		return false
+	}
+	told := toldOf(n.before)
+	queue := [][]*Alert{slices.DeleteFunc(firing, func(a *Alert) bool { return told[a.id] })}
+	for i := 0; i <= maxParts && i < len(queue) && len(queue[i]) > 0; i++ {
+		part := queue[i]
+		err := send(n.with(part, nil))
+		if err != nil && !errors.Is(err, ErrRefused) {
+			break
+		}
+		if half := len(part) / 2; err != nil && half > 0 {
+			queue = append(queue, part[:half], part[half:])
+		}
+	}
+	return true
+}
+
+func (n *Notification) with(firing, resolved []*Alert) *Notification {
+	other := *n
+	other.Firing = firing
+	other.Resolved = resolved
+	return &other
+}
+
+func withoutAnnotations(alerts []*Alert) (bare []*Alert) {
+	note := model.FromStrings("summary", "The receiver refused this alert with its annotations. Tidemark's list of alerts has them.")
+	for _, a := range alerts {
+		bare = append(bare, a.restated(a.Labels, note))
+	}
+	return bare
+}
+
+// standIn has the labels that all the alerts share, since templates may choose a channel or a severity by them.
+// It fires if any of them does, so it closes no incident early.
+func (n *Notification) standIn() *Notification {
+	all := slices.Concat(n.Firing, n.Resolved)
+	common := []string{"alertname", standInName}
+	for name, value := range model.Labels(all[0].Labels).All() {
+		switch {
+		case slices.ContainsFunc(all, func(a *Alert) bool { return !bytes.Equal(model.Labels(a.Labels).Get(string(name)), value) }):
+		case string(name) == "alertname":
+			common[1] = string(value)
+		default:
+			common = append(common, string(name), string(value))
+		}
+	}
+	summary := fmt.Sprintf("The receiver refused a notification of %d firing and %d resolved alerts. Tidemark's list of alerts has those that fire.",
+		len(n.Firing), len(n.Resolved))
+	one := []*Alert{all[0].restated(model.FromStrings(common...), model.FromStrings("summary", summary))}
+	if len(n.Firing) == 0 {
+		return n.with(nil, one)
+	}
+	return n.with(one, nil)
+}
+
+func (a *Alert) restated(labels, annotations model.Labels) *Alert {
+	other := *a
+	other.Alert = &pagerstate.Alert{Labels: labels, Annotations: annotations, StartsAt: a.StartsAt, EndsAt: a.EndsAt}
+	return &other
+}
