@@ -262,6 +262,57 @@ func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 	}
 }
 
+func TestAStallWhileAnotherNodeIsDeadCostsNothingButTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		dead, stall querytest.Fault
+		deadFor     time.Duration
+	}{
+		"just killed":             {querytest.Killed, querytest.Paused, 0},
+		"long silent":             {querytest.Paused, querytest.Paused, time.Minute},
+		"in the middle of a read": {querytest.Killed, querytest.PausesOnRead, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(w world) {
+				holders := w.Holders(1)
+				holders[0].Set(c.dead)
+				w.requireSum(hosts)
+				time.Sleep(c.deadFor)
+				holders[1].Set(querytest.Behind)
+				w.writeAll("up", epoch+1, 2)
+				holders[2].Set(c.stall)
+				time.AfterFunc(3*time.Second, func() { holders[2].Set(querytest.Healthy) })
+				a := w.ask("sum(up)")
+				require.True(w, a.Complete)
+				require.EqualValues(w, 2*hosts, sumOf(a))
+			})
+		})
+	}
+}
+
+func TestAStallThatGoesOnIsWaitedForOnlyOnce(t *testing.T) {
+	simulate(t, func(w world) {
+		w.Nodes[2].Set(querytest.Killed)
+		w.Nodes[3].Set(querytest.Paused)
+		hurried, err := w.Nodes[0].Instant(w.Context(), "t", "sum(up)", time.UnixMilli(epoch), query.Options{Timeout: 2 * time.Second})
+		require.NoError(w, err, "a marked answer is better than none")
+		require.False(w, hurried.Complete)
+		for _, within := range []time.Duration{4 * time.Second, time.Second} {
+			a := w.ask("sum(up)")
+			require.Equal(w, []model.Partition{1, 2, 7, 8}, a.Missing)
+			require.Less(w, a.Stats.Total, within)
+		}
+	})
+}
+
+func TestANodeThatIsOutOfMemoryIsPassedOver(t *testing.T) {
+	for full := 1; full < 6; full++ {
+		simulateWith(t, 64<<20, func(*tenant.Settings) {}, func(w world) {
+			w.Nodes[full].Taken.Store(querytest.NodeMemory)
+			require.NoError(w, w.sized(w.Context(), "stddev by (host) (up)", 3000, query.Options{}))
+		})
+	}
+}
+
 func TestSlowWorkIsNeverMarked(t *testing.T) {
 	simulate(t, func(w world) {
 		for _, n := range w.Nodes {

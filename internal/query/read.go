@@ -79,6 +79,8 @@ type read struct {
 	stats Stats
 	// damaged are the partitions whose only replica has met a damaged file.
 	damaged map[model.Partition][]rpc.NodeID // the replicas that cannot read each
+	// outOfMemory is the refusal of a node that other work has filled. It fails the read if no other replica serves.
+	outOfMemory error
 }
 
 func (r *read) elapsed() time.Duration { return r.cfg.Clock.Mono() - r.began }
@@ -293,6 +295,9 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		if result.Err != nil || len(partitions) == 0 {
 			return replies, result.Err
 		}
+		if err := r.memoryRefusal(); err != nil {
+			return nil, err
+		}
 
 		if giveUpAt == 0 {
 			leaveQueue() // What is left is mostly waiting.
@@ -441,12 +446,30 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	}
 	if reply.Err != nil {
 		stats.Outcome = reply.Err.Error()
-		if excess, ok := reply.Err.(*budget.Excess); ok && excess.Limit == budget.QueryMemory {
-			return nil, nil, failure{errTooMuchForANode, excess}
-		}
-		return nil, nil, reply.Err
+		refused, err := r.judgeFailure(c, reply.Err)
+		return nil, refused, err
 	}
 	return reply, reply.Refused, r.lease.Grow(int64(bytes))
+}
+
+// judgeFailure returns the partitions to ask of other nodes after a node's error, or else the error that ends the read.
+func (r *read) judgeFailure(c fanout.Call, err error) (refused []model.Partition, _ error) {
+	switch excess, ok := err.(*budget.Excess); {
+	case ok && excess.Limit == budget.QueryMemory:
+		return nil, failure{errTooMuchForANode, excess}
+	case ok && excess.Limit == budget.NodeMemory:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.outOfMemory = err
+		return c.Partitions, nil
+	}
+	return nil, err
+}
+
+func (r *read) memoryRefusal() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.outOfMemory
 }
 
 // exchange sends a request to a node, and returns its reply and the size of that.

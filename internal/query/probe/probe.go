@@ -12,6 +12,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -69,6 +70,7 @@ type peer struct {
 	sending    bool
 	unanswered bool          // a probe has been sent since the last answer
 	since      time.Duration // when the first of those was
+	down       bool          // the last probe showed that the node is not running, or not yet serving
 }
 
 // question is the groups about which one Result wants to ask one node.
@@ -103,6 +105,18 @@ func (p *Prober) Silence(node rpc.NodeID) time.Duration {
 	l := p.peer(node)
 	p.start(node, l)
 	return p.cfg.Clock.Mono() - l.since
+}
+
+// deadNodes returns those that are down, or have been silent for too long to be waited for.
+func (p *Prober) deadNodes() map[rpc.NodeID]bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	nodes := make(map[rpc.NodeID]bool, len(p.peers))
+	now := p.cfg.Clock.Mono()
+	for node, l := range p.peers {
+		nodes[node] = l.down || now-l.since >= stallLimit
+	}
+	return nodes
 }
 
 // Suspect makes reads avoid a node for a few seconds.
@@ -176,6 +190,8 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		p.mu.Lock()
 		more = len(l.next) > 0
 		l.sending = more
+		_, turnedAway := errors.AsType[*rpc.RemoteError](err)
+		l.down = turnedAway || errors.Is(err, rpc.ErrConnectionRefused)
 		if err == nil {
 			now := p.cfg.Clock.Mono()
 			if now-l.since > slowAnswer {

@@ -19,6 +19,10 @@ const (
 	rounds        = 14
 )
 
+// While one replica is dead, the majority needs both of the others, and a machine often stands still for a second.
+// So a probe goes on for a node that has stalled, until that has been silent for stallLimit.
+const stallLimit = 4 * time.Second
+
 // The time of a probe grows with the number of nodes that it asks. So beyond manyNodes it first asks only a bare
 // majority of each partition. It asks the rest once only one in stragglers of the partitions is undecided.
 const manyNodes, stragglers = 64, 8
@@ -45,8 +49,8 @@ type answer struct {
 	positions []quorum.Position // sorted; shared with other Results
 }
 
-// Result returns as soon as a majority has answered for each partition, and
-// well within a second if none does. It fails only if ctx ends.
+// Probe returns as soon as a majority has answered for each partition. If none does, it returns well within a second,
+// unless it lacks only a node that has just stalled. It fails only if ctx ends.
 func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Result, error) {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
@@ -61,7 +65,7 @@ func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Resu
 	}
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
-	for round := range rounds {
+	for round := 0; round < rounds || p.isWorthWaiting(ctx, s, round); round++ {
 		p.enqueue(s, s.questions(round == 0))
 		select {
 		case <-s.nearlyDecided:
@@ -74,6 +78,39 @@ func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Resu
 		}
 	}
 	return s, nil
+}
+
+// isWorthWaiting reports whether each missing majority lacks only one stalled node, and the caller has time to spare.
+// Where several have fallen silent together, the network has more likely been cut.
+func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool {
+	if deadline, ok := ctx.Deadline(); round >= int(stallLimit/retryInterval) || (ok && time.Until(deadline) < callTimeout) {
+		return false
+	}
+	dead := p.deadNodes()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.tracker.Missing() {
+		voters := s.tracker.Voters(g)
+		if voters == nil {
+			voters = s.replicas(model.Partition(g))
+		}
+		heard, awaited := 0, 0
+		for _, node := range voters {
+			if s.tracker.Heard(node, g) {
+				heard++
+			} else if !dead[node] && !s.hasAnswered(node) {
+				awaited++
+			}
+		}
+		if awaited != 1 || heard < len(voters)/2 {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Result) hasAnswered(node rpc.NodeID) bool {
+	return slices.ContainsFunc(s.answers, func(a answer) bool { return a.node == node })
 }
 
 // questions lists what to ask of whom, leaving out nodes that still owe an answer.
