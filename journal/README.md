@@ -65,6 +65,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 |---|---|---|
 | [How does a read see every write?](leaderless-reads.md) | Ask a majority of replicas | Ask the leader (a668157) |
 | [What if a node stalls during a query?](hedging.md) | Ask another once it is silent | Always asking two (ad7a933) |
+| [Why were answers marked while a majority lived?](marked-with-a-majority.md) | A second node had stalled; wait for it, for four seconds at most | Giving up on any majority after 700 ms |
 | [Where does PromQL run?](push-down.md) | On the nodes that have the points | All in one engine (80efd05) |
 | [And joins, subqueries and native histograms?](joins.md) | Broadcast the small side; otherwise join on all the coordinator's cores | Everything on one core (before b7cc083); a shuffle |
 | [Should a refreshed panel reuse its steps?](large-scans.md) | At first no, since it would gain a factor of 2.6 at most. [Later yes](dashboards-under-load.md#the-results-cache) | Computing every step again |
