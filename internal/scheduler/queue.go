@@ -44,8 +44,8 @@ type QueueConfig struct {
 	// Room is the most that all tenants may hold. A tenant may hold no more than it leaves free, so one gets half, two
 	// get a third each, and a newcomer always finds some. If Room is nil, there is no such bound.
 	Room func() int64
-	// Exclusive lets only one claim be under way at a time.
-	Exclusive bool
+	// Places, unless it is 0, is a bound that any one tenant may fill.
+	Places int64
 
 	// window is a bound that any tenant may fill. It is told the size that has lately been released in each second.
 	window func(released float64) int64
@@ -172,8 +172,8 @@ func (s *Scheduler) NewQueue(cfg QueueConfig) *Queue {
 	if cfg.Room == nil {
 		cfg.Room = unlimited
 	}
-	if cfg.Exclusive {
-		cfg.window = func(float64) int64 { return 1 }
+	if cfg.Places > 0 {
+		cfg.window = func(float64) int64 { return cfg.Places }
 	}
 	if cfg.window == nil {
 		cfg.window = func(float64) int64 { return unlimited() }

@@ -285,8 +285,8 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 	})
 	n.tasks = append(n.tasks, deleter.Run)
 	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
-		Deleter: deleter,
-		Engine:  engine, Metadata: metadataService, Clock: n.env.clock, Version: release.Name(), Watermark: n.watermarkBy(watermarks),
+		Deleter: deleter, Scheduler: n.scheduler,
+		Engine: engine, Metadata: metadataService, Clock: n.env.clock, Version: release.Name(), Watermark: n.watermarkBy(watermarks),
 	})))
 	return engine
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 const (
@@ -45,9 +46,10 @@ type Catalog interface {
 
 // Config is what the routes need.
 type Config struct {
-	Catalog Catalog
-	Pagers  *pager.Service
-	Sandbox *receiver.Sandbox
+	Catalog   Catalog
+	Pagers    *pager.Service
+	Sandbox   *receiver.Sandbox
+	Scheduler *scheduler.Scheduler
 	// Memory is where requests take theirs from.
 	Memory *budget.Pool
 	// ExternalURL is the address by which people reach the cluster.
@@ -59,12 +61,12 @@ const requestsPerTenant = 4
 
 type api struct {
 	Config
-	limiter *rest.Limiter
+	requests *scheduler.Queue
 }
 
 // Routes returns the endpoints of the pagers.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg, rest.NewLimiter(requestsPerTenant, "requests to its pager")}
+	a := api{cfg, cfg.Scheduler.NewQueue(scheduler.QueueConfig{})}
 	route := func(pattern string, scope rest.Scope, h func(*request) error) rest.Route {
 		return rest.Route{Pattern: pattern, Scope: scope, Serve: a.serve(h)}
 	}
@@ -125,7 +127,13 @@ func (a api) serve(h func(*request) error) func(http.ResponseWriter, *http.Reque
 		defer cancel()
 		call := &request{Request: r, w: w, ctx: ctx, tenant: tenant, memory: a.Memory}
 		defer func() { a.Memory.Give(call.holder(), call.held) }()
-		if err := a.limiter.Do(ctx, tenant, func() error { return h(call) }); err != nil {
+		permit, err := a.requests.Acquire(ctx, scheduler.Claim{Flow: scheduler.Flow{Tenant: tenant}, Limit: requestsPerTenant, MaxWait: requestTimeout})
+		if err != nil {
+			call.fail(fmt.Errorf("tenant %s has too many requests to its pager under way; send %d at a time, or try again", tenant, requestsPerTenant))
+			return
+		}
+		defer permit.Release()
+		if err := h(call); err != nil {
 			call.fail(err)
 		}
 	}

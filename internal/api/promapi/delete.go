@@ -3,8 +3,10 @@ package promapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -22,9 +24,12 @@ const (
 
 // deleteSeries has no response, which stands for 204.
 func (a api) deleteSeries(q *request) (*response, error) {
-	waiting, cancel := context.WithTimeout(q.ctx, maxDeletionWait)
-	defer cancel()
-	return nil, a.deleting.Do(waiting, q.tenant, func() error { return a.deleteMatching(q) })
+	permit, err := a.deleting.Acquire(q.ctx, scheduler.Claim{Flow: scheduler.Flow{Tenant: q.tenant}, Limit: deletionsPerTenant, MaxWait: maxDeletionWait})
+	if err != nil {
+		return nil, fmt.Errorf("tenant %s has too many deletions under way; send %d at a time, or try again", q.tenant, deletionsPerTenant)
+	}
+	defer permit.Release()
+	return nil, a.deleteMatching(q)
 }
 
 func (a api) deleteMatching(q *request) error {

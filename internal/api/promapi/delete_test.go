@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/promapi"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -31,7 +32,7 @@ func TestAFloodOfDeletionsWaitsAtItsNodeAndHoldsUpNoOtherTenant(t *testing.T) {
 		s := server{start(t).Cluster, http.NewServeMux()}
 		stuck := make(stuckDeleter)
 		tenant := "t"
-		for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Deleter: stuck, Clock: clock.System()}) {
+		for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Scheduler: scheduler.New(clock.System(), scheduler.Idle(1), nil), Deleter: stuck, Clock: clock.System()}) {
 			s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, tenant) })
 		}
 		remove := func() *httptest.ResponseRecorder {

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 // Engine answers the queries. *query.Engine is one.
@@ -38,9 +39,10 @@ type Engine interface {
 
 // Config configures the routes.
 type Config struct {
-	Engine   Engine
-	Metadata MetadataStore
-	Deleter  Deleter
+	Engine    Engine
+	Metadata  MetadataStore
+	Deleter   Deleter
+	Scheduler *scheduler.Scheduler
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock
@@ -52,12 +54,12 @@ type api struct {
 	Config
 	helpers  chan struct{}
 	chunks   *chunks
-	deleting *rest.Limiter
+	deleting *scheduler.Queue
 }
 
 // Routes returns the endpoints.
 func Routes(cfg Config) []rest.Route {
-	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2), &chunks{}, rest.NewLimiter(deletionsPerTenant, "deletions")}
+	a := api{cfg, make(chan struct{}, runtime.GOMAXPROCS(0)/2), &chunks{}, cfg.Scheduler.NewQueue(scheduler.QueueConfig{})}
 	var routes []rest.Route
 	for _, e := range []struct {
 		path  string

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -36,7 +37,7 @@ func start(t testing.TB) server {
 	s.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeries = 4 })
 	s.SetWatermark(0, 20_250)
 	s.SetWatermark(1, 21_000)
-	for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Clock: clock.System(), Version: "1.2.3"}) {
+	for _, route := range promapi.Routes(promapi.Config{Engine: s.Nodes[0], Scheduler: scheduler.New(clock.System(), scheduler.Idle(1), nil), Clock: clock.System(), Version: "1.2.3"}) {
 		s.mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, "t") })
 	}
 	return s

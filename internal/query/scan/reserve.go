@@ -26,7 +26,7 @@ type Reserve struct {
 
 // NewReserve returns a Reserve that is free.
 func NewReserve(s *scheduler.Scheduler, memory *budget.Pool) *Reserve {
-	exclusive := scheduler.QueueConfig{Exclusive: true}
+	exclusive := scheduler.QueueConfig{Places: 1}
 	return &Reserve{memory: memory, brief: s.NewQueue(exclusive), long: s.NewQueue(exclusive)}
 }
 
