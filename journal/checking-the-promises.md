@@ -172,7 +172,7 @@ With both halves complete, the merge hides no point of that world.
 
 On 475fb11 it happened to another of the four hosts, as a split began. Two complete answers lacked one scrape, 1.4 and 5.2 s after it was acknowledged. It had come 3.7 s after the one before, from a half with a backlog, and the replay and the probe agree again.
 
-**This was not mended, and the promise was narrowed instead:** [the guarantees](../docs/guarantees.md) now state the case. The checker was not changed, so `--pairs` with `--varied` still fails this way now and then.
+At first this was not mended, and the promise was narrowed instead. [The merge has since learnt to tell such series](pairs.md#series-without-a-steady-interval), and the promise is whole again. The checker was not changed.
 
 ### The bucket's cache brought C down, and it stayed down
 

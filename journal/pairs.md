@@ -60,6 +60,26 @@ The decoder reads each series' first two label names to see that it has no repli
   Our first version of that had two holes, which rereading it found. It counted a half's stale marker as a point, and it took imported history, which comes through no intake, for the output of a rule and so for complete. Either could have paged while the other half was stuck.
 - **A late write changes answers from before its own time,** since it can replace a stand-in. The cache of results is told three minutes more for such a write.
 
+## Series without a steady interval
+
+[A fault test](checking-the-promises.md#a-pair-without-a-steady-interval-hid-its-newest-point) got complete answers that lacked an acknowledged point. The merge assumed that a half stamps its own scrapes, at a steady interval,
+so that a point soon after the preferred half's must be the same scrape. That is false when the target stamps its points, as cAdvisor does. Then the times are uneven, both halves report the same ones, and every distinct time is a measurement.
+We first narrowed the promise, and then looked for a rule that tells the two kinds apart. We reasoned about the first three options, and tested the rest.
+
+| Option | Why not |
+|---|---|
+| Always show the other half's newest point | Every healthy pair would count one point too many for part of each interval. |
+| Show it when the other half has just begun | A server that restarts often fails its first scrape, and its `up` of 0 could page. |
+| Show all points of an uneven series | A server that is short of processor time scrapes unevenly too. Its pair would double, and near points could look like a counter's reset. |
+| The same, unless the halves alternate four times and have no time in common | It failed both ways: one time in common by chance doubled a series, and a half's points from a minute earlier counted as turns. |
+| **The same, unless the other half has a time of its own in a neighbouring gap, and they have under two in common** | It won. |
+
+In 60,000 random histories of an uneven series, with halves that die and deliver backlogs, it hid no point at any moment. The old merge failed that test at once.
+The price is one extra point, now and then, at the newest end of a pair whose halves both scrape late and at nearly the same moment. Two points that are closer than a tenth of an interval still count as one.
+
+Looking around every gap made an hour's graph of a pair take 107 to 109 ms where it had taken 54 to 58. Now the usual gap, which is like the one before it, is recognised first.
+That gives 39 to 46 ms against 56 to 60, and 14 to 15 against 16 to 17 for a rule's window (`BenchmarkPairs`, three alternating runs on a busy machine).
+
 ## What is still wrong
 
 Nothing reconciles halves that disagree. A counter that each half keeps by itself jumps when the half changes, and if only the preferred half cannot reach a target, `up` is 0. An election has both faults too.

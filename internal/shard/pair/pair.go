@@ -4,6 +4,9 @@
 // would double every count, and two that are close together could be out of order, which looks like a counter's
 // reset. So one half is preferred, and the other's points are used only in place of those that it has missed.
 //
+// Some targets stamp their own points, at uneven times. Both halves then give a measurement the same time, so every
+// time that either has sent is used.
+//
 // Invariants:
 //   - The result depends on the timestamps alone, and not on the order or the time of their arrival.
 //   - Whether a point is used depends only on the few points around it. A reader that takes [Margin] more on either
@@ -75,10 +78,10 @@ func fillGaps(dst, preferred, other []Point) []Point {
 		for to < len(other) && (next == len(preferred) || other[to].T < preferred[next].T) {
 			to++
 		}
-		if to > from {
+		if to > from && !inStep(preferred, next, other[:to], from) {
 			// A gap may be longer than Margin, so each of its ends goes by the interval there.
-			atStart := min(intervalAt(preferred, next-1), intervalAt(other, from))
-			atEnd := min(intervalAt(preferred, next), intervalAt(other, to-1))
+			atStart := spacing(preferred, next-1, other, from)
+			atEnd := spacing(preferred, next, other, to-1)
 			dst = appendStandIns(dst, preferred[:next], other[from:to], preferred[next:], atStart, atEnd)
 		}
 		if next < len(preferred) {
@@ -87,6 +90,18 @@ func fillGaps(dst, preferred, other []Point) []Point {
 		from = to
 	}
 	return dst
+}
+
+// inStep recognises the usual case quickly: the gap before preferred[next] is about as long as the one before it, and
+// each has one point of the other half. Those in the gap are other[from:].
+func inStep(preferred []Point, next int, other []Point, from int) bool {
+	if next < 2 || next == len(preferred) || from == 0 || len(other) > from+1 {
+		return false
+	}
+	first := preferred[next-2].T
+	second := preferred[next-1].T
+	between := other[from-1].T
+	return first < between && between < second && second-first < Margin/2 && preferred[next].T-second <= (second-first)*5/4
 }
 
 // appendStandIns takes the other half's points that lie between some preferred points and the rest. It appends none
@@ -122,6 +137,73 @@ func appendStandIns(dst, before, candidates, after []Point, intervalAtStart, int
 		}
 	}
 	return dst
+}
+
+// spacing is how far apart two different measurements are, where preferred[i] and other[j] meet at an end of a gap.
+//
+// That is the scrape interval, unless the target stamps its own points. Then both halves give a measurement the same
+// time, and the next may follow much sooner than the last ones did.
+func spacing(preferred []Point, i int, other []Point, j int) int64 {
+	const soonestFraction = 10
+	interval := min(intervalAt(preferred, i), intervalAt(other, j))
+	if i < 0 || i >= len(preferred) {
+		return interval
+	}
+	from := preferred[i].T - Margin/2
+	to := preferred[i].T + Margin/2
+	nearPreferred := nearby(preferred, i, from, to)
+	nearOther := nearby(other, j, from, to)
+	if !isUneven(nearPreferred) && !isUneven(nearOther) {
+		return interval
+	}
+	from = max(from, nearPreferred[0].T-interval)
+	to = min(to, nearPreferred[len(nearPreferred)-1].T+interval)
+	if takeTurns(preferred, nearby(other, j, from, to), other[j].T) {
+		return interval
+	}
+	return interval / soonestFraction
+}
+
+// nearby returns a few points on either side of points[i], as far as they lie between two times.
+func nearby(points []Point, i int, from, to int64) []Point {
+	const few = 4
+	points = points[max(i-few, 0):min(i+few+1, len(points))]
+	for len(points) > 0 && points[0].T < from {
+		points = points[1:]
+	}
+	for len(points) > 0 && points[len(points)-1].T > to {
+		points = points[:len(points)-1]
+	}
+	return points
+}
+
+// isUneven reports whether two intervals in a row differ by over a hundredth.
+func isUneven(points []Point) bool {
+	for i := 2; i < len(points); i++ {
+		earlier := points[i-1].T - points[i-2].T
+		later := points[i].T - points[i-1].T
+		if max(earlier-later, later-earlier) > earlier/100 {
+			return true
+		}
+	}
+	return false
+}
+
+// takeTurns reports whether the halves alternate, as they do when each stamps its own scrapes. The gap that is being
+// judged, which has the time given, shows nothing. One time in common may be chance.
+func takeTurns(preferred, other []Point, inGap int64) bool {
+	gap := countUntil(preferred, inGap)
+	common := 0
+	alternate := false
+	for _, p := range other {
+		n := countUntil(preferred, p.T)
+		if n > 0 && preferred[n-1].T == p.T {
+			common++
+		} else if n != gap {
+			alternate = true
+		}
+	}
+	return alternate && common < 2
 }
 
 // intervalAt estimates the scrape interval at a point, as the time to its nearer neighbour unless earlier ones were shorter. It is Margin at most.

@@ -41,30 +41,35 @@ func format(s Series) string {
 
 func TestMerge(t *testing.T) {
 	for name, c := range map[string]struct{ halves, want string }{
-		"both run":                           {"0 10 20 | 3 13 23", "a0 a10 a20"},
-		"both run, the other one first":      {"7 17 27 | 0 10 20", "a7 a17 a27"},
-		"both have the same timestamps":      {"0 10 20 | 0 10 20 30", "a0 a10 a20 b30"},
-		"each has one point":                 {"0 | 7", "a0"},
-		"the preferred one dies":             {"0 10 | 3 13 23 33", "a0 a10 b23 b33"},
-		"it dies, and the other is later":    {"0 10 | 7 17 27 37", "a0 a10 b17 b27 b37"},
-		"the other one dies":                 {"0 10 20 30 | 3 13", "a0 a10 a20 a30"},
-		"it misses one scrape":               {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b23 a30 a40"},
-		"it starts late":                     {"30 40 | 3 13 23 33 43", "b3 b13 b23 a30 a40"},
-		"each dies in turn":                  {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b23 b33 a40 a50 a60"},
-		"it returns with a shorter interval": {"0 10 40 41 | 1 11 21 31 41", "a0 a10 b21 b31 a40 a41"},
-		"both are away":                      {"0 10 90 100 | 3 13 93 103", "a0 a10 a90 a100"},
-		"both are away, and each sends one":  {"0 5 10 15 35 | 0 5 10 15 40", "a0 a5 a10 a15 a35 b40"},
-		"they are back for the same scrape":  {"0 5 10 15 35 | 1 6 11 16 36", "a0 a5 a10 a15 a35"},
-		"a stray point misleads only nearby": {"0 10 18 20 30 40 | 5 15 25 35", "a0 a10 b15 a18 a20 b25 a30 a40"},
-		"it loses the target":                {"0 10 x20 | 3 13 23 33", "a0 a10 b23 b33"},
-		"the other loses the target":         {"0 10 20 30 | 3 13 x23", "a0 a10 a20 a30"},
-		"the target goes":                    {"0 10 x20 | 3 13 x23", "a0 a10 x23"},
-		"the target goes, at one timestamp":  {"0 10 x20 | 0 10 x20", "a0 a10 x20"},
-		"the target goes and comes back":     {"0 10 x20 90 100 | 3 13 x23 93 103", "a0 a10 a90 a100 x23"},
-		"it goes long after the other died":  {"50 60 x70 | 3 13", "b3 b13 a50 a60 x70"},
-		"it goes just as the other dies":     {"0 10 x20 | 3 13", "a0 a10 x43"},
-		"it is back before the other is due": {"0 10 x20 30 | 3 13", "a0 a10 a30"},
-		"a third takes over from both":       {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b23 c36 c46"},
+		"both run":                            {"0 10 20 | 3 13 23", "a0 a10 a20"},
+		"both run, the other one first":       {"7 17 27 | 0 10 20", "a7 a17 a27"},
+		"both have the same timestamps":       {"0 10 20 | 0 10 20 30", "a0 a10 a20 b30"},
+		"each has one point":                  {"0 | 7", "a0"},
+		"the preferred one dies":              {"0 10 | 3 13 23 33", "a0 a10 b23 b33"},
+		"it dies, and the other is later":     {"0 10 | 7 17 27 37", "a0 a10 b17 b27 b37"},
+		"the other one dies":                  {"0 10 20 30 | 3 13", "a0 a10 a20 a30"},
+		"it misses one scrape":                {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b23 a30 a40"},
+		"it starts late":                      {"30 40 | 3 13 23 33 43", "b3 b13 b23 a30 a40"},
+		"each dies in turn":                   {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b23 b33 a40 a50 a60"},
+		"it returns with a shorter interval":  {"0 10 40 41 | 1 11 21 31 41", "a0 a10 b21 b31 a40 a41"},
+		"both are away":                       {"0 10 90 100 | 3 13 93 103", "a0 a10 a90 a100"},
+		"both are away, and each sends one":   {"0 5 10 15 35 | 0 5 10 15 40", "a0 a5 a10 a15 a35 b40"},
+		"they are back for the same scrape":   {"0 5 10 15 35 | 1 6 11 16 36", "a0 a5 a10 a15 a35"},
+		"a stray point misleads only nearby":  {"0 10 18 20 30 40 | 5 15 25 35", "a0 a10 a18 a20 b25 a30 a40"},
+		"an uneven series changes halves":     {"0 8 11 19 | 21", "a0 a8 a11 a19 b21"},
+		"both have parts of an uneven one":    {"0 8 17 21 30 | 0 8 17 19 30", "a0 a8 a17 b19 a21 a30"},
+		"both scrape unevenly":                {"0 11 19 31 | 3 14 22 35", "a0 a11 a19 a31"},
+		"both scrape unevenly, side by side":  {"0 11 19 30 | 0.5 10 21 29", "a0 a11 a19 a30"},
+		"the other starts beside an even one": {"0 10 20 30 | 37", "a0 a10 a20 a30"},
+		"it loses the target":                 {"0 10 x20 | 3 13 23 33", "a0 a10 b23 b33"},
+		"the other loses the target":          {"0 10 20 30 | 3 13 x23", "a0 a10 a20 a30"},
+		"the target goes":                     {"0 10 x20 | 3 13 x23", "a0 a10 x23"},
+		"the target goes, at one timestamp":   {"0 10 x20 | 0 10 x20", "a0 a10 x20"},
+		"the target goes and comes back":      {"0 10 x20 90 100 | 3 13 x23 93 103", "a0 a10 a90 a100 x23"},
+		"it goes long after the other died":   {"50 60 x70 | 3 13", "b3 b13 a50 a60 x70"},
+		"it goes just as the other dies":      {"0 10 x20 | 3 13", "a0 a10 x43"},
+		"it is back before the other is due":  {"0 10 x20 30 | 3 13", "a0 a10 a30"},
+		"a third takes over from both":        {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b23 c36 c46"},
 	} {
 		var halves []Series
 		for i, text := range strings.Split(c.halves, "|") {
@@ -116,6 +121,50 @@ func TestAPairLooksLikeOneSenderThatNeverFailed(t *testing.T) {
 		}
 		part := between(new(Merger).Merge(halves).Points, from, to)
 		require.True(t, slices.Equal(between(merged, from, to), part), "a shorter range has other points")
+	}
+}
+
+// An exporter that stamps its own points, as cAdvisor does, gives both halves the same uneven times.
+func TestNoPointOfAnUnevenSeriesIsHiddenWhicheverHalfSentIt(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	for range 500 {
+		var all []int64
+		halves := make([]Series, 2)
+		for spell := range 6 {
+			healthy := r.IntN(2)
+			// The other half has sent all of this spell, the start of it, or nothing.
+			copies := r.IntN(3) * 4
+			for i := range 8 {
+				at := int64(spell*8+i)*7500 + r.Int64N(6000)
+				all = append(all, at)
+				halves[healthy].Points = append(halves[healthy].Points, Point{T: at})
+				if i < copies {
+					halves[1-healthy].Points = append(halves[1-healthy].Points, Point{T: at})
+				}
+				var merged []int64
+				for _, p := range new(Merger).Merge(halves).Points {
+					merged = append(merged, p.T)
+				}
+				if !slices.Equal(all, merged) {
+					require.Equal(t, all, merged, "the halves are %v", halves)
+				}
+			}
+		}
+	}
+}
+
+// A server that is short of processor time scrapes late, but its pair must still count once.
+func TestHalvesThatScrapeUnevenlyCountOnce(t *testing.T) {
+	r := rand.New(rand.NewPCG(5, 6))
+	for range 2000 {
+		interval := []int64{second, 15 * second, 30 * second, 60 * second}[r.IntN(4)]
+		halves := make([]Series, 2)
+		for i := range halves {
+			for at := r.Int64N(interval); at < 40*interval; at += interval {
+				halves[i].Points = append(halves[i].Points, Point{T: at + r.Int64N(interval/10), Index: i})
+			}
+		}
+		require.InDelta(t, 40, len(new(Merger).Merge(halves).Points), 2, "there may be one more point at either end")
 	}
 }
 
