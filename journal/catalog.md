@@ -28,6 +28,23 @@ So "not in my copy" never means "does not exist". That has to be remembered for 
 | A tenant's new width | Read and write by the old one | A retry could be stored twice. | [The partitions turn it back](widening.md). |
 | A rule group | List the others, as complete | The missing one may be firing. | It asks, and marks the answer if it cannot. This was found last, by reading (ebf7e99). |
 
+## How large it may be
+
+Seven tenants within their limits could make the catalog larger than the 256 MiB of a call, and then no node could join. Looking at memory found the same fault much sooner. A group was charged ten times its text, but only to the nodes that
+may evaluate it, while every node holds it. Four nodes of 512 MiB with one replica took about 55 MB of comments, and then 560 to 683 MiB were resident.
+
+| Option | Verdict |
+|---|---|
+| Send it in pieces | It travels in four ways: to a copy, to a newcomer, in an inquiry and as the log's snapshot. Each would need a second form, and memory would still be unbounded. |
+| Have the node that takes a group check its own copy | No format changes, but groups that are posted at many nodes at once would all pass. |
+| Have each entry carry the bound, and check it as it is applied | Built. It is exact, and a later release can choose another bound without changing a format. |
+
+The bound is a sixteenth of the smallest node's memory, and 192 MiB at most. It is shared like all else: a tenant may hold what it leaves free. The first 4 KiB of each are not counted, so that a full room never stops a new tenant.
+The same test now peaks at 268 to 431 MiB, much of which is garbage that the collector has no reason to hurry over.
+
+Three places also multiplied the catalog. A node that could not catch up asked up to 16 others for theirs at once, a copy could fetch three at once, and each node that asked was sent an encoding of its own.
+The first two now go one at a time, and those who ask together share one encoding. We found these by reading, and did not measure them.
+
 ## A change that arrives twice
 
 A node that gets no answer to a change sends it again, and making a change twice has the effect of making it once. But the first attempt may still be on its way, and arrive after

@@ -135,7 +135,7 @@ A second reader then took the decoders, the limits, the catalog, most of `rpc`, 
 
 - **One tenant could stop every query on a node, until its restart.** Prometheus's validation accepts a native histogram whose zero threshold is NaN, and its arithmetic then loops for ever. Most queries meet that in a sandbox, which is killed, but `sum(rate(...))` runs in the node.
   On two cores, after two such queries, one core spun and another tenant's query got 503. **Fixed:** the intake refuses such a histogram, and one that is already stored is read with a threshold of 0.
-- **The catalog can outgrow the 256 MiB of a call.** Seven tenants with 30 MiB of rule text each are within their default limits, and their catalog of 280 MiB cannot be fetched. Sending it in pieces changes the protocol, so this is a [known limit](../docs/known-limits.md#size-and-load).
+- **The catalog can outgrow the 256 MiB of a call.** Seven tenants with 30 MiB of rule text each are within their default limits, and their catalog of 280 MiB cannot be fetched. **Fixed** later: [the tenants share a bounded room](catalog.md#how-large-it-may-be).
 - **Bucket indexes near 2³¹ make Prometheus's arithmetic panic**, and so does a label of over 16 MiB, which needs `max_label_bytes` lifted. In our runs that failed only the tenant's own queries, so we left it.
 
 Another reader took import and export, remote read, the commands, and the fan-out, scans and sandboxes of queries. They found nothing in what a node runs, and reproduced these in the commands:

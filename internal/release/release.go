@@ -41,6 +41,8 @@ const (
 	FirstFormats Version = 1
 	// CompressedSnapshots has the state in a partition's snapshot compressed.
 	CompressedSnapshots Version = 2
+	// BoundedCatalog has each change of the catalog say how much room the tenants have there.
+	BoundedCatalog Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

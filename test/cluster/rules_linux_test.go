@@ -59,3 +59,36 @@ func TestARuleWriterCannotFillANode(t *testing.T) {
 	flood.Wait()
 	requireWithinLimit()
 }
+
+func TestTenantsCannotFillTheNodesThroughTheCatalog(t *testing.T) {
+	t.Parallel()
+	const limit = 512 << 20
+	args := func(int) []string { return []string{fmt.Sprintf("--memory=%dMiB", limit>>20)} }
+	// Each node evaluates a quarter of the groups, but has the text of all.
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.Build(t), Nodes: 4, Replicas: 1, Partitions: 16, Args: args})
+	// A comment takes room in the catalog, and next to none once it is parsed.
+	put := func(tenant, name string, commentBytes int) (a answer) {
+		group := fmt.Sprintf("name: %s\nrules:\n- {alert: A, expr: up == 0} # %s\n", name, strings.Repeat("x", commentBytes))
+		for a.status = http.StatusServiceUnavailable; a.status == http.StatusServiceUnavailable; {
+			a = call("POST", c.Nodes[0].URL+"/prometheus/config/v1/rules/n", group, "X-Scope-OrgID", tenant)
+		}
+		return a
+	}
+	for tenant := range 7 {
+		var last answer
+		for i := 0; i < 32 && !strings.Contains(last.body, "catalog"); i++ {
+			last = put(fmt.Sprint("culprit", tenant), fmt.Sprint("g", i), 1_000_000)
+		}
+		assert.Contains(t, last.body, "catalog")
+	}
+	require.Equal(t, http.StatusAccepted, put("neighbour", "g", 10_000).status)
+
+	_, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	settle(t, 1, c.Nodes...)
+	for _, n := range c.Nodes {
+		resident := statusOf(n.PID()).VmHWM
+		t.Logf("at most %d MiB were resident", resident>>20)
+		assert.LessOrEqual(t, resident, uint64(limit))
+	}
+}

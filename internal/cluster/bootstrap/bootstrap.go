@@ -16,6 +16,7 @@ package bootstrap
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -69,6 +70,8 @@ type Bootstrapper struct {
 	cfg Config
 	// verified is closed when Watch begins.
 	verified chan struct{}
+	// inquiring has an element while an inquiry is under way that may be answered with a whole catalog.
+	inquiring chan struct{}
 	// lastCaller and ignoredAt belong to Watch.
 	lastCaller string
 	ignoredAt  time.Time
@@ -112,9 +115,11 @@ type discoverResponse struct {
 
 // New returns a Bootstrapper, which answers other nodes from now on.
 func New(cfg Config) *Bootstrapper {
-	b := &Bootstrapper{cfg: cfg, verified: make(chan struct{}), coordinator: cfg.Self.Peer, reports: map[string]report{}}
+	b := &Bootstrapper{
+		cfg: cfg, verified: make(chan struct{}), inquiring: make(chan struct{}, 1), coordinator: cfg.Self.Peer, reports: map[string]report{},
+	}
 	rpc.HandleJSON(cfg.Network, methodDiscover, b.serveDiscover)
-	rpc.HandleJSON(cfg.Network, methodJoin, b.serveJoin)
+	cfg.Network.Handle(methodJoin, b.serveJoin)
 	rpc.HandleJSON(cfg.Network, methodInquire, b.serveInquiry)
 	return b
 }
@@ -358,24 +363,30 @@ func (b *Bootstrapper) recordCaller(g discoverRequest) (discoverResponse, error)
 }
 
 // serveJoin adds a node to the catalog unless it is listed already, and returns the catalog.
-func (b *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, newcomer catalog.Member) (catalog.Snapshot, error) {
+func (b *Bootstrapper) serveJoin(ctx context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {
+	var newcomer catalog.Member
+	if err := json.Unmarshal(request, &newcomer); err != nil {
+		return nil, err
+	}
 	c := b.served()
 	if c == nil {
-		return catalog.Snapshot{}, errors.New("this node has not joined a cluster yet")
+		return nil, errors.New("this node has not joined a cluster yet")
 	}
 	if _, listed := c.Member(newcomer.ID); !listed {
 		select {
 		case <-b.verified:
 		case <-ctx.Done():
-			return catalog.Snapshot{}, ctx.Err()
+			return nil, ctx.Err()
 		}
 		newcomer.Joined = time.Now().UnixMilli()
 		if err := c.Apply(ctx, catalog.Change{Join: &newcomer}); err != nil {
-			return catalog.Snapshot{}, err
+			return nil, err
 		}
 	}
 	// The catalog is saved before it is sent. If this node restarted without the new member on its disk, it would
 	// take that member's call as proof that its own disk is an old copy.
-	s := c.Snapshot()
-	return s, b.cfg.Save(s)
+	if err := b.cfg.Save(c.Snapshot()); err != nil {
+		return nil, err
+	}
+	return c.JSON(ctx)
 }

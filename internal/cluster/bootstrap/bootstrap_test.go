@@ -7,9 +7,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
@@ -251,5 +253,29 @@ func FuzzDiscoverRequest(f *testing.F) {
 			g.Flags = m.flags()
 			_, _ = m.serveDiscover(t.Context(), 2, g)
 		}
+	})
+}
+
+func TestOneNodeAtATimeIsAskedForItsCatalogAndASilentOneHoldsUpNone(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		var sending, sent atomic.Int32
+		var addresses []string
+		for id := rpc.NodeID(2); id < 8; id++ {
+			addresses = append(addresses, id.String())
+			rpc.HandleJSON(f.node(id, Config{}).cfg.Network, methodInquire, func(ctx context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
+				if id == 2 {
+					<-ctx.Done()
+				} else if q != (inquiry{}) {
+					assert.EqualValues(t, 1, sending.Add(1))
+					time.Sleep(time.Second)
+					sending.Add(-1)
+					sent.Add(1)
+				}
+				return inquiryResponse{}, nil
+			})
+		}
+		_, errs := f.node(1, Config{}).search(t.Context(), addresses, inquiry{Cluster: 1}, func(inquiryResponse) bool { return false })
+		require.Len(t, errs, 1)
+		require.EqualValues(t, 5, sent.Load())
 	})
 }

@@ -82,10 +82,22 @@ func (b *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) 
 	return f, nil
 }
 
+// inquire lets one node at a time send its catalog, since a dozen at once may not fit into memory. So that a silent
+// node does not hold up the others, it is first sent the empty inquiry, which wants none.
 func (b *Bootstrapper) inquire(ctx context.Context, address string, q inquiry) (inquiryResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	f, err := rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
+	f, err := rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, inquiry{})
+	if err != nil || q == (inquiry{}) {
+		return inquiryResponse{Address: f.Address, Cluster: f.Cluster}, err
+	}
+	select {
+	case b.inquiring <- struct{}{}:
+		defer func() { <-b.inquiring }()
+	case <-ctx.Done():
+		return inquiryResponse{}, ctx.Err()
+	}
+	f, err = rpc.CallAnyClusterJSON[inquiryResponse](ctx, b.cfg.Network, address, methodInquire, q)
 	if f.Catalog != nil && (f.Catalog.Check() != nil || !q.wants(*f.Catalog)) {
 		f.Catalog = nil
 	}

@@ -12,6 +12,7 @@
 //   - Changes are idempotent, so one whose outcome is unknown is simply sent again. The next change that the node
 //     sends voids its earlier attempts, so that none can arrive late and undo it.
 //   - Whatever a copy returns is immutable.
+//   - Tenants cannot make the catalog too large for one call, or for a node's memory (room.go).
 package catalog
 
 import (

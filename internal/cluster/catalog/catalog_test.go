@@ -337,7 +337,7 @@ func TestASyncNeverJoinsOneThatHasBegun(t *testing.T) {
 		for range 9 {
 			callers.Go(func() {
 				before := begun.Load()
-				_ = r.join(t.Context(), func() error { begun.Add(1); time.Sleep(time.Second); return nil })
+				_, _ = r.join(t.Context(), func() ([]byte, error) { begun.Add(1); time.Sleep(time.Second); return nil, nil })
 				require.Greater(t, begun.Load(), before)
 			})
 			time.Sleep(100 * time.Millisecond)

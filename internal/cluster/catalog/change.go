@@ -30,6 +30,8 @@ type attempt struct {
 	After uint64 `json:"after,omitempty"`
 	// Fence voids every attempt that was sent before this one is applied. It has nothing to do with resharding's Fence.
 	Fence bool `json:"fence,omitempty"`
+	// Room is how many bytes all tenants may have in the catalog, or 0 for any number. See room.go.
+	Room int `json:"room,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -66,11 +68,18 @@ func (s *state) applyAttempt(a attempt) error {
 	if a.After < s.Fence {
 		return errVoid
 	}
-	err := s.apply(a.Change)
-	if err == nil && a.Fence {
+	id, growth := s.effect(a.Change)
+	if err := s.checkRoom(id, growth, a.Room); err != nil {
+		return err
+	}
+	if err := s.apply(a.Change); err != nil {
+		return err
+	}
+	s.measure(id)
+	if a.Fence {
 		s.Fence = s.Version
 	}
-	return err
+	return nil
 }
 
 // Change is one change of the catalog. Exactly one field is set.
@@ -399,9 +408,7 @@ func (s *state) putGroup(g RuleGroup) error {
 		return invalid("there is no tenant %s", g.Tenant)
 	}
 	groups := s.RuleGroups[g.Tenant]
-	i, exists := slices.BinarySearchFunc(groups, &g, func(a, b *RuleGroup) int {
-		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
-	})
+	i, exists := slices.BinarySearchFunc(groups, &g, compareGroups)
 	var old *RuleGroup
 	after := groups[i:]
 	if exists {
@@ -436,6 +443,10 @@ func (s *state) putGroup(g RuleGroup) error {
 	s.RuleGroups[g.Tenant] = slices.Insert(others, i, &g)
 	s.groupsByOwner[g.Owner] = append(without(s.groupsByOwner[g.Owner], old), &g)
 	return nil
+}
+
+func compareGroups(a, b *RuleGroup) int {
+	return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Name, b.Name))
 }
 
 // checkRuleLimits refuses a group that takes its tenant over a limit. A group may always be replaced by

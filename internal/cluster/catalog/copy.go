@@ -30,6 +30,10 @@ type Catalog struct {
 	cluster Cluster
 	leader  atomic.Uint64
 	syncs   coalescer
+	// encodings keep many nodes that ask for the whole catalog from each costing a copy of it.
+	encodings coalescer
+	// fetching has an element while the whole catalog is being fetched.
+	fetching chan struct{}
 	// changing is held by the one call of sendChange whose reply has changes.
 	changing    sync.Mutex
 	reshardings singleflight.Group
@@ -55,7 +59,7 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 	}
 	return &Catalog{
 		cfg: cfg, newerLayouts: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
-		changed: make(chan struct{}),
+		changed: make(chan struct{}), fetching: make(chan struct{}, 1),
 	}, nil
 }
 

@@ -93,7 +93,7 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable or ErrBeingDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence} })
+		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence, s.room()} })
 		entry, err := json.Marshal(a)
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
@@ -125,11 +125,17 @@ func (c *Catalog) sendChange(ctx context.Context, leader rpc.NodeID, entry []byt
 
 // Sync returns once this copy has every change that was complete when it was called.
 func (c *Catalog) Sync(ctx context.Context) error {
-	return c.syncs.join(ctx, func() error {
-		return c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
+	_, err := c.syncs.join(ctx, func() ([]byte, error) {
+		return nil, c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 			return c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
 		})
 	})
+	return err
+}
+
+// JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
+func (c *Catalog) JSON(ctx context.Context) ([]byte, error) {
+	return c.encodings.join(ctx, func() ([]byte, error) { return json.Marshal(c.Snapshot()) })
 }
 
 // EnsureTenant returns a tenant, which it creates if there is none.
@@ -204,15 +210,25 @@ func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, ti
 		return reply{}, err
 	}
 	if len(rep.Changes) == 0 && rep.Version > c.Version() {
-		return rep, c.fetchSnapshot(ctx, with)
+		return rep, c.fetchSnapshot(ctx, with, rep.Version)
 	}
 	return rep, c.applyChanges(rep)
 }
 
-// fetchSnapshot replaces this copy by another node's whole catalog, if that is newer.
-func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID) error {
+// fetchSnapshot replaces this copy by another node's whole catalog, if that is newer. It fetches one at a time, and
+// none if the copy has reached the wanted version meanwhile.
+func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, wanted uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
+	select {
+	case c.fetching <- struct{}{}:
+		defer func() { <-c.fetching }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.Version() >= wanted {
+		return nil
+	}
 	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, methodSnapshot, nil)
 	if err != nil {
 		return err
@@ -270,40 +286,43 @@ func (c *Catalog) notifyChanged() {
 // A coalescer lets concurrent callers share one call of a function. They share only a call that has not begun,
 // since one that began earlier could miss changes that a caller must see.
 type coalescer struct {
-	mu         sync.Mutex
-	next, last *sharedCall
+	mu   sync.Mutex
+	next *sharedCall
+	// last is closed when the latest call has ended. Keeping the call itself would keep its data.
+	last <-chan struct{}
 }
 
 type sharedCall struct {
 	done chan struct{}
+	data []byte
 	err  error
 }
 
-func (r *coalescer) join(ctx context.Context, run func() error) error {
+func (r *coalescer) join(ctx context.Context, run func() ([]byte, error)) ([]byte, error) {
 	r.mu.Lock()
 	joined := r.next
 	if joined == nil {
 		joined = &sharedCall{done: make(chan struct{})}
 		r.next = joined
 		go r.start(joined, r.last, run)
-		r.last = joined
+		r.last = joined.done
 	}
 	r.mu.Unlock()
 	select {
 	case <-joined.done:
-		return joined.err
+		return joined.data, joined.err
 	case <-ctx.Done():
-		return ErrUnavailable
+		return nil, ErrUnavailable
 	}
 }
 
-func (r *coalescer) start(this, previous *sharedCall, run func() error) {
+func (r *coalescer) start(this *sharedCall, previous <-chan struct{}, run func() ([]byte, error)) {
 	if previous != nil {
-		<-previous.done
+		<-previous
 	}
 	r.mu.Lock()
 	r.next = nil
 	r.mu.Unlock()
-	this.err = run()
+	this.data, this.err = run()
 	close(this.done)
 }

@@ -29,7 +29,8 @@ type Log interface {
 
 // Replica is the state machine of the catalog's Raft group. It is open only on the nodes that hold that group.
 type Replica struct {
-	initial InitialCluster
+	initial   InitialCluster
+	encodings coalescer
 
 	mu      sync.Mutex
 	state   *state // nil while this node holds no replica
@@ -119,13 +120,17 @@ func (r *Replica) Serve(network *rpc.Network, log Log) {
 	rpc.HandleJSON(network, methodExchange, func(ctx context.Context, _ rpc.NodeID, req request) (reply, error) {
 		return r.exchange(ctx, log, req)
 	})
-	network.Handle(methodSnapshot, func(context.Context, rpc.NodeID, []byte) ([]byte, error) {
-		s, err := r.snapshot()
-		if err != nil {
-			return nil, err
-		}
-		return json.Marshal(s)
+	network.Handle(methodSnapshot, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
+		return r.encodings.join(ctx, r.encode)
 	})
+}
+
+func (r *Replica) encode() ([]byte, error) {
+	s, err := r.snapshot()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(s)
 }
 
 func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, error) {

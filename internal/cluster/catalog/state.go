@@ -119,6 +119,9 @@ type state struct {
 	ruleBytes map[model.Partition]int
 	// pagerBytes is the size of all pagers' configurations.
 	pagerBytes int
+	// roomHeld is how much of the room each tenant holds, and roomUsed the sum. See room.go.
+	roomHeld map[string]int
+	roomUsed int
 }
 
 // CheckSnapshot returns an error if this build cannot read the JSON of a Snapshot.
@@ -141,6 +144,7 @@ func newState(from Snapshot) (*state, error) {
 	}
 	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, groupsByOwner: map[model.Partition][]*RuleGroup{}}
 	s.ruleBytes = map[model.Partition]int{}
+	s.roomHeld = map[string]int{}
 	s.indexMembers()
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
@@ -153,6 +157,7 @@ func newState(from Snapshot) (*state, error) {
 			s.groupsByOwner[g.Owner] = append(s.groupsByOwner[g.Owner], g)
 			s.ruleBytes[g.Owner] += g.Bytes
 		}
+		s.measure(id)
 	}
 	return s, nil
 }

@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// Every node holds the whole catalog, copies it several times over to save it, and gets it in one call when it joins
+// or is far behind. So all tenants together have a bounded room in it, and each may hold as much as it leaves free.
+const (
+	// maxRoom leaves a quarter of a call for the rest of the catalog, which only administrators can make larger.
+	maxRoom = rpc.MaxBody / 4 * 3
+	// The room is one of so many parts of the smallest member's memory.
+	memoryParts = 16
+	// allowance is what a tenant may have however full the room is. It covers its settings and a small pager or a few rules.
+	allowance = 4 << 10
+	// recordBytes is the JSON of a tenant, a group or a pager, without the parts that vary in length.
+	recordBytes = 384
+)
+
+// room is what a node that proposes a change writes into it as attempt.Room.
+func (s *state) room() int {
+	if s.Versions.Current < release.BoundedCatalog {
+		return 0
+	}
+	room := int64(maxRoom)
+	for _, m := range s.members {
+		if m.Memory > 0 {
+			room = min(room, m.Memory/memoryParts)
+		}
+	}
+	return int(room)
+}
+
+// These sizes are at least those of the JSON, which escapes a byte of a name into six at most.
+// They decide what applying an entry does, so they must not change.
+
+func nameBytes(name string) int { return 6 * len(name) }
+
+func (g *RuleGroup) jsonBytes() int {
+	return recordBytes + len(g.Tenant) + nameBytes(g.Namespace) + nameBytes(g.Name) + len(g.YAML)*4/3
+}
+
+func (p *Pager) jsonBytes() int {
+	if p == nil {
+		return 0
+	}
+	return recordBytes + 2*len(p.Tenant) + len(p.Config)*4/3
+}
+
+func (s *state) tenantBytes(id string) int {
+	bytes := recordBytes + s.Pagers[id].jsonBytes()
+	for name, value := range s.Tenants[id].Overrides {
+		bytes += len(name) + len(value)
+	}
+	for _, g := range s.RuleGroups[id] {
+		bytes += g.jsonBytes()
+	}
+	return bytes
+}
+
+// measure notes how much of the room a tenant holds now.
+func (s *state) measure(id string) {
+	held := max(0, s.tenantBytes(id)-allowance)
+	s.roomUsed += held - s.roomHeld[id]
+	s.roomHeld[id] = held
+	if held == 0 {
+		delete(s.roomHeld, id)
+	}
+}
+
+// effect returns the tenant whose size a change may alter. If the tenant can make that change itself, it also
+// returns by how much that would grow, at most.
+func (s *state) effect(c Change) (tenant string, growth int) {
+	switch {
+	case c.PutGroup != nil:
+		groups := s.RuleGroups[c.PutGroup.Tenant]
+		growth = c.PutGroup.jsonBytes()
+		if i, exists := slices.BinarySearchFunc(groups, c.PutGroup, compareGroups); exists {
+			growth -= groups[i].jsonBytes()
+		}
+		return c.PutGroup.Tenant, growth
+	case c.PutPager != nil:
+		return c.PutPager.Tenant, c.PutPager.jsonBytes() - s.Pagers[c.PutPager.Tenant].jsonBytes()
+	case c.RejectSeries != nil && !c.RejectSeries.Undo:
+		return c.RejectSeries.Tenant, nameBytes(c.RejectSeries.Metric)
+	case c.RejectSeries != nil:
+		return c.RejectSeries.Tenant, 0
+	case c.Configure != nil:
+		return c.Configure.Tenant, 0
+	case c.DeleteGroups != nil:
+		return c.DeleteGroups.Tenant, 0
+	case c.DeletePager != "":
+		return c.DeletePager, 0
+	}
+	return c.DeleteTenant, 0
+}
+
+// checkRoom refuses to let a tenant grow beyond its share of the room. A room of 0 is unbounded.
+func (s *state) checkRoom(id string, growth, room int) error {
+	if room == 0 || growth <= 0 {
+		return nil
+	}
+	held := s.tenantBytes(id) + growth - allowance
+	free := room - (s.roomUsed - s.roomHeld[id]) - held
+	if held > max(0, free) {
+		return invalid("the text of tenant %s's rules and pager would take %d bytes of the cluster's catalog, which is over its share of the %d "+
+			"that all tenants have there. Delete or shorten groups, or ask an administrator", id, held+allowance, room)
+	}
+	return nil
+}

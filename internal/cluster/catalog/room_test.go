@@ -1,0 +1,88 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// propose applies a change as it would come from a node that has the same copy.
+func (s *state) propose(c Change) error { return s.applyAttempt(attempt{Change: c, Room: s.room()}) }
+
+func roomyState(t *testing.T, version release.Version, memory int64) *state {
+	initial := testInitialCluster()
+	for i := range initial.Members {
+		initial.Members[i].Memory = memory
+		initial.Members[i].Supports = release.Range{Oldest: 1, Newest: version}
+	}
+	s, err := newState(InitialSnapshot(initial))
+	require.NoError(t, err)
+	return s
+}
+
+func textGroup(tenant, name string, text []byte) Change {
+	return Change{PutGroup: &RuleGroup{Tenant: tenant, Namespace: "n", Name: name, YAML: text}}
+}
+
+func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing.T) {
+	s := roomyState(t, release.BoundedCatalog, 64<<30)
+	text := make([]byte, 1<<20)
+	for i := range 9 {
+		id := fmt.Sprint("t", i)
+		require.NoError(t, s.propose(configure(id, `{}`)))
+		for group := range 30 {
+			_ = s.propose(textGroup(id, fmt.Sprint(group), text)) // The later ones are refused.
+		}
+	}
+	size := 0
+	for _, groups := range s.RuleGroups {
+		size += len(groups) * len(text) * 4 / 3
+	}
+	require.Less(t, size, rpc.MaxBody)
+	require.Len(t, s.RuleGroups["t0"], 30)
+}
+
+func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T) {
+	const room, tenants = 1 << 20, 24
+	s := roomyState(t, release.BoundedCatalog, room*memoryParts)
+	empty, err := json.Marshal(s.Snapshot)
+	require.NoError(t, err)
+	for i := range tenants {
+		id := fmt.Sprint("t", i)
+		require.NoError(t, s.propose(configure(id, `{}`)))
+		require.NoError(t, s.propose(textGroup(id, "small", make([]byte, 1000))), "however full the room is")
+		for n := range 100 {
+			escaped := fmt.Sprint(n, strings.Repeat("<", 250))
+			_ = s.propose([]Change{
+				textGroup(id, escaped, make([]byte, 100<<10>>(n/8))),
+				{RejectSeries: &RejectSeries{Tenant: id, Metric: escaped}},
+				{PutPager: &Pager{Tenant: id, Config: bytes.Repeat([]byte{1}, 1000*n)}},
+			}[i%3])
+		}
+	}
+	data, err := json.Marshal(s.Snapshot)
+	require.NoError(t, err)
+	require.Less(t, len(data)-len(empty), room+tenants*allowance)
+	require.ErrorContains(t, s.propose(textGroup("t0", "more", make([]byte, 1000))), "over its share")
+	require.NoError(t, s.propose(textGroup("t0", "small", make([]byte, 999))), "a group may always shrink")
+
+	for _, c := range []Change{{DeleteTenant: "t0"}, {DeletePager: "t2"}, {DeleteGroups: &DeleteGroups{Tenant: "t3"}}, configure("t1", `{"rejected_metrics": []}`)} {
+		before := s.roomUsed
+		require.NoError(t, s.propose(c))
+		require.Less(t, s.roomUsed, before)
+		restarted, err := newState(s.Snapshot)
+		require.NoError(t, err)
+		require.Equal(t, restarted.roomUsed, s.roomUsed, "replicas must agree")
+	}
+}
+
+func TestTheRoomIsNotWrittenBeforeTheClusterVersionAllowsIt(t *testing.T) {
+	require.Zero(t, roomyState(t, release.FirstFormats, 1<<30).room())
+}
