@@ -76,7 +76,7 @@ func (sinkFile) Write(p []byte) (int, error) { return len(p), nil }
 
 const benchNodes, benchGroups = 6, 512
 
-func newLockstep(tb testing.TB) *lockstep {
+func newLockstep(tb testing.TB, groups rpc.NodeID) *lockstep {
 	c := &lockstep{}
 	for id := rpc.NodeID(1); id <= benchNodes; id++ {
 		n, err := Open(Config{
@@ -89,7 +89,7 @@ func newLockstep(tb testing.TB) *lockstep {
 		require.NoError(tb, err)
 		c.nodes = append(c.nodes, n)
 	}
-	for g := range rpc.NodeID(benchGroups) {
+	for g := range groups {
 		voters := []rpc.NodeID{g%benchNodes + 1, (g+1+g/benchNodes%2)%benchNodes + 1, (g+3+g/benchNodes%3)%benchNodes + 1}
 		for _, id := range voters {
 			c.nodes[id-1].Bootstrap(Group(g), voters)
@@ -124,7 +124,7 @@ func (c *lockstep) commitRound(entries int, entry []byte) (acknowledged int) {
 func BenchmarkGroupCommit(b *testing.B) {
 	for _, entries := range []int{1, 4} {
 		b.Run(fmt.Sprint(entries, " entries"), func(b *testing.B) {
-			c, entry := newLockstep(b), make([]byte, 600/entries)
+			c, entry := newLockstep(b, benchGroups), make([]byte, 600/entries)
 			b.ReportAllocs()
 			for b.Loop() {
 				require.Equal(b, entries*benchGroups, c.commitRound(entries, entry))
@@ -135,7 +135,7 @@ func BenchmarkGroupCommit(b *testing.B) {
 
 // BenchmarkIdleTick measures all six nodes' work for one tick in which nothing is proposed.
 func BenchmarkIdleTick(b *testing.B) {
-	c := newLockstep(b)
+	c := newLockstep(b, benchGroups)
 	b.ReportAllocs()
 	for b.Loop() {
 		c.tick()

@@ -14,6 +14,9 @@ const (
 	transferBackoffTicks ticks = 30
 	// minHealthyTicks is how long a preferred leader must have been healthy to get its groups back.
 	minHealthyTicks ticks = 50
+	// minRestedTicks is the same for one that was short of CPU. Giving up its groups is often what has cured it, so
+	// a few good seconds do not show that it can lead them again.
+	minRestedTicks ticks = 600
 )
 
 // transferRoundTrips is enough to finish the proposals in flight and to tell the successor.
@@ -59,11 +62,23 @@ func (l *leaderState) tickTransfer() {
 	} else if n.health&cpuStarved != 0 && l.transferToBest(n.hasSpareCPU) {
 		n.observe(LeaderShortOfCPU)
 	} else if len(r.targetVoters) > 0 && r.targetVoters[0] != n.cfg.Self && n.preferredTransfers > 0 {
-		if f := l.follower(r.targetVoters[0]); f != nil && l.couldLead(f) && n.now-f.peer.healthySince >= minHealthyTicks {
+		if f := l.follower(r.targetVoters[0]); f != nil && l.couldLead(f) && n.now >= f.peer.preferredFrom {
 			n.observe(TransferredToPreferred)
 			n.preferredTransfers--
 			l.beginTransfer(f)
 		}
+	}
+}
+
+// delayPreference puts off the return of a peer's groups if the header of its batch shows it to be in trouble.
+func (n *Node) delayPreference(peer *peerState, h batchHeader) {
+	switch {
+	case h.incarnation != peer.incarnation:
+		peer.preferredFrom = n.now + minHealthyTicks
+	case h.health&cpuStarved != 0 && n.health&cpuBusy == 0:
+		peer.preferredFrom = n.now + minRestedTicks
+	case h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 || h.latency.worseThan(n.latency):
+		peer.preferredFrom = max(peer.preferredFrom, n.now+minHealthyTicks)
 	}
 }
 

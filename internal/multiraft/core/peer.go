@@ -37,11 +37,12 @@ type peerState struct {
 	// verifiedUs says that the peer has seen this node's incarnation and has not found its disk stale.
 	verifiedUs bool
 
-	health       health
-	lastHeard    ticks
-	healthySince ticks
-	sharesGroup  bool
-	latency      latency
+	health    health
+	lastHeard ticks
+	// preferredFrom is when the peer may be given back the groups whose preferred leader it is.
+	preferredFrom ticks
+	sharesGroup   bool
+	latency       latency
 	// congestedFor is how long round trips to this peer, but not to all peers, have taken maxRoundTrip.
 	congestedFor ticks
 	rttMeter
@@ -98,12 +99,7 @@ func (n *Node) acceptHeader(peer *peerState, h batchHeader) bool {
 		n.sendWithHeader(peer, batchHeader{peerIncarnation: h.incarnation, peerIsStale: true}, nil)
 		return false
 	}
-	if h.incarnation != peer.incarnation || h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 {
-		peer.healthySince = n.now
-	}
-	if (h.health&cpuStarved != 0 && n.health&cpuBusy == 0) || h.latency.worseThan(n.latency) {
-		peer.healthySince = n.now
-	}
+	n.delayPreference(peer, h)
 	n.measureRoundTrip(peer, h)
 	peer.incarnation = h.incarnation
 	peer.syncSeq = max(peer.syncSeq, h.syncSeq)
