@@ -96,7 +96,7 @@ func judge(answer panel.Answer, err error, check func() error) (outcome, error) 
 		return failed, err
 	}
 	if answer.Incomplete {
-		return refused, fmt.Errorf("marked incomplete")
+		return refused, fmt.Errorf("marked incomplete: %q", answer.Warnings)
 	}
 	if err := check(); err != nil {
 		return wrong, fmt.Errorf("WRONG ANSWER: %w", err)

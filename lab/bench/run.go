@@ -145,13 +145,20 @@ func (r *run) execute(ctx context.Context, receiverURL string) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-// createTenants lifts the limits for the fill, and tells each tenant where its alerts go.
+const defaultMaxSeries = 2_000_000
+
+// createTenants lifts the limits for the fill, and tells each tenant where its alerts go. As an operator would, it
+// gives each large tenant a limit on series of its own, with half as many again to spare.
 func (r *run) createTenants(ctx context.Context, receiverURL string) error {
 	if err := r.system.configure(ctx, "_default", ingestLimits(0)); err != nil {
 		return err
 	}
 	return forEach(ctx, r.fleet.Tenants, func(ctx context.Context, t *fleet.Tenant) error {
-		return r.system.configure(ctx, t.ID, settings{"alertmanager_urls": []string{receiverURL}})
+		own := settings{"alertmanager_urls": []string{receiverURL}}
+		if limit := len(t.Hosts) * fleet.SeriesPerHost * 3 / 2; limit > defaultMaxSeries {
+			own["max_series"] = limit
+		}
+		return r.system.configure(ctx, t.ID, own)
 	})
 }
 

@@ -21,6 +21,8 @@ type Answer struct {
 	Incomplete bool
 	// Downsampled is set if it said that it did not read every point.
 	Downsampled bool
+	// Warnings are the server's, which say why.
+	Warnings []string
 	// Stats is data.stats, if the server sent any.
 	Stats  json.RawMessage
 	series []answerSeries
@@ -83,6 +85,7 @@ func ParseAnswer(body []byte) (Answer, error) {
 	return Answer{
 		Incomplete:  warned || reply.IsPartial || (reply.Tidemark != nil && !reply.Tidemark.Complete),
 		Downsampled: reply.Tidemark != nil && reply.Tidemark.Resolution != "",
+		Warnings:    reply.Warnings,
 		Stats:       reply.Data.Stats,
 		series:      reply.Data.Result,
 	}, nil
