@@ -144,7 +144,8 @@ func (s server) configure(w http.ResponseWriter, r *http.Request, _ string) {
 		}
 	}
 	id := r.PathValue("id")
-	if s.change(w, r, catalog.Change{Configure: &catalog.Configure{Tenant: id, Overrides: overrides}}) {
+	change := s.catalog.Sized(catalog.Configure{Tenant: id, Overrides: overrides})
+	if s.change(w, r, catalog.Change{Configure: &change}) {
 		rest.JSON(w, http.StatusOK, s.withUsage(r.Context(), s.awaitShardSize(r.Context(), id)))
 	}
 }

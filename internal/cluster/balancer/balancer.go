@@ -81,7 +81,8 @@ func (b *Balancer) Run(ctx context.Context) error {
 		case b.policy == nil:
 			b.policy = newPolicy(b.cfg.DeadAfter)
 			b.lastReconcile = now
-			b.lastLoadUpdate = now
+			// Without the load, its first plan would undo those of the last leader.
+			b.lastLoadUpdate = now - loadUpdateInterval
 		case b.convergedVersion != b.cfg.Catalog.TopologyVersion() || now-b.lastReconcile >= b.idleInterval():
 			if err := b.reconcile(ctx, now); err != nil && ctx.Err() == nil && b.cfg.Leading() {
 				b.cfg.Logger.Warn("the balancer could not apply its changes, and will try again", "error", err)
@@ -110,8 +111,9 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	changes := b.policy.members(v, min(now-b.lastReconcile, 2*b.idleInterval()))
 	b.lastReconcile = now
 	if updateLoad {
-		b.policy.updateLoad(v, loadUpdateInterval)
-		changes = append(changes, b.policy.reshardings(v, c.Tenants(), loadUpdateInterval)...)
+		b.policy.load.update(v.groups, loadUpdateInterval)
+		forecast := func(id string) int { return c.ShardSizeFor(id, c.Overrides(id)) }
+		changes = append(changes, b.policy.reshardings(v, c.Tenants(), forecast, loadUpdateInterval)...)
 		b.lastLoadUpdate = now
 	}
 	if moves := b.policy.moves(v); moves != nil {

@@ -1,13 +1,11 @@
 package balancer
 
 import (
-	"encoding/json"
 	"errors"
 	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -19,8 +17,6 @@ import (
 )
 
 const (
-	// loadTimeConstant smooths each partition's load, so that a short burst of series moves no replicas.
-	loadTimeConstant = 30 * time.Minute
 	// A tenant is resharded once it has had too many series in each partition for reshardAfter. One that has n times
 	// too many waits only an nth of that time. At the default max_series the wait is at least 48 minutes, which is longer
 	// than the series of a burst stay active after it.
@@ -90,12 +86,11 @@ type policy struct {
 	deadAfter time.Duration
 	silent    map[rpc.NodeID]time.Duration
 	large     map[string]time.Duration
-	// excess is how far each partition's load is above the mean, which is 1.
-	excess map[multiraft.Group]float64
+	load      load
 }
 
 func newPolicy(deadAfter time.Duration) *policy {
-	return &policy{deadAfter: deadAfter, excess: map[multiraft.Group]float64{}}
+	return &policy{deadAfter: deadAfter, load: load{}}
 }
 
 // members returns the changes of member state: a node that has been silent for too long becomes Dead, a Dead one
@@ -144,17 +139,17 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 			inService++
 		}
 	}
+	loads := j.load.weights(v.cluster.Partitions)
 	groups := make([]placement.Group, v.cluster.Partitions+1)
 	for i := range groups {
 		id := groupAt(i, v.cluster.Partitions)
 		want := v.placements[id]
 		is := v.groups[id]
 		g := placement.Group{
-			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: 1 + j.excess[id], Leaderless: is.Leader == 0,
+			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: loads[id], Leaderless: is.Leader == 0,
 		}
 		if id == catalog.Group {
 			g.Replicas = catalogReplicas(inService)
-			g.Load = 0
 		}
 		if want.Moving && !g.Leaderless {
 			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id rpc.NodeID) bool {
@@ -183,36 +178,29 @@ func (v view) moveComplete(id multiraft.Group) bool {
 		slices.Equal(slices.Sorted(slices.Values(is.Voters)), slices.Sorted(slices.Values(want.Voters)))
 }
 
-// updateLoad moves each partition's smoothed load towards its present value. Half of the load is a fixed cost, and
-// half is proportional to the partition's series.
-func (j *policy) updateLoad(v view, elapsed time.Duration) {
-	series := map[multiraft.Group]float64{}
-	total := 0.0
-	for id, g := range v.groups {
-		for _, u := range g.Usage {
-			series[id] += float64(u.Series)
-			total += float64(u.Series)
-		}
-	}
-	// The divisor has a floor, so that an almost empty cluster is not rebalanced however uneven it is.
-	mean := total / float64(v.cluster.Partitions)
-	for id, g := range v.groups {
-		if g.Leader != 0 {
-			now := (series[id] - mean) / max(mean, 10_000) / 2
-			j.excess[id] += (now - j.excess[id]) * min(1, float64(elapsed)/float64(loadTimeConstant))
-		}
-	}
-}
-
 // reshardings raises the shard size of the tenants that have stayed large. It doubles the size until each partition
 // has at most half of what is too many.
-func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Duration) (changes []catalog.Change) {
+//
+// A tenant that is growing into a raised limit does not wait, since resharding costs more with every series. Once it
+// has outgrown the default limit, it gets the size that forecast returns for it.
+func (j *policy) reshardings(v view, tenants []*tenant.Tenant, forecast func(id string) int, elapsed time.Duration) (changes []catalog.Change) {
+	reshard := func(t *tenant.Tenant, shardSize int) {
+		overrides := catalog.ShardSizeOverride(min(shardSize, v.cluster.Partitions))
+		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+	}
+	defaultLimit := tenant.Defaults().MaxSeries
 	large := map[string]time.Duration{}
 	total, nodes := v.totalSeries(), v.storageNodes()
 	for _, t := range tenants {
 		usage, _ := v.groups.Usage(t)
 		series := usage.Series
 		shardSize := t.Settings.Partitions
+		if series > defaultLimit && series <= t.Settings.MaxSeries/2 {
+			if size := forecast(t.ID); size >= 2*shardSize {
+				reshard(t, size)
+				continue
+			}
+		}
 		most := max(smallPartition, (total-series)*min(v.cluster.Replicas, nodes)/max(nodes, 1)/partsOfNode)
 		if series <= most*shardSize || shardSize == v.cluster.Partitions {
 			continue
@@ -224,8 +212,7 @@ func (j *policy) reshardings(v view, tenants []*tenant.Tenant, elapsed time.Dura
 		for 2*series > most*shardSize {
 			shardSize *= 2
 		}
-		overrides := tenant.Overrides{"partitions": json.RawMessage(strconv.Itoa(min(shardSize, v.cluster.Partitions)))}
-		changes = append(changes, catalog.Change{Configure: &catalog.Configure{Tenant: t.ID, Overrides: overrides}})
+		reshard(t, shardSize)
 	}
 	j.large = large
 	return changes

@@ -90,7 +90,7 @@ func TestATenantIsReshardedForStayingLargeAndNotForABurst(t *testing.T) {
 	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
 	observe := func(series int, d time.Duration) []catalog.Change {
 		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: series}}}}
-		return j.reshardings(v, tenants, d)
+		return j.reshardings(v, tenants, noForecast, d)
 	}
 	atTheDefaultLimit := settings.MaxSeries / tenant.Defaults().Partitions * settings.Partitions
 	for range 5 {
@@ -113,8 +113,47 @@ func TestATenantIsNotReshardedWhileItsPartitionsAreASmallPartOfANode(t *testing.
 	beside := func(others int) []catalog.Change {
 		usage := map[string]statuspoll.Usage{"a": {Series: 2_000_000}, "b": {Series: others}}
 		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
-		return j.reshardings(v, tenants, 24*time.Hour)
+		return j.reshardings(v, tenants, noForecast, 24*time.Hour)
 	}
 	require.Empty(t, beside(20_000_000))
 	require.JSONEq(t, "8", string(beside(10_000_000)[0].Configure.Overrides["partitions"]))
+}
+
+func noForecast(string) int { return 0 }
+
+func TestATenantThatGrowsIntoARaisedLimitIsReshardedWhileThatIsCheap(t *testing.T) {
+	v := healthy(t, 3)
+	settings := tenant.Defaults()
+	settings.Partitions = 4
+	settings.MaxSeries = 12_000_000
+	tenants := []*tenant.Tenant{tenant.New("a", settings, 1, 12)}
+	at := func(series, forecast int) []catalog.Change {
+		usage := map[string]statuspoll.Usage{"a": {Series: series}}
+		v.groups[multiraft.Group(tenants[0].Layout.Partitions()[0])] = statuspoll.Group{Replica: statuspoll.Replica{Usage: usage}}
+		return newPolicy(time.Minute).reshardings(v, tenants, func(string) int { return forecast }, time.Minute)
+	}
+	require.Empty(t, at(2_000_000, 12), "the limit alone proves nothing")
+	require.JSONEq(t, "12", string(at(2_100_000, 12)[0].Configure.Overrides["partitions"]))
+	require.Empty(t, at(2_100_000, 7), "too little would be gained")
+	require.Empty(t, at(7_000_000, 12), "it has done most of its growing")
+}
+
+func TestAFillingClusterIsWeighedAtOnceAndABurstSlowly(t *testing.T) {
+	l := load{}
+	report := func(d time.Duration, series ...int) map[multiraft.Group]float64 {
+		groups := statuspoll.Groups{}
+		for i, n := range series {
+			groups[multiraft.Group(i)] = statuspoll.Group{Leader: 1, Replica: statuspoll.Replica{Usage: map[string]statuspoll.Usage{"a": {Series: n}}}}
+		}
+		l.update(groups, d)
+		return l.weights(len(series))
+	}
+	report(time.Minute, 0, 0)
+	weights := report(time.Minute, 90_000, 990_000)
+	require.InDelta(t, 10, weights[1]/weights[0], 0.01)
+
+	report(time.Hour, 90_000, 990_000)
+	weights = report(time.Minute, 990_000, 990_000)
+	require.Greater(t, weights[1]/weights[0], 7.0)
+	require.InDelta(t, 100, l.weights(3)[2], 0.01, "a partition that was never reported")
 }

@@ -5,7 +5,7 @@
 //   - Each group has its number of replicas, on nodes that may hold them.
 //   - A group's replicas are in different zones, or failing that on different machines.
 //   - The nodes have about the same load.
-//   - The nodes lead about the same number of groups.
+//   - The groups that each node leads have about the same load.
 //
 // It changes one replica of a group at a time where that is enough, and makes no move that a later plan would undo.
 package placement
@@ -93,8 +93,9 @@ type planner struct {
 
 type nodeLoad struct {
 	Node
-	load            float64
-	leads, incoming int
+	// load is that of all its replicas, and leads that of the groups that it leads.
+	load, leads float64
+	incoming    int
 }
 
 func newPlanner(nodes []Node, groups []Group) *planner {
@@ -268,8 +269,7 @@ func (p *planner) moveReplicaTo(to *nodeLoad, slack float64) bool {
 		}
 		for s, id := range g.Voters {
 			n := p.nodes[id]
-			// The move must leave the two nodes clearly closer than they were, or the next plan would undo it.
-			worthIt := n.load-to.load > max(slack, 1.5*g.Load)
+			worthIt := worthMoving(g.Load, n.load-to.load, slack)
 			if worthIt && (from == nil || n.load > from.load) && p.colocationCost(g, s, to) <= p.colocationCost(g, s, n) {
 				from = n
 				group = g
@@ -280,25 +280,32 @@ func (p *planner) moveReplicaTo(to *nodeLoad, slack float64) bool {
 	return from != nil && p.put(group, slot, to)
 }
 
-// balanceLeaders changes preferred leaders until no group has a follower whose node leads at least two groups fewer
-// than its leader's node.
+// balanceLeaders changes preferred leaders until no change is worth making. A new cluster's are made as even as can be.
 func (p *planner) balanceLeaders() {
+	var slack float64
 	for _, g := range p.groups {
-		p.nodes[g.Voters[0]].leads++
+		p.nodes[g.Voters[0]].leads += g.Load
+		if !p.initial {
+			slack += tolerance * g.Load / float64(max(1, len(p.eligible)))
+		}
 	}
 	for moved := true; moved; {
 		moved = false
 		for _, g := range p.groups {
-			for slot := 1; slot < len(g.Voters) && g.movable(); slot++ {
+			for slot := 1; slot < len(g.Voters) && g.movable() && g.Load > 0; slot++ {
 				leader := p.nodes[g.Voters[0]]
 				n := p.nodes[g.Voters[slot]]
-				if !n.Retiring && n.leads+2 <= leader.leads {
+				if !n.Retiring && worthMoving(g.Load, leader.leads-n.leads, slack) {
 					g.Voters[0], g.Voters[slot] = n.ID, leader.ID
-					leader.leads--
-					n.leads++
+					leader.leads -= g.Load
+					n.leads += g.Load
 					moved = true
 				}
 			}
 		}
 	}
 }
+
+// worthMoving reports whether some load should cross a gap between two nodes. It must leave them clearly closer than
+// they were, or the next plan would undo the move.
+func worthMoving(load, gap, slack float64) bool { return gap > max(slack, 1.5*load) }

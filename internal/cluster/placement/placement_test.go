@@ -145,6 +145,21 @@ func TestRealLoadIsEvenedOut(t *testing.T) {
 	require.LessOrEqual(t, spreadOf(load), tolerance*total/6)
 }
 
+func TestLeadersAreEvenedOutByLoad(t *testing.T) {
+	w := newWorld(3, 1)
+	for i, g := range w.groups {
+		if g.Voters[0] == 1 {
+			w.groups[i].Load = 5
+		}
+	}
+	require.Zero(t, w.settle(t))
+	led := map[rpc.NodeID]float64{}
+	for _, g := range w.groups {
+		led[g.Voters[0]] += g.Load
+	}
+	require.LessOrEqual(t, spreadOf(led), tolerance*(led[1]+led[2]+led[3])/3)
+}
+
 func BenchmarkPlanForAThousandNodes(b *testing.B) {
 	nodes := make([]Node, 1000)
 	for i := range nodes {
