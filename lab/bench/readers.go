@@ -56,10 +56,11 @@ func (r *run) read(ctx context.Context, qps float64, deck []uint8) {
 			return
 		}
 		e := event{at: due.UnixNano(), tenant: int32(p.Tenant.Index), class: class}
+		since := due
 		select {
 		case open <- struct{}{}:
 			wg.Go(func() {
-				r.queries.add(r.dashboard(context.WithoutCancel(ctx), p, e))
+				r.queries.add(r.dashboard(context.WithoutCancel(ctx), p, e, since))
 				<-open
 			})
 		default:
@@ -70,8 +71,9 @@ func (r *run) read(ctx context.Context, qps float64, deck []uint8) {
 	}
 }
 
-// dashboard asks for a panel as Grafana would, on whole steps up to now, and checks the answer.
-func (r *run) dashboard(ctx context.Context, p panel.Panel, e event) (event, string) {
+// dashboard asks for a panel as Grafana would, on whole steps up to now, and checks the answer. It is timed from due,
+// which unlike e.at has a monotonic reading, so that a correction of the machine's clock is not taken for latency.
+func (r *run) dashboard(ctx context.Context, p panel.Panel, e event, due time.Time) (event, string) {
 	step := r.span.Milliseconds() / 240
 	end := time.Now().UnixMilli() / step * step
 	steps := panel.Range{Start: end - 240*step, End: end, Step: step}
@@ -86,7 +88,7 @@ func (r *run) dashboard(ctx context.Context, p panel.Panel, e event) (event, str
 		e.took = queryTimeout
 		return e, fmt.Sprintf("%s: %s: %v", p.Tenant.ID, p.Query(), err)
 	}
-	e.took = arrived.Sub(time.Unix(0, e.at))
+	e.took = arrived.Sub(due)
 	r.slowest.consider(e, p, answer.Stats)
 	return e, ""
 }
