@@ -24,7 +24,7 @@ A series that straddles the boundary lives in two partitions, so queries across 
 **A wrong guess.** Jump consistent hashing looked right, since it moves fewest series. But a doubling still moves half of them, the straddling logic is needed as soon as one moves, and it costs a loop for
 every point. A multiply and a shift does the job.
 
-**By itself.** A tenant is widened once it has had over 100,000 series in each partition for two hours without a break. A burst's series go idle well before that, so a bad deploy never makes its tenant
+**By itself.** A large tenant is [sized by its limit](even-nodes.md). Any other is widened once it has had over 100,000 series in each partition for two hours without a break. A burst's series go idle well before that, so a bad deploy never makes its tenant
 wider for good.
 
 ## When the old partition may let go
