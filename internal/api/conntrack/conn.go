@@ -52,6 +52,9 @@ type conn struct {
 	buffer  []byte
 	n       int
 	err     error
+	// readInRound counts the bytes that it has read since countedRound began.
+	countedRound uint64
+	readInRound  int
 }
 
 func newConn(in *Listener, tcp *net.TCPConn) *conn {
@@ -162,10 +165,19 @@ func (c *conn) resetCharge(bytes, factor int64) {
 func (c *conn) tryRead(fd uintptr) (done bool) {
 	round := c.listener.round.Load()
 	c.hasRead.Store(true)
+	if c.countedRound != round {
+		c.countedRound = round
+		c.readInRound = 0
+	}
+	// A write's headers that had arrived before the round were in what it has dealt with by now.
+	if c.readInRound > largestTLSWriteHeader {
+		c.cleared.Store(round)
+	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
 		c.n, c.err = syscall.Read(int(fd), c.buffer)
 	}
 	if c.err != syscall.EAGAIN {
+		c.readInRound += max(c.n, 0)
 		return true
 	}
 	c.cleared.Store(round)

@@ -15,7 +15,7 @@
 //     seen. So an eviction need not hold any watermark.
 //   - Anonymous clients cannot evict a tenant's connections, and tenants cannot keep new connections out.
 //   - A connection is flagged before it takes bytes from the kernel. CatchUp waits for it until it comes back for more
-//     and finds none, or its request is marked as seen.
+//     and finds none, or has read more than a write's headers take, or its request is marked as seen.
 //   - CatchUp waits for the node alone. No client can prolong it, by sending slowly, without pause, or without reading
 //     its answers.
 //   - A connection carries one request at a time. The server must not speak HTTP/2.

@@ -3,6 +3,7 @@ package conntrack
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
@@ -111,6 +112,25 @@ func TestNoClientCanKeepTheNodeFromCatchingUp(t *testing.T) {
 	}
 	require.NoError(t, in.Close())
 	require.True(t, catchesUp(t, in, time.Minute))
+}
+
+// The server reads like this when it discards a body that comes in tiny TLS records, or between updates of the keys.
+func TestAClientThatSendsWithoutPauseIsNotAwaitedForLong(t *testing.T) {
+	in := listen(t)
+	flood := send(t, in, "")
+	go func() { _, _ = io.Copy(flood, rand.Reader) }()
+	c, err := in.Accept()
+	require.NoError(t, err)
+	defer c.Close()
+	go func() { _, _ = in.Accept() }()
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(time.Millisecond) {
+			_, err = c.Read(make([]byte, 1024))
+		}
+	}()
+	for range 3 {
+		require.True(t, catchesUp(t, in, 20*time.Second))
+	}
 }
 
 func TestAllThatWasSentBeforeIsSeenAfter(t *testing.T) {
