@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -209,12 +210,11 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 	if m.Attempts() > 0 {
 		memory = r.cfg.RetryMemory
 	}
-	holder := budget.Holder{Tenant: r.tenant}
-	bytes := min(expanded.Bytes(), memory.Most()/2)
-	if !memory.Take(holder, bytes) {
+	held := &holding{pool: memory, holder: budget.Holder{Tenant: r.tenant}}
+	defer held.end()
+	if !held.take(min(expanded.Bytes(), memory.Most()/2)) {
 		return nil, errNotSent
 	}
-	defer memory.Give(holder, bytes)
 
 	// A deposed leader would send what its successor has sent already, or has since resolved. The attempt's time runs
 	// from before the log is asked, so a node that has been paused since then sends nothing.
@@ -224,7 +224,7 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 	if !ok || r.Epoch(r.tenant) != source.Created || r.store.commit(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created}) != nil {
 		return nil, errNotSent
 	}
-	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate)
+	thread, err := expanded.Send(ctx, t.Settings.ReceiversMayBePrivate, held.take)
 	if err != nil {
 		r.failed.WithLabelValues(m.Integration.Kind).Inc()
 		r.cfg.Logger.Debug("a tenant's receiver did not take a notification",
@@ -233,4 +233,31 @@ func (r *runner) send(ctx context.Context, source *catalog.Pager, m receiver.Mes
 	}
 	r.sent.WithLabelValues(m.Integration.Kind).Inc()
 	return thread, nil
+}
+
+// A holding is the memory of one attempt. It is safe for concurrent use.
+type holding struct {
+	pool   *budget.Pool
+	holder budget.Holder
+
+	mu    sync.Mutex
+	bytes int64
+	ended bool
+}
+
+func (h *holding) take(bytes int64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.ended || !h.pool.Take(h.holder, bytes) {
+		return false
+	}
+	h.bytes += bytes
+	return true
+}
+
+func (h *holding) end() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.ended = true
+	h.pool.Give(h.holder, h.bytes)
 }

@@ -70,6 +70,7 @@ type group struct {
 	Labels   map[string]string `json:"labels"`
 	Receiver Receiver          `json:"receiver"`
 	Alerts   []Alert           `json:"alerts"`
+	order    model.Labels
 }
 
 func (a api) postAlerts(r *request) error {
@@ -274,13 +275,12 @@ func (a api) listAlerts(r *request) error {
 func (a api) listGroups(r *request) error {
 	return a.list(r, func(ctx context.Context, l *listing) (any, error) {
 		groups := []group{}
-		slices.SortStableFunc(l.Groups, func(a, b *plan.Group) int { return a.Labels.Compare(b.Labels) })
 		for _, g := range l.Groups {
 			mutedBy := l.config.MutedBy(g.Route, l.now)
 			if !l.wantsRoute(ctx, g.Route) || (len(mutedBy) > 0 && !l.mute) {
 				continue
 			}
-			listed := group{Labels: toMap(g.Labels), Receiver: Receiver{Name: g.Route.Receiver.Name}}
+			listed := group{Receiver: Receiver{Name: g.Route.Receiver.Name}}
 			for _, alert := range g.Alerts {
 				if d, wanted := l.describe(ctx, alert, mutedBy); wanted {
 					if err := r.take(d.bytes(alert)); err != nil {
@@ -290,9 +290,12 @@ func (a api) listGroups(r *request) error {
 				}
 			}
 			if len(listed.Alerts) > 0 {
+				listed.order = g.Labels()
+				listed.Labels = toMap(listed.order)
 				groups = append(groups, listed)
 			}
 		}
+		slices.SortStableFunc(groups, func(a, b group) int { return a.order.Compare(b.order) })
 		return groups, nil
 	})
 }

@@ -79,6 +79,42 @@ func TestSecretsAreMaskedAndSurviveBeingPostedBack(t *testing.T) {
 	require.ErrorContains(t, err, "no secret there")
 }
 
+func TestATemplateCannotSendASecretToANewHost(t *testing.T) {
+	post := func(url, password, template string, previous Document) (Document, error) {
+		posted, err := Document{Templates: map[string]string{"t": `{{ define "x" }}` + template + `{{ end }}`}, Config: fmt.Sprintf(
+			"{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: '%s', http_config: {basic_auth: {username: u, password: %s}}}]}]}",
+			url, password)}.YAML()
+		require.NoError(t, err)
+		d, _, err := Accept(posted, previous)
+		return d, err
+	}
+	for url, refused := range map[string]bool{`{{ template "x" }}`: true, `https://a{{ template "x" }}/`: true, `https://a/{{ template "x" }}`: false} {
+		stored, err := post(url, "s3cret", "good", Document{})
+		require.NoError(t, err)
+		_, err = post(placeholder, placeholder, "good", stored)
+		require.NoError(t, err)
+		_, err = post(placeholder, placeholder, "thief", stored)
+		require.Equal(t, refused, err != nil, url)
+	}
+}
+
+func TestFoldedTextIsStoredAsItWasMeant(t *testing.T) {
+	d, err := accept(t, `
+route: {receiver: a}
+receivers:
+- name: a
+  slack_configs:
+  - api_url: http://a
+    text: >-
+      a
+        b
+      c`, Document{})
+	require.NoError(t, err)
+	c, err := Parse(d)
+	require.NoError(t, err)
+	require.Equal(t, "a\n  b\nc", c.Receivers[0].Integrations[0].Settings.SlackConfigs[0].Text)
+}
+
 func TestWhatIsRefused(t *testing.T) {
 	receiver := func(settings string) string {
 		return "{route: {receiver: a}, receivers: [{name: a, " + settings + "}]}"
@@ -98,6 +134,7 @@ func TestWhatIsRefused(t *testing.T) {
 		client("http_headers: {X-A: {files: [/etc/passwd]}}"):                                  "files is not allowed",
 		client("proxy_from_environment: true"):                                                 "proxy_from_environment is not allowed",
 		client("oauth2: {client_id: a, token_url: b, proxy_from_environment: true}"):           "proxy_from_environment is not allowed",
+		client("tls_config: {cert: a, key: " + strings.Repeat("s3cret", 1000) + "}"):           "4,096 bits at most",
 		top("global: {smtp_auth_password_file: /etc/passwd}"):                                  "smtp_auth_password_file is not allowed",
 		top("global: {smtp_tls_config: {ca_file: /etc/passwd}}"):                               "ca_file is not allowed",
 		top("tracing: {endpoint: 'a:1'}"):                                                      "tracing is not allowed",

@@ -183,6 +183,8 @@ func (c *Config) addRoutes(root *dispatch.Route) (err error) {
 		}
 		r := &Route{RouteOpts: from.RouteOpts, Key: from.Key(), Receiver: c.Receiver(from.RouteOpts.Receiver), continues: from.Continue}
 		r.GroupInterval = max(r.GroupInterval, minGroupInterval)
+		r.MuteTimeIntervals = slices.Compact(slices.Sorted(slices.Values(r.MuteTimeIntervals)))
+		r.ActiveTimeIntervals = slices.Compact(slices.Sorted(slices.Values(r.ActiveTimeIntervals)))
 		id := r.Key + "\n" + r.Receiver.Name
 		r.ID = fmt.Sprint(id, "\n", seen[id])
 		seen[id]++
@@ -217,9 +219,12 @@ func (r *Route) SharedRecordBytes() int64 {
 	return bytes
 }
 
-// fanOut is the most integrations that one alert could reach through the route. A receiver without any counts as one.
+// Reach counts the integrations of the route's own receiver. A receiver without any counts as one.
+func (r *Route) Reach() int { return max(1, len(r.Receiver.Integrations)) }
+
+// fanOut is the most integrations that one alert could reach through the route.
 func (r *Route) fanOut() int {
-	most := max(1, len(r.Receiver.Integrations))
+	most := r.Reach()
 	passed := 0
 	for _, child := range r.children {
 		n := child.fanOut()

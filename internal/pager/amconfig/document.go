@@ -12,6 +12,7 @@ package amconfig
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -82,7 +83,7 @@ func Accept(posted []byte, previous Document) (Document, *Config, error) {
 	if err != nil {
 		return Document{}, nil, fmt.Errorf("alertmanager_config: %w", err)
 	}
-	if err := restoreSecrets(root, previous); err != nil {
+	if err := cmp.Or(restoreSecrets(root, d.Templates, previous), checkKeys(root)); err != nil {
 		return Document{}, nil, err
 	}
 	asPosted := d
@@ -164,6 +165,9 @@ func expand(n *yaml.Node, room *int) *yaml.Node {
 		return expand(n.Alias, room)
 	}
 	plain := &yaml.Node{Kind: n.Kind, Style: n.Style, Tag: n.Tag, Value: n.Value}
+	if n.Style&yaml.FoldedStyle != 0 {
+		plain.Style ^= yaml.FoldedStyle | yaml.LiteralStyle // The encoder adds line breaks to folded text that has an indented line.
+	}
 	for i := 0; i < len(n.Content) && *room >= 0; i++ {
 		plain.Content = append(plain.Content, expand(n.Content[i], room))
 	}

@@ -3,6 +3,7 @@ package amconfig
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/url"
 	"reflect"
 	"regexp"
@@ -103,7 +104,7 @@ func hasPassword(value string) bool {
 //
 // It refuses if the secret could then be sent to an address that it could not before. Otherwise anyone who may change the
 // configuration could read a secret by having it sent to a server of theirs.
-func restoreSecrets(root *yaml.Node, previous Document) error {
+func restoreSecrets(root *yaml.Node, templates map[string]string, previous Document) error {
 	oldRoot, _ := parseTree(previous.Config) // It is nil if there is no previous document.
 	old := map[string]secret{}
 	if oldRoot != nil {
@@ -125,10 +126,11 @@ func restoreSecrets(root *yaml.Node, previous Document) error {
 			restored = append(restored, s)
 		}
 	}
+	sameTemplates := maps.Equal(templates, previous.Templates)
 	for _, s := range restored {
 		known := old[s.path].addresses(oldRoot)
 		for address := range s.addresses(root) {
-			if !known[address] {
+			if !known[address] || (!sameTemplates && templatedHost.MatchString(address[1])) {
 				return fmt.Errorf("%s is %s, but could now be sent to a new address: %s", s.path, placeholder, advice)
 			}
 		}
@@ -162,9 +164,23 @@ func (s secret) addresses(root *yaml.Node) map[[2]string]bool {
 
 var (
 	addressKey = regexp.MustCompile(`(^|_)(url|smarthost)$|^(ca|insecure_skip_verify)$`)
+	// templatedHost matches an address whose host may come from a template file.
+	templatedHost = regexp.MustCompile(`^([a-z]+://)?[^/]*\{\{`)
 	// linkKey matches the URLs that are only put into a message.
 	linkKey = regexp.MustCompile(`^(client|icon|image|thumb|avatar|runbook)_url$`)
 )
+
+// checkKeys refuses a private key with which one signature could take the node minutes.
+func checkKeys(root *yaml.Node) error {
+	const maxKeyBytes = 4 << 10
+	for _, s := range findSecrets(root) {
+		isKey := strings.HasSuffix(s.path, "tls_config.key") || strings.HasSuffix(s.path, ".client_certificate_key")
+		if isKey && len(s.node.Value) > maxKeyBytes {
+			return fmt.Errorf("%s is too long: give the key alone, of 4,096 bits at most", s.path)
+		}
+	}
+	return nil
+}
 
 // Secrets are the secret values of a configuration.
 type Secrets []string

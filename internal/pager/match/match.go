@@ -106,8 +106,10 @@ func Parse(text string) (*pagerstate.Matcher, error) {
 
 var quoted = regexp.MustCompile(`^"(?:[^"\\]|\\.)*"$`)
 
-// Bytes estimates the memory of the list's regular expressions.
-func (l List) Bytes() int { return l.steps * regex.BytesPerStep }
+// Bytes estimates the memory of the list's matchers.
+func (l List) Bytes() int {
+	return len(l.matchers)*pagerstate.MatcherBytes + l.steps*regex.BytesPerStep
+}
 
 // IsPartOf reports whether each of the list's matchers is among some others.
 func (l List) IsPartOf(others []*pagerstate.Matcher) bool {
@@ -120,7 +122,7 @@ func (l List) IsPartOf(others []*pagerstate.Matcher) bool {
 // before it acts.
 func (l List) Accepts(ctx context.Context, ls model.Labels) bool {
 	for _, m := range l.matchers {
-		if m.accepts(ctx, ls.Get(m.Name)) == m.Negated {
+		if ctx.Err() != nil || m.accepts(ctx, ls.Get(m.Name)) == m.Negated {
 			return false
 		}
 	}
@@ -130,9 +132,6 @@ func (l List) Accepts(ctx context.Context, ls model.Labels) bool {
 func (m matcher) accepts(ctx context.Context, value []byte) bool {
 	if m.pattern == nil {
 		return m.Value == string(value)
-	}
-	if ctx.Err() != nil {
-		return false
 	}
 	found, _ := m.pattern.Find(ctx, value) // The only error is the context's.
 	return found != nil

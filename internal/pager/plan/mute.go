@@ -55,7 +55,7 @@ func (v *View) InhibitedBy(ctx context.Context, a *Alert, at int64) *Alert {
 		if ctx.Err() != nil {
 			return nil
 		}
-		for _, source := range v.sources[v.sourceKey(rule, a)] {
+		for _, source := range v.sources[v.sourceKey(ctx, rule, a)] {
 			// Alerts that match both sides of a rule do not inhibit each other, nor themselves.
 			if a.sourceOf.has(rule) && source.targetOf.has(rule) {
 				continue
@@ -68,9 +68,12 @@ func (v *View) InhibitedBy(ctx context.Context, a *Alert, at int64) *Alert {
 	return nil
 }
 
-func (v *View) sourceKey(rule int, a *Alert) sourceKey {
+func (v *View) sourceKey(ctx context.Context, rule int, a *Alert) sourceKey {
 	key := sourceKey{rule: rule}
 	for _, name := range v.planner.config.Inhibits[rule].Equal {
+		if ctx.Err() != nil {
+			break
+		}
 		key.equal = xxh3.HashSeed(model.Labels(a.Labels).Get(name), key.equal+1)
 	}
 	return key

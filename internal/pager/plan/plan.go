@@ -23,7 +23,7 @@ const (
 	// Only the latest maxEndedBytes are kept for that.
 	keepEndedFor  = 15 * time.Minute
 	maxEndedBytes = 256 << 10
-	// The silences that expired last are listed for keepExpiredFor, as long as Alertmanager lists them. About a hundred
+	// The silences that expired last are listed for keepExpiredFor, as long as Alertmanager lists them. About 75
 	// usual ones fit in maxExpiredBytes.
 	keepExpiredFor  = 5 * 24 * time.Hour
 	maxExpiredBytes = 48 << 10
@@ -322,7 +322,7 @@ func (w *planning) forgetSilences() {
 	})
 	var keptBytes int64
 	for _, s := range expired {
-		keptBytes += pagerstate.Size(s)
+		keptBytes += pagerstate.Memory(s)
 		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+keepExpiredFor.Milliseconds()) {
 			w.change.ForgetSilences = append(w.change.ForgetSilences, s.Id)
 		}

@@ -1,8 +1,12 @@
 package plan
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -112,7 +116,7 @@ func (w *world) send(n *Notification, sent *[]string) error {
 			return ErrRefused
 		}
 	}
-	*sent = append(*sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels),
+	*sent = append(*sent, fmt.Sprintf("%v %s %s%s%s (%v)", time.Duration(w.now-epoch)*time.Millisecond, to, LabelSet(n.Group.Labels()),
 		list(" firing", n.Firing), list(" resolved", n.Resolved), n.Reason))
 	return nil
 }
@@ -245,4 +249,84 @@ func TestAPlanStaysSmallWhateverTheConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(view.sources), spareSources+sourcesPerAlert*len(alerts))
 	require.Len(t, w.run(epoch+time.Minute.Milliseconds()), 2*len(alerts))
+}
+
+// A countingContext counts the calls of Err.
+type countingContext struct {
+	context.Context
+	calls int
+}
+
+func (c *countingContext) Err() error {
+	c.calls++
+	return nil
+}
+
+// Each of these looks through all of an alert's labels, of which there may be thousands.
+func TestLongListsOfPlainMatchersCanBeInterrupted(t *testing.T) {
+	const length = 2000
+	for _, c := range []struct {
+		config  string
+		silence []*pagerstate.Matcher
+	}{
+		{config: "inhibit_rules: [{equal: [" + strings.Repeat("a,", length) + "]}]"},
+		{config: "inhibit_rules: [{source_matchers: [" + strings.Repeat("a!=b,", length) + "]}]"},
+		{silence: slices.Repeat([]*pagerstate.Matcher{{Name: "a", Value: "b", Negated: true}}, length)},
+	} {
+		w := newWorld(t)
+		w.configure(`{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}], ` + c.config + `}`)
+		w.post([]string{"Down"}, epoch+time.Hour.Milliseconds())
+		w.commit(&pagerstate.Change{Silences: []*pagerstate.Silence{{Id: "1", EndsAt: math.MaxInt64, UpdatedAt: 1, Matchers: c.silence}}})
+		ctx := &countingContext{Context: t.Context()}
+		_, err := New(w.config, 0).Plan(ctx, w.state.Tenant("t"), epoch+time.Minute.Milliseconds(), w.logBytes, func(uint64) bool { return false })
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, ctx.calls, length)
+	}
+}
+
+func TestATimeIntervalThatIsNamedOftenCountsOnce(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a, routes: [{mute_time_intervals: [x, x, x]}]}, receivers: [{name: a}], time_intervals: [{name: x, time_intervals: [{}]}]}`)
+	require.Equal(t, []string{"x"}, w.config.MutedBy(w.config.Root.Match(t.Context(), nil)[0], epoch))
+}
+
+// manyRoutes returns a configuration in which each alert takes so many routes.
+func manyRoutes(n int, groupBy, integrations string) string {
+	return fmt.Sprintf("{route: {receiver: a, group_by: [%s], routes: [%s]}, receivers: [{name: a, webhook_configs: [%s]}]}",
+		groupBy, strings.Repeat("{continue: true},", n), integrations)
+}
+
+func TestGroupsKeepNoCopyOfTheirLabels(t *testing.T) {
+	w := newWorld(t)
+	w.configure(manyRoutes(250, "host", ""))
+	for i := range 8 {
+		w.post([]string{fmt.Sprint("Down host=", i, strings.Repeat("x", 60_000))}, epoch+time.Hour.Milliseconds())
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	view, err := New(w.config, 0).View(t.Context(), w.state.Tenant("t"), epoch)
+	runtime.ReadMemStats(&after)
+	require.NoError(t, err)
+	require.Len(t, view.Groups, 2000)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(8<<20))
+}
+
+func TestTheListsInRecordsTakeNoMoreThanTheAlertsAndEachAlertPages(t *testing.T) {
+	w := newWorld(t)
+	w.configure(manyRoutes(16, "", strings.Repeat(`{url: "http://a"},`, 16)))
+	var alerts []string
+	for i := range 1000 {
+		alerts = append(alerts, fmt.Sprint("Down host=", i))
+	}
+	w.post(alerts, epoch+time.Hour.Milliseconds())
+	alertBytes, _ := w.state.Bytes("t")
+	w.run(epoch + time.Minute.Milliseconds())
+	listed := 0
+	told := map[uint64]bool{}
+	for _, r := range w.state.Tenant("t").Records {
+		listed += len(r.Firing)
+		maps.Copy(told, toldOf(r))
+	}
+	require.Len(t, told, len(alerts))
+	require.Less(t, int64(8*listed), alertBytes*11/10)
 }

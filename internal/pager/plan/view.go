@@ -32,6 +32,10 @@ const MaxGroups = 2000
 // come after that inhibit nothing, which errs on the side of paging.
 const sourcesPerAlert, spareSources = 4, 4096
 
+// reachPerAlert and spareReach bound how many integrations a tenant's alerts reach together, since the record of each lists the
+// alert. So those lists take no more memory than the alerts do. An alert's first two routes always fit.
+const reachPerAlert, spareReach = 32, 4096
+
 // A Planner plans for one revision of one tenant's configuration. It only remembers what it could work out again: how each alert is
 // routed, and each silence's compiled matchers. It is not safe for concurrent use.
 type Planner struct {
@@ -46,6 +50,17 @@ type Planner struct {
 type routing struct {
 	routes             []*amconfig.Route
 	sourceOf, targetOf ruleSet
+}
+
+// within leaves out the last routes if they would reach over so many integrations, and returns how many are left over.
+func (r *routing) within(reach int) (*routing, int) {
+	for i, route := range r.routes {
+		if route.Reach() > reach {
+			return &routing{routes: slices.Clone(r.routes[:i]), sourceOf: r.sourceOf, targetOf: r.targetOf}, reach
+		}
+		reach -= route.Reach()
+	}
+	return r, reach
 }
 
 // A ruleSet is a set of indexes of inhibition rules.
@@ -76,18 +91,24 @@ func (a *Alert) FiresAt(t int64) bool { return t < a.until }
 // A Group is the alerts of one route that are notified together.
 type Group struct {
 	Route  *amconfig.Route
-	Labels model.Labels
 	Alerts []*Alert
+
+	// sample is the labels of one of its alerts, or nil for the group that a route's alerts share.
+	sample model.Labels
+	// hash begins the keys of its records.
+	hash uint64
 }
 
+// Labels returns those by which the group is known. They are not kept, because hundreds of groups can have the same long ones.
+func (g *Group) Labels() model.Labels { return appendGroupLabels(nil, g.Route, g.sample) }
+
 // Key is Alertmanager's name for the group, by which PagerDuty and Opsgenie know an incident.
-func (g *Group) Key() string { return g.Route.Key + ":" + LabelSet(g.Labels).String() }
+func (g *Group) Key() string { return g.Route.Key + ":" + LabelSet(g.Labels()).String() }
 
 // recordKeys yields the group's integrations, each with the key of its record in the notification log.
 func (g *Group) recordKeys(yield func(*amconfig.Integration, uint64) bool) {
-	hash := xxh3.HashSeed(g.Labels, xxh3.HashString(g.Route.ID))
 	for _, in := range g.Route.Receiver.Integrations {
-		if !yield(in, xxh3.HashStringSeed(in.Name, hash)) {
+		if !yield(in, xxh3.HashStringSeed(in.Name, g.hash)) {
 			return
 		}
 	}
@@ -129,22 +150,30 @@ func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64)
 // view makes only the groups that admit allows. It does not ask about the group that a route's alerts share.
 func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64, admit func(*Group) bool) (*View, error) {
 	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}}
-	routings := make(map[uint64]*routing, len(state.Alerts))
 	for _, stored := range state.Alerts {
-		a := &Alert{Alert: stored, id: pagerstate.ID(stored), until: pagerstate.Until(stored)}
-		a.routing = p.routings[a.id]
-		if a.routing == nil {
-			a.routing = p.route(ctx, a.Labels)
+		v.Alerts = append(v.Alerts, &Alert{Alert: stored, id: pagerstate.ID(stored), until: pagerstate.Until(stored)})
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(v.Alerts, func(a, b *Alert) int { return cmp.Or(cmp.Compare(a.ReceivedAt, b.ReceivedAt), cmp.Compare(a.id, b.id)) })
+	routings := make(map[uint64]*routing, len(state.Alerts))
+	reach := spareReach
+	for _, a := range v.Alerts {
+		whole := p.routings[a.id]
+		if whole == nil {
+			whole = p.route(ctx, a.Labels)
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		routings[a.id] = a.routing
-		v.Alerts = append(v.Alerts, a)
+		a.routing, reach = whole.within(reach + reachPerAlert)
+		if a.routing == whole {
+			routings[a.id] = whole
+		}
 	}
 	p.routings = routings
 	p.forgetSilences(state.Silences, now)
-	slices.SortFunc(v.Alerts, func(a, b *Alert) int { return cmp.Or(cmp.Compare(a.ReceivedAt, b.ReceivedAt), cmp.Compare(a.id, b.id)) })
 	return v, v.arrange(ctx, admit)
 }
 
@@ -165,25 +194,36 @@ func (p *Planner) route(ctx context.Context, ls model.Labels) *routing {
 func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 	type groupID struct {
 		route  *amconfig.Route
-		labels string
+		labels uint64
 	}
 	groups := map[groupID]*Group{}
+	var labels model.Labels
+	// groupOf returns nil if the group is new and has no room. There always is for the one without labels.
+	groupOf := func(route *amconfig.Route, sample model.Labels) *Group {
+		labels = appendGroupLabels(labels[:0], route, sample)
+		id := groupID{route, xxh3.Hash(labels)}
+		if groups[id] == nil {
+			g := &Group{Route: route, sample: sample, hash: xxh3.HashSeed(labels, xxh3.HashString(route.ID))}
+			if len(labels) > 0 && (len(groups) >= MaxGroups || !admit(g)) {
+				return nil
+			}
+			groups[id] = g
+			v.Groups = append(v.Groups, g)
+		}
+		return groups[id]
+	}
 	roomForSources := spareSources + sourcesPerAlert*len(v.Alerts)
 	for _, a := range v.Alerts {
 		for _, route := range a.routes {
-			id := groupID{route, string(groupLabels(route, a.Labels))}
-			if groups[id] == nil && id.labels != "" && (len(groups) >= MaxGroups || !admit(&Group{Route: route, Labels: model.Labels(id.labels)})) {
-				id.labels = ""
+			g := groupOf(route, a.Labels)
+			if g == nil {
+				g = groupOf(route, nil)
 			}
-			if groups[id] == nil {
-				groups[id] = &Group{Route: route, Labels: model.Labels(id.labels)}
-				v.Groups = append(v.Groups, groups[id])
-			}
-			groups[id].Alerts = append(groups[id].Alerts, a)
+			g.Alerts = append(g.Alerts, a)
 		}
 		for rule := range v.planner.config.Inhibits {
 			if roomForSources > 0 && a.sourceOf.has(rule) {
-				key := v.sourceKey(rule, a)
+				key := v.sourceKey(ctx, rule, a)
 				v.sources[key] = append(v.sources[key], a)
 				roomForSources--
 			}
@@ -195,7 +235,7 @@ func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 	return nil
 }
 
-func groupLabels(route *amconfig.Route, ls model.Labels) (kept model.Labels) {
+func appendGroupLabels(kept model.Labels, route *amconfig.Route, ls model.Labels) model.Labels {
 	for name, value := range ls.All() {
 		if _, ok := route.GroupBy[prommodel.LabelName(name)]; ok || route.GroupByAll {
 			kept = model.AppendLabel(kept, name, value)

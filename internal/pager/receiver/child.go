@@ -17,7 +17,9 @@ import (
 	texttemplate "text/template"
 	"time"
 
+	"github.com/prometheus/alertmanager/config"
 	"github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/notify/webhook"
 	"github.com/prometheus/alertmanager/template"
 	"github.com/prometheus/common/model"
 
@@ -32,6 +34,8 @@ const (
 	maxTextBytes = 1 << 20
 	// maxWaitingBytes bounds what templates may add to the memory of an attempt that waits for its answer.
 	maxWaitingBytes = 4 << 20
+	// maxFixedBytes bounds the memory that an attempt takes for its settings alone. The usual ones take 200 kB at most.
+	maxFixedBytes = 1 << 20
 )
 
 // A request is one piece of work for a child: to accept a posted document, or else to expand a message.
@@ -132,6 +136,10 @@ func tryOut(c *amconfig.Config) error {
 			if _, err := build(in.Settings, "", expansion{}, refuseToDial); err != nil {
 				return fmt.Errorf("receiver %q, %s: %w", r.Name, in.Name, err)
 			}
+			filler := slices.Repeat([]string{"x"}, len(in.Templates))
+			if rehearse(in, sample, expansion{Text: filler, HTML: filler}) > maxFixedBytes {
+				return fmt.Errorf("receiver %q, %s: each notification would take over %d bytes of memory: shorten its settings", r.Name, in.Name, maxFixedBytes)
+			}
 			for _, text := range in.Templates {
 				if tried[text] {
 					continue
@@ -226,7 +234,7 @@ func expand(stored amconfig.Document, c content) (e expansion, _ error) {
 func waitingBytes(in *amconfig.Integration, c content, e expansion) int64 {
 	before := liveHeap()
 	var held atomic.Int64
-	_ = run(context.Background(), in.Settings, c, e, func(ctx context.Context, network, address string) (net.Conn, error) {
+	_ = run(context.Background(), understudy(in), c, e, func(ctx context.Context, network, address string) (net.Conn, error) {
 		held.Store(liveHeap() - before)
 		return refuseToDial(ctx, network, address)
 	}) // It always fails.
@@ -243,8 +251,19 @@ func rehearse(in *amconfig.Integration, c content, e expansion) (bytes int64) {
 		return bytes
 	}
 	before := readMemory()
-	_ = run(context.Background(), in.Settings, c, e, refuseToDial) // It always fails.
+	_ = run(context.Background(), understudy(in), c, e, refuseToDial) // It always fails.
 	return int64(readMemory().TotalAlloc - before.TotalAlloc)
+}
+
+// understudy returns settings that do all an integration's costly work before their first connection. Jira's own do not,
+// since it searches for an issue first. A webhook reads its payload as Jira does its fields.
+func understudy(in *amconfig.Integration) config.Receiver {
+	if len(in.Settings.JiraConfigs) == 0 {
+		return in.Settings
+	}
+	jira := in.Settings.JiraConfigs[0]
+	payload := []any{jira.Fields, jira.Labels, jira.Summary.Template, jira.Description.Template}
+	return config.Receiver{WebhookConfigs: []*webhook.WebhookConfig{{URL: "http://jira", HTTPConfig: jira.HTTPConfig, Payload: payload}}}
 }
 
 // fallback stands in for the text of a template that has failed. It says enough for someone to act on.

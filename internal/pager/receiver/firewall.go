@@ -12,8 +12,12 @@ import (
 	"syscall"
 )
 
-// maxAnswerBytes bounds all that is read in one attempt, TLS handshakes included. The integrations read answers whole.
-const maxAnswerBytes = 256 << 10
+const (
+	// maxAnswerBytes bounds all that is read in one attempt, TLS handshakes included. The integrations read answers whole.
+	maxAnswerBytes = 256 << 10
+	// Each byte beyond usualAnswerBytes is charged headerFactor, which is what short headers take once they are in a map.
+	usualAnswerBytes, headerFactor = 8 << 10, 16
+)
 
 var (
 	errPrivate = errors.New("its address is private, and an administrator has not set receivers_may_be_private for this tenant")
@@ -54,6 +58,7 @@ type firewall struct {
 	// ctx is the attempt's. Its end closes the connections.
 	ctx          context.Context
 	allowPrivate bool
+	take         func(bytes int64) bool
 	read         atomic.Int64
 
 	mu      sync.Mutex
@@ -107,7 +112,8 @@ type limitedConn struct {
 
 func (c limitedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.firewall.read.Add(int64(n)) > maxAnswerBytes {
+	read := c.firewall.read.Add(int64(n))
+	if read > maxAnswerBytes || (read > usualAnswerBytes && !c.firewall.take(headerFactor*int64(n))) {
 		c.firewall.note(errTooLong)
 		return 0, errTooLong
 	}

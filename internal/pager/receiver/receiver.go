@@ -92,7 +92,7 @@ func (m Message) content() content {
 	route := m.Group.Route
 	c := content{
 		Receiver: route.Receiver.Name, Integration: m.Integration.Name, GroupKey: m.Group.Key(), ExternalURL: m.ExternalURL,
-		GroupLabels: plan.LabelSet(m.Group.Labels), RouteLabels: route.Labels, Reason: m.Reason, Bytes: m.alertBytes(),
+		GroupLabels: plan.LabelSet(m.Group.Labels()), RouteLabels: route.Labels, Reason: m.Reason, Bytes: m.alertBytes(),
 	}
 	add := func(a *plan.Alert, endsAt time.Time) {
 		c.Alerts = append(c.Alerts, contentAlert{
@@ -143,7 +143,8 @@ func (e Expanded) Bytes() int64 { return attemptBytes + e.expansion.Bytes }
 func (e Expanded) TemplateError() string { return e.message.Config.Secrets.Hide(e.expansion.Error) }
 
 // Send makes one attempt. It returns the Slack message that later notifications are to update or answer, if there is one.
-func (e Expanded) Send(ctx context.Context, allowPrivate bool) (*pagerstate.Thread, error) {
+// take is asked for the memory of a long answer, possibly from several goroutines, and even after Send has returned.
+func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes int64) bool) (*pagerstate.Thread, error) {
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	store := nflog.NewStore(nil)
@@ -151,13 +152,13 @@ func (e Expanded) Send(ctx context.Context, allowPrivate bool) (*pagerstate.Thre
 		store.SetStr(slackChannel, thread.Channel)
 		store.SetStr(slackTimestamp, thread.Timestamp)
 	}
-	f := &firewall{ctx: ctx, allowPrivate: allowPrivate}
+	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take}
 	settings, err := throughTunnel(e.message.Integration.Settings, f)
 	if err == nil {
 		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, f.dial)
 	}
 	if err != nil {
-		return nil, e.explain(ctx, err, f.lastFailure())
+		return nil, e.explain(ctx, err, f)
 	}
 	channel, _ := store.GetStr(slackChannel)
 	timestamp, _ := store.GetStr(slackTimestamp)
@@ -222,8 +223,9 @@ func build(settings config.Receiver, externalURL string, e expansion, dial httpc
 	if err != nil {
 		return nil, err
 	}
+	// HTTP/2 can make megabytes of headers of a few bytes.
 	built, err := integrations.BuildReceiverIntegrations(settings, templates, slog.New(slog.DiscardHandler),
-		httpconfig.WithDialContextFunc(dial), httpconfig.WithKeepAlivesDisabled())
+		httpconfig.WithDialContextFunc(dial), httpconfig.WithKeepAlivesDisabled(), httpconfig.WithHTTP2Disabled())
 	if err != nil {
 		return nil, err
 	}
@@ -232,7 +234,9 @@ func build(settings config.Receiver, externalURL string, e expansion, dial httpc
 
 var (
 	// badStatus finds the status in an integration's error. What follows is the answer's body, which may echo the request.
-	badStatus = regexp.MustCompile(`(?:status code|cannot fetch token):? (\d{3})`)
+	badStatus = regexp.MustCompile(`(?:status code|cannot fetch token):? (\d{3})|^telegram: .* \((\d{3})\)$`)
+	// slackCode finds a word of Slack's, such as channel_not_found.
+	slackCode = regexp.MustCompile(`from Slack: [a-z_]{1,40}$`)
 	// refusedMail does the same for SMTP.
 	refusedMail = regexp.MustCompile(`^[\w *.:]+: \d{3}\b`)
 )
@@ -243,12 +247,13 @@ type refusal struct{ error }
 func (refusal) Is(target error) bool { return target == plan.ErrRefused }
 
 // explain words a failure for the tenant.
-func (e Expanded) explain(ctx context.Context, err, connection error) error {
+func (e Expanded) explain(ctx context.Context, err error, f *firewall) error {
+	connection := f.lastFailure()
 	status := badStatus.FindStringSubmatch(err.Error())
 	mail := refusedMail.FindString(err.Error())
 	switch {
 	case status != nil:
-		code, _ := strconv.Atoi(status[1]) // It is three digits.
+		code, _ := strconv.Atoi(status[1] + status[2]) // It is three digits.
 		err := fmt.Errorf("the receiver answered %d %s", code, http.StatusText(code))
 		if code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
 			return err
@@ -262,6 +267,10 @@ func (e Expanded) explain(ctx context.Context, err, connection error) error {
 		return refusal{errors.New("the receiver hung up")}
 	case connection != nil:
 		return fmt.Errorf("cannot reach the receiver: %w", connection)
+	case slackCode.MatchString(err.Error()):
+		return refusal{errors.New("an error " + e.message.Config.Secrets.Hide(slackCode.FindString(err.Error())))}
+	case f.read.Load() > 0 && e.message.Integration.Kind != "email" && !errors.As(err, new(*url.Error)):
+		return refusal{errors.New("the receiver's answer does not say that it took the notification")}
 	}
 	return refusal{errors.New(e.message.Config.Secrets.Hide(err.Error()))}
 }

@@ -10,9 +10,12 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -57,10 +60,12 @@ func message(t testing.TB, s *Sandbox, integration string) Message {
 	return Message{Notification: p.Notifications[0], Tenant: "t", Config: c, Stored: accepted.Encoded, ExternalURL: "http://tidemark"}
 }
 
+func plenty(int64) bool { return true }
+
 func send(t *testing.T, s *Sandbox, integration string, allowPrivate bool) (Expanded, error) {
 	e, err := s.Expand(t.Context(), message(t, s, integration))
 	require.NoError(t, err)
-	_, err = e.Send(t.Context(), allowPrivate)
+	_, err = e.Send(t.Context(), allowPrivate, plenty)
 	return e, err
 }
 
@@ -186,7 +191,7 @@ func TestAHostileReceiverCostsOneAttemptAndLeaksNothing(t *testing.T) {
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	_, err = e.Send(ctx, true)
+	_, err = e.Send(ctx, true, plenty)
 	require.ErrorContains(t, err, "did not answer")
 	require.NotErrorIs(t, err, plan.ErrRefused)
 }
@@ -219,7 +224,7 @@ func TestATemplateThatRunsAwayStillPages(t *testing.T) {
 	e, err := s.Expand(t.Context(), m)
 	require.NoError(t, err)
 	require.Contains(t, e.TemplateError(), "take over")
-	_, err = e.Send(t.Context(), true)
+	_, err = e.Send(t.Context(), true, plenty)
 	require.NoError(t, err)
 	require.Regexp(t, `"kept":"a \* b","text":"FIRING Down`, <-requests)
 
@@ -236,5 +241,86 @@ func BenchmarkExpand(b *testing.B) {
 	for b.Loop() {
 		_, err := s.Expand(b.Context(), m)
 		require.NoError(b, err)
+	}
+}
+
+// everyIntegration has one of each kind that makes HTTP requests to an address of the tenant's choice.
+var everyIntegration = []string{
+	`webhook_configs: [{url: "URL", http_config: {http_headers: {X-A: {values: [b]}}}}]`,
+	`pagerduty_configs: [{url: "URL", routing_key: k, details: {a: b}}]`,
+	`opsgenie_configs: [{api_url: "URL", api_key: k, details: {a: b}, update_alerts: true}]`,
+	`slack_configs: [{api_url: "URL"}]`,
+	`wechat_configs: [{api_url: "URL", api_secret: k, corp_id: c}]`,
+	`victorops_configs: [{api_url: "URL", api_key: k, routing_key: r, custom_fields: {a: b}}]`,
+	`telegram_configs: [{api_url: "URL", bot_token: k, chat_id: 1}]`,
+	`discord_configs: [{webhook_url: "URL"}]`,
+	`webex_configs: [{api_url: "URL", room_id: r, http_config: {authorization: {credentials: k}}}]`,
+	`msteams_configs: [{webhook_url: "URL"}]`,
+	`msteamsv2_configs: [{webhook_url: "URL"}]`,
+	`jira_configs: [{api_url: "URL", project: p, issue_type: t, labels: [a], fields: {a: {b: c}}}]`,
+	`incidentio_configs: [{url: "URL", alert_source_token: k, metadata: {a: b}}]`,
+	`rocketchat_configs: [{api_url: "URL", token: k, token_id: i}]`,
+	`mattermost_configs: [{webhook_url: "URL"}]`,
+}
+
+// Each is sent twice at once, because the attempts of an integration share its settings and must not change them.
+func TestNoErrorRepeatsAnAnswer(t *testing.T) {
+	s := newSandbox(t)
+	for _, answer := range []string{`Echo`, `{"ok": false, "error": "Echo", "errmsg": "Echo", "description": "Echo", "errcode": 1, "access_token": "a"}`} {
+		for _, status := range []int{http.StatusOK, http.StatusBadRequest} {
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.WriteHeader(status)
+				_, _ = io.WriteString(w, answer)
+			}))
+			for _, integration := range everyIntegration {
+				e, err := s.Expand(t.Context(), message(t, s, strings.ReplaceAll(integration, "URL", server.URL)))
+				require.NoError(t, err)
+				var attempts sync.WaitGroup
+				for range 2 {
+					attempts.Go(func() {
+						_, err := e.Send(t.Context(), true, plenty)
+						assert.NotContains(t, fmt.Sprint(err), "Echo", integration)
+					})
+				}
+				attempts.Wait()
+			}
+			server.Close()
+		}
+	}
+}
+
+func TestAnAnswerIsChargedAsItIsRead(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		for i := range 20_000 {
+			w.Header().Set(fmt.Sprint(i), "")
+		}
+	}))
+	defer server.Close()
+	s := newSandbox(t)
+	e, err := s.Expand(t.Context(), message(t, s, `webhook_configs: [{url: "`+server.URL+`"}]`))
+	require.NoError(t, err)
+	var taken atomic.Int64
+	_, err = e.Send(t.Context(), true, func(bytes int64) bool { return taken.Add(bytes) < 1<<20 })
+	require.ErrorIs(t, err, errTooLong)
+}
+
+// Jira's integration reads its fields only after it has searched for an issue.
+func TestJirasFieldsAreReadInTheSandboxFirst(t *testing.T) {
+	const aliases = `{{ if eq .CommonLabels.alertname "Down" }}[&a {{ printf "%0900000d" 1 }}x {{ range 9000 }},*a{{ end }}]{{ end }}`
+	s := newSandbox(t)
+	e, err := s.Expand(t.Context(), message(t, s, `jira_configs: [{api_url: "http://a", project: p, issue_type: t, fields: {a: '`+aliases+`'}}]`))
+	require.NoError(t, err)
+	require.Contains(t, e.TemplateError(), "take over")
+}
+
+func TestSettingsThatAreCostlyWithoutATemplateAreRefused(t *testing.T) {
+	list := "'[" + strings.Repeat("a,", 20_000) + "]'"
+	for _, integration := range []string{
+		`webhook_configs: [{url: "http://a", payload: {a: ` + list + `}}]`,
+		`pagerduty_configs: [{routing_key: "{{ .Status }}", details: {a: ` + list + `}}]`,
+		`jira_configs: [{api_url: "http://a", project: p, issue_type: t, fields: {a: ` + list + `}}]`,
+	} {
+		_, err := newSandbox(t).Accept(t.Context(), "t", document(t, integration), nil)
+		require.ErrorContains(t, err, "shorten its settings")
 	}
 }

@@ -14,10 +14,18 @@ const (
 	MaxSilenceBytes = 4 << 20
 	// overhead stands for the struct and the map entry that hold a message.
 	overhead = 250
+	// MatcherBytes is the same for a matcher.
+	MatcherBytes = 112
 )
 
 // Size estimates the memory of an alert, a silence or a record.
 func Size(m proto.Message) int64 { return overhead + int64(proto.Size(m)) }
+
+// Memory is Size, with the overhead of a silence's matchers. Size itself cannot change, since Apply goes by it.
+func Memory(m proto.Message) int64 {
+	s, _ := m.(*Silence)
+	return Size(m) + MatcherBytes*int64(len(s.GetMatchers()))
+}
 
 // A table is a map that knows the size of its values.
 type table[K cmp.Ordered, V proto.Message] struct {
@@ -31,12 +39,12 @@ func (t *table[K, V]) put(key K, value V) {
 		t.byKey = map[K]V{}
 	}
 	t.byKey[key] = value
-	t.bytes += Size(value)
+	t.bytes += Memory(value)
 }
 
 func (t *table[K, V]) delete(key K) {
 	if old, ok := t.byKey[key]; ok {
-		t.bytes -= Size(old)
+		t.bytes -= Memory(old)
 		delete(t.byKey, key)
 	}
 }

@@ -1,0 +1,38 @@
+# Pages that are held up, and a second reading of the pager
+
+## One alert that is never taken
+
+**An outside Alertmanager.** A 5xx or a closed connection says nothing of its cause, so one alert that a proxy always hangs up on looked like an outage, and its tenant's later pages waited for good.
+
+- **Halving at every failure, with the usual backoff,** adds no requests. But the realistic case is one rule with 300 such alerts, and an alert beside them would wait 25 minutes at 5 s a try. It also can't know when to leave out annotations.
+- **Chosen: a control.** After each such failure the dispatcher posts an empty list. If that is taken four times in a row, the failures count as refusals, and [the code for those](taking-stock.md#bugs-that-the-reading-found) does the rest.
+  In the test, an alert beside 300 bad ones arrives within 3 s. An outage costs two requests a try where it cost one. An Alertmanager that fails half of all requests at random gets an alert without its annotations once in 256 times, and has them a minute later.
+
+**A pager's receiver** has no harmless request, since whatever it takes pages someone. So the control is itself a page: one alert that stands in for the group. If that is refused too, the fault is not in the alerts, and the attempt ends after three requests.
+We rejected sending parts across attempts, which needs state in the log and 30 s for each step. We also rejected the stand-in alone, which tells a person enough but a webhook nothing.
+
+## What a second reader found
+
+Nobody but their author had read `pager/receiver`, `pager/amconfig`, `pager/match` and `api/conntrack`. Each row was reproduced, and has a test that failed first.
+
+| What a tenant or a stranger could do | Measured | What changed |
+|---|---|---|
+| Send an unread body in TLS records of one byte, without a token | 12 connections held a heartbeat for 6.5 s on two processors; now 0.1 s | A round waits for no connection that has read 48 KiB in it |
+| Put YAML aliases in Jira's `fields`, which are read only after a first request, and so were never rehearsed | 180 MB of JSON from 200 aliases, in the node | The child rehearses them as a webhook's payload |
+| Give a webhook a long list as a payload, without any template | 54 MB for an attempt that was charged 67 kB | Each integration is rehearsed when it is posted, and may take 1 MiB |
+| Have a receiver answer with 250 kB of short headers | 3.9 MB held for an attempt that was charged 125 kB | An answer is charged as it is read, and HTTP/2 is off |
+| Group by a label of 60 kB on 250 routes | 525 MB for 8 alerts, in each plan and each listing | A group keeps no copy of its labels |
+| Make silences of thousands of plain matchers | 112 bytes each, counted as about 6 | They count for their memory |
+| Give OAuth2 an RSA key of 45,000 bits | 28 s of one processor for each attempt, past its timeout | Keys have 4,096 bits at most |
+| Use long lists of plain matchers, of `equal`, or of one time interval | No pause in all of a list, with each item searching all of an alert's labels | Each item can pause, and an interval counts once |
+| Change the template file that a URL's host comes from, and keep `<secret>` | The password went to the new host | That is refused |
+| Read an answer in `tidemark pager`, from Slack, Telegram, WeChat or Rocket.Chat | | Only a status, or one of Slack's error words, is shown |
+
+An honest tenant could meet one: the YAML encoder added a line break to folded text with an indented line, at each `pager apply`.
+We found no way to a private address or a file, and no integration that changes the settings which its attempts share.
+
+## A record's list
+
+Each record lists the alerts that its integration has been told of, so 256 integrations took seven times the memory of the alerts. Refusing alerts by the configuration's reach would not do, since a tenant can change that after they are in.
+So the plan bounds it: all alerts together reach 4,096 integrations and 32 for each, and the newest leave out their last routes. Every alert still pages, and the bound does not depend on neighbours.
+For 1,000 alerts and 256 integrations, the lists fell from 2,048 kB to 289, beside 320 kB of alerts. A record's own error texts can still make it four times the 400 bytes that are set aside for it.
