@@ -338,7 +338,7 @@ func (r replica) ProposeWatermark(entry []byte, done func(any, error)) {
 	r.waiting = append(r.waiting, commit)
 }
 
-// A shard is a partition's series. They have no IDs, so none is ever a witness.
+// A shard is a partition's series. They have no IDs, so none ever prolongs a backlog.
 type shard []*stored
 
 func (sh shard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, false }

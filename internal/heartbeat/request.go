@@ -114,12 +114,12 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	s, f := r.sender, r.active
 	var first, last []watermark.Stream
-	var witness model.SeriesID
+	var backlogSeries model.SeriesID
 	hasher := model.NewHasher(s.cfg.Seed, f.terms.Tenant)
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		stream, labels := streamOf(batch, newest-lateness, newest)
 		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}
-		witness = hasher.ID(labels)
+		backlogSeries = hasher.ID(labels)
 		first = last
 		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
@@ -140,7 +140,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.oldest = oldest
 	f.newest = newest
 	f.first, f.last = first, last
-	f.witness = witness
+	f.backlogSeries = backlogSeries
 	s.time.vote(newest, s.mono())
 }
 

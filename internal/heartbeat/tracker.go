@@ -58,8 +58,8 @@ type activeRequest struct {
 	newSeries watermark.Patterns
 	// first and last are the streams of its oldest and newest points, if it came late.
 	first, last []watermark.Stream
-	// witness is one of the series of last.
-	witness model.SeriesID
+	// backlogSeries is one of the series of last.
+	backlogSeries model.SeriesID
 }
 
 // A pendingHold is a hold on its way to a tenant's partitions.
@@ -116,7 +116,7 @@ func (s spans) add(f *activeRequest, h watermark.Hold, now int64) {
 	}
 	if h.From < p.From {
 		p.From, p.Sender = h.From, clip(f.sender)
-		p.Witness = h.Witness
+		p.BacklogSeries = h.BacklogSeries
 		p.Longest = h.Longest
 	}
 	p.Identity = p.Identity.Common(f.identity)
@@ -166,7 +166,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 	hold := func(t int64, streams []watermark.Stream) {
 		h := watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: now + min(times*(now-t), longest)}
 		if t == f.newest && now-t >= f.terms.Lateness {
-			h.Witness = f.witness
+			h.BacklogSeries = f.backlogSeries
 			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
 		}
 		if t <= h.Until-f.terms.Lateness && h.Until > now {

@@ -10,14 +10,14 @@
 // time to retry. There are two sources of them:
 //
 //   - An intake reports a request that was refused or abandoned, has no answer yet, or was accepted late. The report
-//     is a Hold, and what the State keeps of it is a trouble (trouble.go).
+//     is a Hold, and what the State keeps of it is a trouble (trouble.go, retry.go).
 //   - An intake falls silent or restarts, and so may have turned senders away without a record. That is a loss
 //     (loss.go). It freezes every tenant for a retry horizon, and for longer while senders that know no other
 //     intake stay silent (rollcall.go).
 //
 // The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that
-// series lacks a point within one. No gaps are stored: a reader takes the tenant's Outlook, and compares it with
-// the series' timestamps (outlook.go). A trouble also says what is known of its sender, so that a host which
+// series lacks a point within one. No gaps are stored: a reader takes the tenant's Outlook (outlook.go), and compares
+// it with the series' timestamps (series.go). A trouble also says what is known of its sender, so that a host which
 // dies while another's sender is stuck does not wait for it (identity.go).
 //
 // Invariants:
@@ -29,5 +29,6 @@
 //   - Whatever keeps the watermark back expires by the partition's clock, is
 //     named by Explain, and ends when an operator releases the tenant.
 //
-// docs/formats/watermark.md describes the bytes.
+// docs/watermark.md has every case in a table, and docs/formats/watermark.md describes the bytes. Outlooks may be worked
+// out differently in a new release, but all that Apply does is a format: replicas of two releases must agree on it.
 package watermark

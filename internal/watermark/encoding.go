@@ -140,18 +140,18 @@ func retryFromProto(m *watermarkpb.Retry) Retry {
 	return Retry{Upload: uploadFromProto(m.Upload), Identity: unpackIdentity(m.Identity)}
 }
 
-func (w witness) toProto() *watermarkpb.Witness {
-	if w.longest == 0 {
+func (b backlog) toProto() *watermarkpb.Backlog {
+	if b.longest == 0 {
 		return nil
 	}
-	return &watermarkpb.Witness{IdHigh: w.id.Hi, IdLow: w.id.Lo, Longest: w.longest, Placed: w.placed}
+	return &watermarkpb.Backlog{SeriesHigh: b.series.Hi, SeriesLow: b.series.Lo, Longest: b.longest, Since: b.since}
 }
 
-func witnessFromProto(m *watermarkpb.Witness) witness {
+func backlogFromProto(m *watermarkpb.Backlog) backlog {
 	if m.GetLongest() == 0 {
-		return witness{}
+		return backlog{}
 	}
-	return witness{id: model.SeriesID{Hi: m.IdHigh, Lo: m.IdLow}, longest: m.Longest, placed: m.Placed}
+	return backlog{series: model.SeriesID{Hi: m.SeriesHigh, Lo: m.SeriesLow}, longest: m.Longest, since: m.Since}
 }
 
 func (ps Patterns) toProto() [][]byte {

@@ -68,6 +68,9 @@ const (
 	Failed               // a request will be sent again for a reason of its own: its sender went away, or it had series beyond a limit
 )
 
+// isFailure reports whether the sender has been left to try again.
+func (k Kind) isFailure() bool { return k == Refused || k == Failed }
+
 // A Hold asks a partition to keep one tenant's watermark back until its clock reaches Until.
 type Hold struct {
 	Terms
@@ -84,10 +87,10 @@ type Hold struct {
 	NewSeries Patterns
 	// Streams are all those that the points belong to, or none if that is not known.
 	Streams []Stream
-	// Witness is one series of a backlog. If Longest is set, the hold lasts beyond Until for as
+	// BacklogSeries is one series of a backlog. If Longest is set, the hold lasts beyond Until for as
 	// long as that series is not written again, but not beyond Longest.
-	Witness model.SeriesID
-	Longest int64
+	BacklogSeries model.SeriesID
+	Longest       int64
 	// Seen is when the intake saw the cause. A release voids what was seen before it.
 	Seen, Until int64
 	// An empty Detail leaves the last one standing.

@@ -76,7 +76,7 @@ func (t *trouble) limit() string {
 	if len(t.newSeries) == 0 {
 		return ""
 	}
-	return t.reason
+	return t.origin.reason
 }
 
 // Explain returns what keeps the tenant's watermark behind, the strictest cause first.
@@ -89,7 +89,7 @@ func (s *State) ExplainFor(t Terms) []Cause {
 	free := s.Clock() - t.Lateness
 	var causes []Cause
 	for _, p := range strictestOfEachKind(s.troubles[t.Tenant], t) {
-		if mark := p.from.watermark(t); p.kind == Refused || p.kind == Failed || mark < free-noticeable {
+		if mark := p.from.watermark(t); p.kind.isFailure() || mark < free-noticeable {
 			if p.limit() != "" {
 				// The oldest refusal says how far back the watermark is held, but the latest says who is still trying.
 				p, _ = latestRefusedBy(s.troubles[t.Tenant], p.limit())
@@ -121,31 +121,32 @@ func strictestOfEachKind(troubles []*trouble, t Terms) []*trouble {
 }
 
 func (s *State) explainTrouble(p *trouble, mark int64) Cause {
-	intake := describe(p.intake, "")
-	if i, ok := s.find(p.intake); ok {
-		intake = describe(p.intake, s.intakes[i].Name)
+	o := &p.origin
+	intake := describe(o.intake, "")
+	if i, ok := s.find(o.intake); ok {
+		intake = describe(o.intake, s.intakes[i].Name)
 	}
-	c := Cause{Since: p.since, Sender: p.sender, Intake: p.intake, Ceiling: mark, Limit: p.limit(), NewSeries: p.newSeries}
+	c := Cause{Since: o.since, Sender: o.sender, Intake: o.intake, Ceiling: mark, Limit: p.limit(), NewSeries: p.newSeries}
 	switch p.kind {
 	case Refused, Failed:
-		why := p.reason
-		if p.detail != "" {
-			why += ": " + p.detail
+		why := o.reason
+		if o.detail != "" {
+			why += ": " + o.detail
 		}
 		c.Reason = ReasonRefused
-		c.Refusal = p.reason
-		c.Detail = fmt.Sprintf("%s refused sender %s (%s); its retry is awaited for %s more", intake, p.sender, why, span(p.until-s.Clock()))
+		c.Refusal = o.reason
+		c.Detail = fmt.Sprintf("%s refused sender %s (%s); its retry is awaited for %s more", intake, o.sender, why, span(p.until-s.Clock()))
 	case InFlight:
 		c.Reason = ReasonInFlight
-		c.Detail = fmt.Sprintf("%s has not yet acknowledged a request of sender %s", intake, p.sender)
+		c.Detail = fmt.Sprintf("%s has not yet acknowledged a request of sender %s", intake, o.sender)
 	case Backlog:
 		c.Reason = ReasonBacklog
-		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", p.sender, span(s.Clock()-mark), intake)
+		c.Detail = fmt.Sprintf("sender %s is sending points about %s old to %s: it has a backlog, or a slow clock", o.sender, span(s.Clock()-mark), intake)
 	}
 	return c
 }
 
-// explainLosses gives a loss that holds only because a later one struck its retries the reason of the latest.
+// explainLosses gives a loss that holds only because a later one extends it the reason of the latest.
 func (s *State) explainLosses(t Terms) (causes []Cause) {
 	for l := range s.lossesHolding(t) {
 		c := l.explain(t, s.Clock())
@@ -171,7 +172,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 	if l.kind == unreachable {
 		c.Reason = ReasonLoadBalancer
 	}
-	if l.kind == silent && l.frozen > l.at && l.back == 0 {
+	if l.kind == silent && l.freezeFrom > l.at && l.returned == 0 {
 		what += " with others, and may be serving beyond a split"
 	}
 	end := l.freezeEnd(t)

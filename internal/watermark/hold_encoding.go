@@ -52,7 +52,7 @@ func appendPoints(b []byte, h *Hold) []byte {
 	b = binary.AppendUvarint(h.Identity.append(b), h.Upload.Key)
 	b = codec.AppendVarints(binary.AppendUvarint(b, h.Upload.Prefix), h.Upload.Length, h.To-h.From, h.Longest)
 	if h.Longest != 0 {
-		b = model.AppendID(b, h.Witness)
+		b = model.AppendID(b, h.BacklogSeries)
 	}
 	b = codec.AppendList(b, h.Streams, func(b []byte, s Stream) []byte {
 		return binary.AppendVarint(binary.LittleEndian.AppendUint32(b, s.ID), s.Age)
@@ -105,7 +105,7 @@ func (d *decoder) points(r *codec.Reader, h *Hold) {
 	h.To = h.From + r.Varint()
 	h.Longest = r.Varint()
 	if h.Longest != 0 {
-		h.Witness = model.ReadID(r)
+		h.BacklogSeries = model.ReadID(r)
 	}
 	h.Streams = codec.ReadList(r, func(r *codec.Reader) Stream { return Stream{ID: r.Uint32(), Age: r.Varint()} })
 	h.NewSeries = codec.ReadList(r, func(r *codec.Reader) model.Labels { return d.pattern(r.Bytes()) })

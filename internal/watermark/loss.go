@@ -7,12 +7,14 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
+// This file records losses, and says how long each holds. It follows the tables under "Losses" in docs/watermark.md.
+
 const (
 	maxLosses = 1024
 	// longestChain bounds how long outages in a row can keep the ceiling of the first.
 	longestChain = 10 * minute
-	// longestRelapse does the same for the losses of one node, for senders that know no other.
-	longestRelapse = 2 * maxRollCall
+	// longestRecurrence does the same for the losses of one node, for senders that know no other.
+	longestRecurrence = 2 * maxRollCall
 	// lastRefusal is how long after its loss an intake that is cut off may still have a request waiting.
 	lastRefusal = 14 * second
 	// A retry horizon of ampleHorizon has that much to spare over the backoff of any common sender.
@@ -46,14 +48,14 @@ type loss struct {
 	kind    lossKind
 	// total says that no intake was left, or that the partition stood still, so that nobody
 	// who was waiting out an earlier loss could have got through since.
-	total bool
-	clock int64              // the partition's, when it happened
-	held  map[string]ceiling // what it inherits from tenants' troubles, which may expire before it does
+	total     bool
+	clock     int64              // the partition's, when it happened
+	inherited map[string]ceiling // from tenants' troubles, which may expire before it does
 
-	at     int64 // when it was recorded
-	frozen int64 // when its freeze runs from: that, or the last sign of a split
-	back   int64 // when the intake returned, or zero
-	last   int64 // the latest time from which any tenant's retry horizon runs
+	at         int64 // when it was recorded
+	freezeFrom int64 // when its freeze runs from: that, or the last sign of a split
+	returned   int64 // when the intake came back, or zero
+	last       int64 // the latest time from which any tenant's retry horizon runs
 
 	rollCall
 }
@@ -63,10 +65,11 @@ func (l *loss) concerns(in *Intake) bool {
 	return l.intake == in.ID || l.address == in.address()
 }
 
+// ceiling is how far a tenant's watermark may go while the loss holds.
 func (l *loss) ceiling(tenant string) ceiling {
 	c := clockCeiling(l.clock)
-	if held, ok := l.held[tenant]; ok {
-		return c.lower(held)
+	if inherited, ok := l.inherited[tenant]; ok {
+		return c.lower(inherited)
 	}
 	return c
 }
@@ -81,12 +84,13 @@ func (l *loss) freezeEnd(t Terms) int64 {
 	switch {
 	case t.Horizon == 0:
 		return l.at
-	case l.kind == silent && l.back == 0:
-		return l.frozen + max(t.Horizon, min(t.Horizon+lastRefusal, ampleHorizon))
+	case l.kind == silent && l.returned == 0:
+		return l.freezeFrom + max(t.Horizon, min(t.Horizon+lastRefusal, ampleHorizon))
 	}
-	return l.frozen + t.Horizon
+	return l.freezeFrom + t.Horizon
 }
 
+// holds reports whether the loss keeps a tenant back at a time, by its freeze or by its roll call.
 func (l *loss) holds(t Terms, clock int64) bool {
 	if !l.hasOpenRolls() && clock >= l.last+t.Horizon+lastRefusal {
 		return false
@@ -98,31 +102,13 @@ func (l *loss) holds(t Terms, clock int64) bool {
 // retriedBy returns when the senders that have been failing since a time will have tried again.
 // A sender's backoff grows with the time for which it has been failing, so the wait is in proportion.
 func (l *loss) retriedBy(since int64) int64 {
-	return since + max(firstRetries, (l.back-since)*5/2)
+	return since + max(firstRetries, (l.returned-since)*5/2)
 }
 
-// outlook returns what the loss alone makes of a tenant's outlook.
-func (l *loss) outlook(t Terms, clock int64, struck bool) Outlook {
-	mark := l.ceiling(t.Tenant).watermark(t)
-	end := l.frozen
-	if r := l.rolls[t.Tenant]; r != nil {
-		end = max(end, min(r.horizonFrom, clock))
-	}
-	end += loadBalancerDelay
-	if l.back != 0 {
-		end = l.back + second // Whatever it turns away from then on, it reports.
-	}
-	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{{Span: Span{From: mark + 1, To: end}}}}
-	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
-	inherits := mark < l.clock-t.Lateness
-	if l.back != 0 && !l.total && !struck && !inherits && clock >= l.retriedBy(l.clock) {
-		o.Unseen = o.Limit
-	}
-	return o
-}
-
-// lossesHolding yields the losses that keep a tenant back, newest first, and whether a later one has struck their retries.
-// A loss whose retries were struck holds for as long as the later one does.
+// lossesHolding yields the losses that keep a tenant back, newest first, and whether a later one extends each.
+//
+// A later loss may have failed the very retries that an earlier one was waiting for.
+// Time then stands still for the earlier one, from the later one's start and for as long as that holds.
 func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 	return func(yield func(*loss, bool) bool) {
 		clock := s.Clock()
@@ -130,17 +116,17 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 		var holding []*loss
 		for _, l := range slices.Backward(s.losses) {
 			asOf := clock
-			struck := false
+			extended := false
 			for _, later := range holding {
-				if clock < later.strikesUntil(l, t) {
+				if clock < later.extendsUntil(l, t) {
 					asOf = min(asOf, later.clock)
-					struck = true
+					extended = true
 				}
 			}
 			if l.at <= released || !l.holds(t, asOf) {
 				continue
 			}
-			if !yield(l, struck) {
+			if !yield(l, extended) {
 				return
 			}
 			holding = append(holding, l)
@@ -148,14 +134,14 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 	}
 }
 
-// strikesUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
-func (l *loss) strikesUntil(earlier *loss, t Terms) int64 {
+// extendsUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
+func (l *loss) extendsUntil(earlier *loss, t Terms) int64 {
 	r := l.rolls[t.Tenant]
 	sameSenders := l.address == earlier.address && r != nil && r.sticky
 	afterOutage := (earlier.total || earlier.kind == unreachable) && l.kind != saidGoodbye
 	switch {
 	case sameSenders && l.kind != restarted: // It is away again, and they know no other.
-		return earlier.at + longestRelapse + t.Horizon
+		return earlier.at + longestRecurrence + t.Horizon
 	case l.total: // Nobody could get through.
 		return l.at + longestChain
 	case sameSenders, afterOutage: // Many were backing off, but each is unlikely to meet a new loss at every try.
@@ -185,15 +171,15 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	l.address = in.address()
 	l.since = l.clock - Recent
 	// Senders that are still backing off from the node's last loss have written nothing since.
-	relapse := false
+	lostAgain := false
 	for _, earlier := range s.losses {
-		if earlier != l && earlier.address == l.address && max(earlier.last, earlier.back) > s.now-reachBack {
-			l.since = min(l.since, max(earlier.since, l.clock-longestRelapse))
-			relapse = true
+		if earlier != l && earlier.address == l.address && max(earlier.last, earlier.returned) > s.now-reachBack {
+			l.since = min(l.since, max(earlier.since, l.clock-longestRecurrence))
+			lostAgain = true
 		}
 	}
 	// After a single restart, the freeze lasts as long as a roll call would.
-	if how != restarted || relapse {
+	if how != restarted || lostAgain {
 		s.openRollCall(l, shard)
 	}
 	if replaced {
@@ -204,7 +190,7 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 // recordReturn notes, in every loss of an intake's node, that the node takes writes again.
 func (s *State) recordReturn(in *Intake, shard Shard) {
 	for _, l := range s.losses {
-		if l.back == 0 && l.concerns(in) {
+		if l.returned == 0 && l.concerns(in) {
 			s.markReturned(l, shard)
 		}
 	}
@@ -214,8 +200,8 @@ func (s *State) recordReturn(in *Intake, shard Shard) {
 // senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone.
 func (s *State) prolongFreezes() {
 	for _, l := range s.losses {
-		if l.kind == silent && l.back == 0 && s.Clock() < l.frozen+lastRefusal && s.now < l.at+maxRollCall {
-			l.frozen = s.now
+		if l.kind == silent && l.returned == 0 && s.Clock() < l.freezeFrom+lastRefusal && s.now < l.at+maxRollCall {
+			l.freezeFrom = s.now
 			l.last = max(l.last, s.now)
 		}
 	}
@@ -224,8 +210,8 @@ func (s *State) prolongFreezes() {
 // recordUnreachable starts a freeze, or prolongs the one that the same outage has started.
 func (s *State) recordUnreachable() {
 	for _, l := range slices.Backward(s.losses) {
-		if l.kind == unreachable && s.Clock() < l.frozen+lastRefusal {
-			l.frozen = s.now
+		if l.kind == unreachable && s.Clock() < l.freezeFrom+lastRefusal {
+			l.freezeFrom = s.now
 			l.last = s.now
 			return
 		}
@@ -240,8 +226,8 @@ func (s *State) isReplaced(in *Intake) bool {
 	})
 }
 
-func (s *State) refused(tenant string) bool {
-	return slices.ContainsFunc(s.troubles[tenant], func(t *trouble) bool { return t.kind == Refused || t.kind == Failed })
+func (s *State) isBeingRefused(tenant string) bool {
+	return slices.ContainsFunc(s.troubles[tenant], func(t *trouble) bool { return t.kind.isFailure() })
 }
 
 // recordOutage starts a freeze when service resumes, however cleanly it ended.
@@ -257,7 +243,7 @@ func (s *State) recordOutage() {
 func (s *State) recordLoss(how lossKind) *loss {
 	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
 	total := !s.anySurvivor() || s.now-s.Clock() > minOutage
-	l := &loss{kind: how, total: total, clock: s.Clock(), held: map[string]ceiling{}, at: s.now, frozen: s.now, last: s.now}
+	l := &loss{kind: how, total: total, clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now}
 	for id, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
@@ -267,7 +253,7 @@ func (s *State) recordLoss(how lossKind) *loss {
 				c = c.lower(t.passedOn(l.clock))
 			}
 		}
-		l.held[id] = c
+		l.inherited[id] = c
 	}
 	if len(s.losses) == maxLosses {
 		s.losses = slices.Delete(s.losses, 0, 1)

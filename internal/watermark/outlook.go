@@ -4,24 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 )
-
-const (
-	// History is how far before the tenant's watermark a series' timestamps must be read for Outlook.Series.
-	History = 5 * minute
-	// longestInterval is the longest time between two points of a series that counts as running.
-	longestInterval = 2 * minute
-	// leastPoints is how many points it takes to know a series' interval.
-	leastPoints = 4
-)
-
-// SourceLabels are those that name one source of series. A source's new series are taken to arrive with its old ones.
-func SourceLabels() []string { return []string{"instance", "host", "pod"} }
 
 // A Span is the timestamps from From to To, both included.
 type Span struct{ From, To int64 }
@@ -123,178 +110,83 @@ func union(troubles []Trouble) []Trouble {
 	return joined
 }
 
-// Evidence is what a shard knows of one series.
-type Evidence struct {
-	// Times are its timestamps in order, from History before the tenant's watermark.
-	Times []int64
-	// IsStale tells whether the point at an index is a stale marker.
-	IsStale func(int) bool
-	// At is when it was last written, and Lag the age then of the oldest point that it had been given lately.
-	At, Lag int64
-	// Target is the hash of its target, and Sender what its writes have had in common.
-	Target uint16
-	Sender model.SenderTag
-	// Recorded says that it was written by a rule, and not through an intake.
-	Recorded bool
+// Outlook returns the tenant's outlook in this partition, which is zero before the first heartbeat.
+// It is the strictest of what each trouble and loss asks: see "What a reader awaits" in docs/watermark.md.
+func (s *State) Outlook(t Terms) Outlook {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	limit := s.Clock() - t.Lateness
+	if limit <= 0 {
+		return Outlook{}
+	}
+	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
+	for _, trouble := range s.troubles[t.Tenant] {
+		o = o.Merge(trouble.outlook(t, limit))
+	}
+	for l, extended := range s.lossesHolding(t) {
+		o = o.Merge(l.outlook(t, s.Clock(), extended))
+	}
+	return o
 }
 
-// catchingUp reports whether a series has just been given late points. Its sender may have got further since
-// the outlook was taken, and so beyond the trouble that stood for it. It counts for as long again as it was late.
-func (o *Outlook) catchingUp(e Evidence) bool {
-	clock := o.Limit + o.Lateness
-	return e.Lag-max(clock-e.At, 0) > min(o.Lateness, longestInterval)
-}
+// outlook returns what the trouble alone makes of a tenant's outlook.
+func (t *trouble) outlook(terms Terms, limit int64) Outlook {
+	mark := t.from.watermark(terms)
+	horizonAgo := limit - terms.Horizon
+	awaitsRetry := t.kind == Failed && !t.request.retried
 
-// Series returns the watermark of one series.
-//
-// The watermark stops at the first gap in the timestamps that may yet be filled. If the series was running and
-// the gap begins in a trouble, or if the series is catching up, its sender is expected back, and awaited is true.
-// Any other gap is like a series that has never been seen, and stops the watermark no earlier than Unseen.
-func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
-	if e.Recorded && o.Recorded != 0 {
-		return o.recordedSeries(e)
-	}
-	times := e.Times
-	catchingUp := o.catchingUp(e)
-	// A series that is new, or has been far behind, may have a past that the reader has not allowed for.
-	if catchingUp && (len(times) == 0 || times[0] > o.Tenant || e.Lag >= longestInterval) {
-		return o.Tenant, true
-	}
-	if len(times) == 0 {
-		return o.Unseen, false
-	}
-	watermark = o.Limit
-	// A point may come a quarter of an interval early.
-	spacing := max(shortestInterval(times)*3/4, 1)
-	// A series can have holes only if its own sender has failed. The first points of a new series may come last.
-	unaffected := len(o.Troubles) > 0 && !slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Identity.mayHaveSent(e) })
-	if times[0]-spacing > o.Unseen && !unaffected {
-		watermark = o.Unseen
-	}
-	for _, t := range o.Troubles {
-		if t.Identity.names(e) && !t.NoHoles && times[0]-spacing >= t.From {
-			return o.Tenant, true
-		}
-	}
-
-	var longest int64
-	for i, t := range times {
-		if i > 0 {
-			longest = max(longest, t-times[i-1])
-		}
-		stale := e.IsStale(i)
-		gap := Span{From: t + spacing, To: math.MaxInt64}
-		if i+1 < len(times) {
-			gap.To = times[i+1] - spacing
-		}
-		if stale {
-			// A series that has never been seen, of any sender, may have taken this one's place until its next point.
-			gap.From = t
-			if i+1 < len(times) {
-				gap.To = times[i+1] - 1
-			}
-		}
-		if gap.From > gap.To || gap.To <= o.Tenant {
-			continue
-		}
-		if gap.From > watermark {
-			break
-		}
-		dueBy := t + longestInterval
-		if i+1 >= leastPoints {
-			dueBy = min(dueBy, t+longest*5/4)
-		}
-		if !stale {
-			if catchingUp {
-				return max(gap.From-1, o.Tenant), true
-			}
-			// The part of the gap that lies before the trouble is like any other gap.
-			if from := o.awaitedFrom(e, t, dueBy, gap, spacing == 1); from != never {
-				return max(gap.From-1, o.Tenant, min(from-1, o.Unseen)), true
-			}
-		}
-		if gap.To > o.Unseen && (stale || !unaffected || gap.To == math.MaxInt64) {
-			watermark = min(watermark, max(gap.From-1, o.Unseen))
-		}
-	}
-	return watermark, false
-}
-
-// recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
-// But while it is stale, one that has never been seen may have taken its place, and may be written much later.
-func (o *Outlook) recordedSeries(e Evidence) (watermark int64, awaited bool) {
-	if len(e.Times) == 0 {
-		return o.Recorded, false
-	}
-	last := len(e.Times) - 1
-	for i, t := range e.Times {
-		if e.IsStale(i) && (i == last || e.Times[i+1] > o.Recorded) {
-			return min(max(o.Recorded, t-1), o.Limit), false
-		}
-	}
-	watermark = max(o.Recorded, e.Times[last]+max(shortestInterval(e.Times)*3/4, 1)-1)
-	return min(watermark, o.Limit), watermark < o.Limit
-}
-
-// awaitedFrom returns the start of the first trouble that explains the gap after a point,
-// whose successor was due by the given time. It returns never if there is none.
-func (o *Outlook) awaitedFrom(e Evidence, point, dueBy int64, gap Span, irregular bool) int64 {
-	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
-	if irregular && gap.To < dueBy && gap.To < o.Limit-o.Horizon {
-		return never
-	}
-	from := int64(never)
-	silent := gap.To == math.MaxInt64
-	for _, t := range o.Troubles {
-		if !t.Identity.mayHaveSent(e) || (t.NoHoles && !silent) {
-			continue
-		}
-		span := t.Span
-		if t.Stuck && silent {
-			span = t.stoppedIn(e, o.Horizon)
-		}
-		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
-		if span.From <= min(dueBy, gap.To) && point <= span.To {
-			from = min(from, span.From)
-		}
-	}
-	return from
-}
-
-// stoppedIn returns when a series of a stuck sender may have stopped. The sender may have been down just before
-// its trouble began. If it carries several targets it may have several queues, which stop only when the first is full.
-func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
+	awaited := Trouble{Span: Span{From: mark + 1, To: t.to}, Identity: t.identity, Stuck: awaitsRetry && mark < horizonAgo}
 	switch {
-	case t.Identity.names(e):
-		return Span{To: math.MaxInt64}
-	case t.Identity.Targets == SeveralTargets && !e.Sender.SelfReported():
-		return Span{From: t.From - horizon, To: t.To + horizon}
+	case len(t.newSeries) > 0: // All the known series of its request were stored.
+		awaited.NoHoles = true
+	case t.kind == Backlog: // Its sender's parallel requests have had a horizon to arrive.
+		awaited.NoHoles = t.to < horizonAgo
+	case t.request.unread && t.request.Prefix == 0: // A sender that gets no further than its headers gets nothing else through either.
+		awaited.NoHoles = awaited.Stuck && t.to < horizonAgo
 	}
-	return Span{From: t.From - horizon, To: t.To}
+
+	o := Outlook{Tenant: mark, Limit: limit, Troubles: []Trouble{awaited}}
+	switch {
+	case t.kind == Refused: // Any sender may be waiting, with series that have never been seen.
+		o.Unseen = mark
+	case t.request.retried, t.to < horizonAgo-reachBack: // The sender's series have all been seen, or it is long overdue.
+		o.Unseen = limit
+	default: // One sender's trouble delays the whole tenant by a horizon at most.
+		o.Unseen = max(mark, horizonAgo)
+	}
+
+	if t.kind == Refused || awaitsRetry {
+		o.Refusal = t.origin.sender + " (" + t.origin.reason + ")"
+	}
+	for _, pattern := range t.newSeries {
+		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
+	}
+	return o
 }
 
-// shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
-// zero if there are too few points to tell, or most are further apart. Then a point could be missing anywhere.
-func shortestInterval(times []int64) int64 {
-	if len(times) < leastPoints {
-		return 0
+// outlook returns what the loss alone makes of a tenant's outlook. extended is as lossesHolding gives it.
+func (l *loss) outlook(t Terms, clock int64, extended bool) Outlook {
+	mark := l.ceiling(t.Tenant).watermark(t)
+	awaited := Trouble{Span: Span{From: mark + 1, To: l.turnedAwayUntil(t, clock)}}
+	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
+	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
+	inherits := mark < l.clock-t.Lateness
+	if l.returned != 0 && !l.total && !extended && !inherits && clock >= l.retriedBy(l.clock) {
+		o.Unseen = o.Limit
 	}
-	shortest := int64(longestInterval)
-	for i := 1; i < len(times); i++ {
-		shortest = min(shortest, times[i]-times[i-1])
+	return o
+}
+
+// turnedAwayUntil returns the last time at which the loss may have failed a sender without a record.
+func (l *loss) turnedAwayUntil(t Terms, clock int64) int64 {
+	if l.returned != 0 {
+		return l.returned + second // Whatever it turns away from then on, it reports.
 	}
-	// A few intervals often agree by chance, so they must agree more closely: three within a twentieth, twenty within a third.
-	tolerance := shortest * int64(min(len(times)-1, 20)) / 60
-	regular := 0
-	for i := 1; i < len(times); i++ {
-		if times[i]-times[i-1] <= shortest+tolerance {
-			regular++
-		}
+	end := l.freezeFrom
+	if r := l.rolls[t.Tenant]; r != nil {
+		end = max(end, min(r.horizonFrom, clock))
 	}
-	if 2*regular < len(times) {
-		return 0
-	}
-	return shortest
+	return end + loadBalancerDelay
 }
 
 // Append appends the outlook, in a few bytes if nothing holds the tenant.
@@ -330,23 +222,5 @@ func ReadOutlook(r *codec.Reader) Outlook {
 		from := o.Limit - r.Varint()
 		return Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r), NoHoles: r.Bool(), Stuck: r.Bool()}
 	})
-	return o
-}
-
-// Outlook returns the tenant's outlook in this partition, which is zero before the first heartbeat.
-func (s *State) Outlook(t Terms) Outlook {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	limit := s.Clock() - t.Lateness
-	if limit <= 0 {
-		return Outlook{}
-	}
-	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
-	for _, trouble := range s.troubles[t.Tenant] {
-		o = o.Merge(trouble.outlook(t, limit))
-	}
-	for l, struck := range s.lossesHolding(t) {
-		o = o.Merge(l.outlook(t, s.Clock(), struck))
-	}
 	return o
 }

@@ -84,8 +84,8 @@ func (s *State) openRollCall(l *loss, shard Shard) {
 		add(tenant, n, false)
 	}
 	ever := countLazily(shard, l.address, 0)
-	for tenant := range l.held {
-		if l.rolls[tenant] == nil && s.refused(tenant) {
+	for tenant := range l.inherited {
+		if l.rolls[tenant] == nil && s.isBeingRefused(tenant) {
 			add(tenant, ever(tenant), true)
 		}
 	}
@@ -110,7 +110,7 @@ func countLazily(shard Shard, address uint32, since int64) func(tenant string) S
 func (s *State) callRolls(l *loss, shard Shard) {
 	recent := shard.CountSeries(l.address, l.since)
 	ever := countLazily(shard, l.address, 0)
-	returned := countLazily(shard, l.address, (l.clock/second+1)*second)
+	writtenSince := countLazily(shard, l.address, (l.clock/second+1)*second)
 	awaited := func(n SeriesCount) int { return n.Sticky }
 	if s.awaitsRoamingSeries(l, recent) {
 		awaited = func(n SeriesCount) int { return n.All }
@@ -127,14 +127,14 @@ func (s *State) callRolls(l *loss, shard Shard) {
 			r.missing = awaited(ever(tenant))
 		}
 		answered := r.missing*10 <= r.series
-		if l.back != 0 {
+		if l.returned != 0 {
 			// Behind a load balancer, series that are still silent have most likely ended.
-			r.missing -= awaited(returned(tenant))
+			r.missing -= awaited(writtenSince(tenant))
 			answered = r.missing <= 0 || l.sawLoadBalancer
 		}
 		// Senders that have met the same node's last loss too have a longer backoff than this stop explains.
-		relapse := r.sticky && l.since < l.clock-Recent
-		if answered && l.kind == saidGoodbye && !relapse {
+		lostAgain := r.sticky && l.since < l.clock-Recent
+		if answered && l.kind == saidGoodbye && !lostAgain {
 			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(s.now-l.at)*3/2)
 		}
 		if answered || s.now >= l.deadline {
@@ -147,7 +147,7 @@ func (s *State) callRolls(l *loss, shard Shard) {
 // awaitsRoamingSeries reports whether even series that change intakes are waited for, given those that have not turned up.
 func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
 	// A clean stop has no freeze, so they are until each has had its turn to send, in case they were turned away.
-	if l.kind == saidGoodbye && l.back == 0 && s.now < l.at+Recent {
+	if l.kind == saidGoodbye && l.returned == 0 && s.now < l.at+Recent {
 		return true
 	}
 	// A second member that is away may be the only other address that their senders know, unless most have found a third.
@@ -158,7 +158,7 @@ func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
 	}
 	return 2*silent > series && slices.ContainsFunc(s.losses, func(other *loss) bool {
 		_, isMember := s.find(other.intake)
-		return isMember && other.address != l.address && other.back == 0 && other.at > l.at-maxRollCall
+		return isMember && other.address != l.address && other.returned == 0 && other.at > l.at-maxRollCall
 	})
 }
 
@@ -176,7 +176,7 @@ func (s *State) markReturned(l *loss, shard Shard) {
 	if l.kind == saidGoodbye && l.hasOpenRolls() {
 		s.callRolls(l, shard)
 	}
-	l.back = s.now
+	l.returned = s.now
 	l.deadline = s.now + rollCallAfterReturn
 	for _, r := range l.rolls {
 		switch {

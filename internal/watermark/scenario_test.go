@@ -32,7 +32,7 @@ const zero = 1_800_000_000 * second
 //	roam I FROM TO      the same, as one of many intakes that they take in turn
 //	refuse I            a refusal goes into I's next heartbeat
 //	late I FROM TO      so does a hold of 10 s on points between two times
-//	lag I AT N          and one on points at a time, with series N as its witness
+//	lag I AT N          and one on points at a time, from the sender of series N
 //	deny I AT           a refusal of a request that was decoded, with points from that time
 //	abandon I LEN [P]   the sender of an unread request of that length goes away, after a prefix P of its body
 //	resend I P TARGET   a request of one target that begins with that prefix is stored
@@ -63,12 +63,12 @@ type scenario struct {
 	intakes       map[rpc.NodeID]*Heartbeat // running
 	idle          map[rpc.NodeID]*Heartbeat
 	lost, removed []rpc.NodeID
-	series        map[int64]origin
+	series        map[int64]lastWrite
 	log           [][]byte
 	out           strings.Builder
 }
 
-type origin struct {
+type lastWrite struct {
 	via   uint32
 	at    int64
 	roams bool
@@ -77,7 +77,7 @@ type origin struct {
 func newScenario(t testing.TB) *scenario {
 	s := &scenario{
 		t: t, state: New(), terms: Terms{"acme", 15 * second, 90 * second}, now: zero - 2*second,
-		intakes: map[rpc.NodeID]*Heartbeat{}, idle: map[rpc.NodeID]*Heartbeat{}, series: map[int64]origin{},
+		intakes: map[rpc.NodeID]*Heartbeat{}, idle: map[rpc.NodeID]*Heartbeat{}, series: map[int64]lastWrite{},
 	}
 	s.playAll("start 1", "start 2", "start 3", "wait 2")
 	return s
@@ -120,7 +120,7 @@ func (s *scenario) play(words []string) {
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
 		for i := n[1]; i <= n[2]; i++ {
-			s.series[i] = origin{s.state.Address(uint32(id)), s.state.Clock(), words[0] == "roam"}
+			s.series[i] = lastWrite{s.state.Address(uint32(id)), s.state.Clock(), words[0] == "roam"}
 		}
 	case "refuse":
 		s.hold(id, Hold{Kind: Refused, Unread: true, Until: s.now + s.terms.Horizon, Reason: "overload"})
@@ -128,7 +128,7 @@ func (s *scenario) play(words []string) {
 		s.hold(id, Hold{Kind: Backlog, From: zero + n[1]*second, To: zero + n[2]*second, Until: s.now + 10*second})
 	case "lag":
 		at := zero + n[1]*second
-		s.hold(id, Hold{Kind: Backlog, From: at, To: at, Until: s.now + 10*second, Witness: model.SeriesID{Lo: uint64(n[2])}, Longest: s.now + 45*second})
+		s.hold(id, Hold{Kind: Backlog, From: at, To: at, Until: s.now + 10*second, BacklogSeries: model.SeriesID{Lo: uint64(n[2])}, Longest: s.now + 45*second})
 	case "deny":
 		s.hold(id, Hold{Kind: Refused, From: zero + n[1]*second, Until: s.now + s.terms.Horizon, Reason: "unavailable"})
 	case "abandon":

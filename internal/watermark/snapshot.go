@@ -85,34 +85,35 @@ func ceilingFromProto(m *watermarkpb.Ceiling) ceiling {
 }
 
 func (t *trouble) toProto(tenant string) *watermarkpb.Trouble {
+	r, o := &t.request, &t.origin
 	return &watermarkpb.Trouble{
-		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Since: t.since, Until: t.until,
-		Identity: t.identity.pack(), Retried: t.retried, GrownTo: t.grownTo,
-		Unread: t.unread, Upload: t.upload.toProto(), NewSeries: t.newSeries.toProto(), Witness: t.witness.toProto(),
-		Intake: uint64(t.intake), Sender: []byte(t.sender), Reason: []byte(t.reason), Detail: []byte(t.detail),
+		Tenant: []byte(tenant), Kind: uint32(t.kind), From: t.from.toProto(), Own: t.own.toProto(), To: t.to, Until: t.until,
+		Identity: t.identity.pack(), NewSeries: t.newSeries.toProto(), Backlog: t.backlog.toProto(),
+		Upload: r.Upload.toProto(), Unread: r.unread, Retried: r.retried, GrownTo: r.grownTo,
+		Since: o.since, Intake: uint64(o.intake), Sender: []byte(o.sender), Reason: []byte(o.reason), Detail: []byte(o.detail),
 	}
 }
 
 func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 	return &trouble{
-		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, since: m.Since, until: m.Until,
-		identity: unpackIdentity(m.Identity), retried: m.Retried, grownTo: m.GrownTo,
-		unread: m.Unread, upload: uploadFromProto(m.Upload), newSeries: codec.Convert(m.NewSeries, d.pattern), witness: witnessFromProto(m.Witness),
-		intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail),
+		kind: d.kind(m.Kind), from: ceilingFromProto(m.From), own: ceilingFromProto(m.Own), to: m.To, until: m.Until,
+		identity: unpackIdentity(m.Identity), newSeries: codec.Convert(m.NewSeries, d.pattern), backlog: backlogFromProto(m.Backlog),
+		request: request{Upload: uploadFromProto(m.Upload), unread: m.Unread, retried: m.Retried, grownTo: m.GrownTo},
+		origin:  origin{since: m.Since, intake: rpc.NodeID(m.Intake), sender: string(m.Sender), reason: string(m.Reason), detail: string(m.Detail)},
 	}
 }
 
 func (l *loss) toProto() *watermarkpb.Loss {
 	return &watermarkpb.Loss{
 		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
-		Clock: l.clock, At: l.at, Frozen: l.frozen, Back: l.back, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, Moved: l.sawLoadBalancer,
-		Held: codec.ConvertMap(l.held, func(tenant string, c ceiling) *watermarkpb.Held {
-			return &watermarkpb.Held{Tenant: []byte(tenant), Ceiling: c.toProto()}
+		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
+		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
+			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
 		}),
 		Rolls: codec.ConvertMap(l.rolls, func(tenant string, r *roll) *watermarkpb.Roll {
 			return &watermarkpb.Roll{
 				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing),
-				Tail: r.horizonFrom, Early: r.cleanStopEnd, Sticky: r.sticky, Stale: r.includesIdle, Done: r.closed,
+				HorizonFrom: r.horizonFrom, CleanStopEnd: r.cleanStopEnd, Sticky: r.sticky, IncludesIdle: r.includesIdle, Closed: r.closed,
 			}
 		}),
 	}
@@ -124,14 +125,17 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 	}
 	l := &loss{
 		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total,
-		clock: m.Clock, at: m.At, frozen: m.Frozen, back: m.Back, last: m.Last, held: map[string]ceiling{},
-		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.Moved},
+		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, last: m.Last, inherited: map[string]ceiling{},
+		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
 	}
-	for _, h := range m.Held {
-		l.held[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
+	for _, h := range m.Inherited {
+		l.inherited[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
 	}
 	for _, r := range m.Rolls {
-		l.rolls[string(r.Tenant)] = &roll{series: int(r.Series), missing: int(r.Missing), horizonFrom: r.Tail, cleanStopEnd: r.Early, sticky: r.Sticky, includesIdle: r.Stale, closed: r.Done}
+		l.rolls[string(r.Tenant)] = &roll{
+			series: int(r.Series), missing: int(r.Missing),
+			horizonFrom: r.HorizonFrom, cleanStopEnd: r.CleanStopEnd, sticky: r.Sticky, includesIdle: r.IncludesIdle, closed: r.Closed,
+		}
 	}
 	for _, r := range l.rolls {
 		if !r.closed {

@@ -88,6 +88,16 @@ func (s *State) LastTick() int64 {
 	return s.now
 }
 
+// LastRelease returns the time of the latest release of any tenant, or zero.
+func (s *State) LastRelease() (at int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, t := range s.releases {
+		at = max(at, t)
+	}
+	return at
+}
+
 // Mark returns the tenant's watermark in this partition, or zero before the
 // first heartbeat. All points are there up to and including that time.
 func (s *State) Mark(t *tenant.Tenant) int64 { return s.MarkFor(TermsOf(t)) }

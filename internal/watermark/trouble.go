@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
+
+// This file turns holds into troubles. It follows the table "Where a trouble begins" in docs/watermark.md.
+// retry.go says when a trouble ends, and outlook.go what it means for a reader.
 
 const (
 	// maxTroubles bounds one tenant's troubles. Beyond it, the nearest two are merged into a stricter one.
@@ -17,55 +19,45 @@ const (
 	reachBack = 3 * minute
 )
 
-// A trouble is a span of a tenant's points that may be on their way, remembered until the partition's clock reaches until.
+// A trouble is a span of a tenant's points that may be on their way.
 type trouble struct {
 	kind Kind
-	// The span begins after from, and ends at to. It begins after own if earlier troubles are left out of account.
+	// The span begins after from, and ends at to. A failed request may have been the retry of an earlier one, so from
+	// may be inherited from earlier troubles and losses. Without them, the span would begin after own.
 	from, own ceiling
 	to        int64
-	// These four are as in a Hold.
-	identity  Identity
-	unread    bool
-	upload    Upload
-	newSeries Patterns
-	witness   witness
-	// retried says that the request was not read, and that one which begins with the same bytes has been stored.
-	retried bool
-	// grownTo is the length of its longest retry.
-	grownTo int64
+	// The trouble is forgotten when the partition's clock reaches until.
+	until int64
 
-	since, until           int64
-	intake                 rpc.NodeID
-	sender, reason, detail string
+	// identity and newSeries say whose points are awaited, as in a Hold.
+	identity  Identity
+	newSeries Patterns
+	// What happens to its request or its backlog can end the trouble sooner or later.
+	request request
+	backlog backlog
+
+	origin origin
 }
 
-// A witness is a series of a sender that has a backlog. Until it is written again, the sender's next request is still to come.
-type witness struct {
-	id model.SeriesID
-	// placed is the partition's clock when the trouble began, and longest the latest that it may end, or zero if there is no witness.
-	placed, longest int64
+// An origin is what an operator is told of a trouble. No watermark depends on it, except that troubles of one limit are merged first.
+type origin struct {
+	since                  int64
+	intake                 rpc.NodeID
+	sender, reason, detail string
 }
 
 // Needs reports whether a hold would change anything. A leader leaves the others out of the log.
 func (s *State) Needs(h Hold) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	t, ok := s.troubleFor(h)
-	if ok && !slices.ContainsFunc(s.troubles[h.Tenant], t.isCoveredBy) {
-		return true
+	if t, ok := s.troubleFor(h); ok {
+		known := s.troubles[h.Tenant]
+		prolongs := func(old *trouble) bool { return old.request.isRetriedBy(&h) && old.until < h.Until }
+		if !slices.ContainsFunc(known, t.isCoveredBy) || slices.ContainsFunc(known, prolongs) {
+			return true
+		}
 	}
-	prolongs := func(old *trouble) bool { return old.isRetriedBy(&h) && old.until < h.Until }
-	return (ok && slices.ContainsFunc(s.troubles[h.Tenant], prolongs)) || s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
-}
-
-// LastRelease returns the time of the latest release of any tenant, or zero.
-func (s *State) LastRelease() (at int64) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, t := range s.releases {
-		at = max(at, t)
-	}
-	return at
+	return s.changesLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 }
 
 // troubleFor returns the trouble that a hold amounts to, unless it is too late for it.
@@ -73,44 +65,52 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 	if h.Until <= s.Clock() || h.Seen <= s.releases[h.Tenant] {
 		return trouble{}, false
 	}
-	stands := s.ceiling(h.Terms)
-	mark := stands.watermark(h.Terms)
+	current := s.ceiling(h.Terms)
+	mark := current.watermark(h.Terms)
 	// Points behind the watermark hold nothing, or a slow clock would stop alerts. A
 	// failure is different: whatever its points, the sender's later ones wait behind it.
-	if (h.Kind == InFlight || h.Kind == Backlog) && (h.To <= mark || s.isUsuallyLate(&h, mark)) {
+	if !h.Kind.isFailure() && (h.To <= mark || s.isUsuallyLate(&h, mark)) {
 		return trouble{}, false
 	}
-	own := markCeiling(max(h.From-1, mark))
 	t := trouble{
-		kind: h.Kind, from: own, own: own, to: max(h.To, mark+1),
-		identity: h.Identity, unread: h.Unread, upload: h.Upload, newSeries: h.NewSeries,
-		since: h.Seen, until: h.Until, sender: h.Sender, reason: h.Reason, detail: h.Detail,
+		kind: h.Kind, to: max(h.To, mark+1), until: h.Until, identity: h.Identity, newSeries: h.NewSeries,
+		request: request{Upload: h.Upload, unread: h.Unread},
+		origin:  origin{since: h.Seen, sender: h.Sender, reason: h.Reason, detail: h.Detail},
 	}
-	if h.Longest != 0 {
-		t.witness = witness{id: h.Witness, placed: s.Clock(), longest: h.Longest}
-	}
+	t.from, t.own = s.beginning(&h, current)
 	if h.Kind == Refused {
 		t.to = h.Until
 	}
-	switch {
-	case h.Kind == Refused && h.Unread:
-		// It may have had any points at all. While such refusals go on, they are one trouble.
-		t.from, t.own = stands, clockCeiling(s.Clock())
-		for _, old := range s.troubles[h.Tenant] {
-			if old.kind == Refused && old.unread {
-				t.own = t.own.lower(old.own)
-			}
-		}
-	case h.Kind == Refused:
-		t.from = own.lower(s.inherit(h.Terms, Refused, InFlight, Backlog, Failed))
-	case h.Unread:
-		// One sender's failure says nothing of another's. If it did, a large tenant would never be out of trouble.
-		t.from = own.lower(s.inherit(h.Terms, Refused, Backlog))
+	if h.Longest != 0 {
+		t.backlog = backlog{series: h.BacklogSeries, since: s.Clock(), longest: h.Longest}
 	}
 	return t, true
 }
 
-// inherit returns where a failure begins that may have struck the retries of the tenant's losses, and of its troubles of the given kinds.
+// beginning returns where the trouble of a hold begins, with and without what it inherits. current is the tenant's ceiling.
+func (s *State) beginning(h *Hold, current ceiling) (from, own ceiling) {
+	own = markCeiling(max(h.From-1, current.watermark(h.Terms)))
+	switch {
+	case h.Kind == Refused && h.Unread:
+		// It may have had any points at all. While such refusals go on, they are one trouble.
+		own = clockCeiling(s.Clock())
+		for _, old := range s.troubles[h.Tenant] {
+			if old.kind == Refused && old.request.unread {
+				own = own.lower(old.own)
+			}
+		}
+		return current, own
+	case h.Kind == Refused:
+		return own.lower(s.inherit(h.Terms, Refused, InFlight, Backlog, Failed)), own
+	case h.Unread:
+		// One sender's failure says nothing of another's. If it did, a large tenant would never be out of trouble.
+		return own.lower(s.inherit(h.Terms, Refused, Backlog)), own
+	}
+	return own, own
+}
+
+// inherit returns the earliest point that a request may have had, if it was a retry after one of the tenant's
+// losses, or after one of its troubles of the given kinds.
 func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 	c := unlimited()
 	for _, t := range s.troubles[terms.Tenant] {
@@ -129,116 +129,19 @@ func (t *trouble) passedOn(clock int64) ceiling {
 	return t.own.lower(t.from.notBefore(clock - reachBack))
 }
 
-// isRetriedBy reports whether a hold is for the same unread request, whose sender is thus known to be still trying.
-// If no body arrives, a request that keeps growing counts too, since some senders add their new points to each try.
-func (t *trouble) isRetriedBy(h *Hold) bool {
-	switch first, next := t.upload, h.Upload; {
-	case !t.unread || first.Key == 0 || first.Key != next.Key:
-		return false
-	case first.Length == next.Length:
-		return first.Prefix == next.Prefix || first.Prefix == 0 || next.Prefix == 0
-	default:
-		return h.Kind == Failed && first.Prefix == 0 && next.Prefix == 0 && next.Length >= max(first.Length, t.grownTo)
-	}
-}
-
-// awaitedKey returns the hash by which the trouble would know its retry, or zero.
-func (t *trouble) awaitedKey() uint64 {
-	switch {
-	case t.kind != Failed || t.retried:
-		return 0
-	case t.unread:
-		return t.upload.Prefix
-	}
-	return t.upload.Key
-}
-
-// Awaited appends the keys and prefixes of the failed requests whose retries have yet to be seen, in no order.
-func (s *State) Awaited(keys []uint64) []uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, troubles := range s.troubles {
-		for _, t := range troubles {
-			if key := t.awaitedKey(); key != 0 {
-				keys = append(keys, key)
-			}
-		}
-	}
-	return keys
-}
-
-// noteRetries ends the troubles of requests whose retries have been stored. If a retry
-// came late, its intake has placed a hold for the backlog that may follow it.
-func (s *State) noteRetries(stored []Retry) {
-	if len(stored) == 0 {
-		return
-	}
-	for tenant, troubles := range s.troubles {
-		s.troubles[tenant] = slices.DeleteFunc(troubles, func(t *trouble) bool { return t.noteRetries(stored) })
-	}
-}
-
-// noteRetries reports whether one of the stored requests had all the points that the trouble awaits.
-//
-// A request that was not read is known only by its first bytes, which the same sender's other requests may share. So
-// its trouble stays, but now has a sender whose series have all been seen, and awaits only their missing points.
-func (t *trouble) noteRetries(stored []Retry) (ended bool) {
-	key := t.awaitedKey()
-	if key == 0 {
-		return false
-	}
-	if !t.unread {
-		return slices.ContainsFunc(stored, func(r Retry) bool { return r.Key == key && t.upload.Length <= r.Length })
-	}
-	if i := slices.IndexFunc(stored, func(r Retry) bool { return r.Prefix == key }); i >= 0 {
-		t.retried = true
-		t.identity = stored[i].Identity
-	}
-	return false
-}
-
-func (t *trouble) isCoveredBy(other *trouble) bool {
-	if other.until < t.until || other.to < t.to {
-		return false
-	}
-	stricter := other.kind == t.kind || other.kind == Refused
-	earlier := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
-	// Troubles that a retry can end or prolong stand only for their own request.
-	sameRequest := t.upload == other.upload || (!t.unread && t.upload.Key == other.upload.Key && t.upload.Length <= other.upload.Length)
-	sameSender := other.identity.Common(t.identity) == other.identity && !other.retried
-	asLong := t.witness.longest <= other.until || t.witness == other.witness
-	return stricter && earlier && sameRequest && sameSender && asLong && (len(t.newSeries) > 0 || len(other.newSeries) == 0) && other.newSeries.cover(t.newSeries)
-}
-
+// addHold remembers a hold, unless a trouble already stands for it, and drops the troubles that it stands for.
 func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	s.recordLateStreams(&h, s.ceiling(h.Terms).watermark(h.Terms))
 	t, ok := s.troubleFor(h)
 	if !ok {
 		return
 	}
-	t.intake = intake
+	t.origin.intake = intake
 	troubles := s.troubles[h.Tenant]
 	for _, old := range troubles {
-		// The same request from another address shows that its sender has several, so its series may remember any.
-		if h.Upload.Key != 0 && h.Upload.Key == old.upload.Key {
-			t.identity.Address = t.identity.Address.Common(old.identity.Address)
-		}
-		if old.isRetriedBy(&h) {
-			old.until = max(old.until, h.Until)
-			old.retried = false
-			old.grownTo = max(old.grownTo, h.Upload.Length)
-			// Only the first try is prolonged, since it has the points at which the sender's series
-			// stopped. But a longer request may be another sender's first, and be tried again as it is.
-			t.grownTo = never
-			if old.upload.Length == h.Upload.Length {
-				t.upload = Upload{}
-			}
-		}
+		t.noteEarlierTry(old, &h)
 		if old.kind == t.kind {
-			t.since = min(t.since, old.since)
-			if old.reason == t.reason {
-				t.detail = cmp.Or(t.detail, old.detail)
-			}
+			t.origin.continueFrom(&old.origin)
 		}
 	}
 	if slices.ContainsFunc(troubles, t.isCoveredBy) {
@@ -251,21 +154,26 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	s.troubles[h.Tenant] = troubles
 }
 
-// awaitBacklogs prolongs the troubles of senders that send their backlogs slowly. Only the partition that has a
-// witness can do so, and one is enough, since a tenant's watermark is the least of its partitions'.
-func (s *State) awaitBacklogs(shard Shard) {
-	// The hold of the sender's next request reaches the log within this time of its points.
-	const nextHold = 3 * second
-	for tenant, troubles := range s.troubles {
-		for _, t := range troubles {
-			if t.until >= min(t.witness.longest, s.now+nextHold) {
-				continue
-			}
-			if at, known := shard.LastWritten(tenant, t.witness.id); known && at <= t.witness.placed {
-				t.until = min(t.witness.longest, s.now+nextHold)
-			}
-		}
+// continueFrom lets an operator see a run of troubles as one, which began with the first.
+func (o *origin) continueFrom(old *origin) {
+	o.since = min(o.since, old.since)
+	if old.reason == o.reason {
+		o.detail = cmp.Or(o.detail, old.detail)
 	}
+}
+
+// isCoveredBy reports whether the other trouble awaits all that this one does, for at least as long.
+func (t *trouble) isCoveredBy(other *trouble) bool {
+	if other.until < t.until || other.to < t.to {
+		return false
+	}
+	asStrict := other.kind == t.kind || other.kind == Refused
+	asEarly := other.from.lower(t.from) == other.from && other.own.lower(t.own) == other.own
+	asLong := t.backlog.longest <= other.until || t.backlog == other.backlog
+	sameSender := other.identity.Common(t.identity) == other.identity && !other.request.retried
+	// A trouble with new series awaits no holes in the known ones, so it cannot stand for one that does.
+	sameSeries := len(t.newSeries) > 0 || len(other.newSeries) == 0
+	return asStrict && asEarly && asLong && sameSender && t.request.endsWith(&other.request) && sameSeries && other.newSeries.cover(t.newSeries)
 }
 
 // mergeNearest joins the two troubles of one kind that end closest together. It prefers two of one
@@ -289,57 +197,25 @@ func mergeNearest(troubles []*trouble) []*trouble {
 			nearest, least = i, distance
 		}
 	}
-	a := troubles[nearest]
-	b := troubles[nearest+1]
-	a.from = a.from.lower(b.from)
-	a.own = a.own.lower(b.own)
-	a.to = max(a.to, b.to)
-	a.until = max(a.until, b.until)
-	a.identity = a.identity.Common(b.identity)
-	a.retried = a.retried && b.retried
-	a.upload.Prefix = 0
-	if !a.unread {
-		a.upload = Upload{}
-	}
-	if (len(a.newSeries) == 0) != (len(b.newSeries) == 0) {
-		a.kind = Refused // Nothing else is as strict as both.
-		a.identity = Identity{}
-	}
-	a.newSeries = a.newSeries.With(b.newSeries...)
+	troubles[nearest].absorb(troubles[nearest+1])
 	return slices.Delete(troubles, nearest+1, nearest+2)
 }
 
-// outlook returns what the trouble alone makes of a tenant's outlook.
-func (t *trouble) outlook(terms Terms, limit int64) Outlook {
-	mark := t.from.watermark(terms)
-	old := mark < limit-terms.Horizon
-	awaited := Trouble{Span: Span{From: mark + 1, To: t.to}, Identity: t.identity, Stuck: t.kind == Failed && old && !t.retried}
-	switch {
-	case len(t.newSeries) > 0: // All the known series of its request were stored.
-		awaited.NoHoles = true
-	case t.kind == Backlog:
-		awaited.NoHoles = t.to < limit-terms.Horizon
-	case t.unread && t.upload.Prefix == 0: // A sender that gets no further than its headers gets nothing else through either.
-		awaited.NoHoles = awaited.Stuck && t.to < limit-terms.Horizon
+// absorb widens a trouble to stand for another of its kind too. No stored retry can end it from then on.
+func (t *trouble) absorb(other *trouble) {
+	t.from = t.from.lower(other.from)
+	t.own = t.own.lower(other.own)
+	t.to = max(t.to, other.to)
+	t.until = max(t.until, other.until)
+	t.identity = t.identity.Common(other.identity)
+	t.request.retried = t.request.retried && other.request.retried
+	t.request.Prefix = 0
+	if !t.request.unread {
+		t.request.Upload = Upload{}
 	}
-	o := Outlook{Tenant: mark, Unseen: t.unseen(terms, mark, limit), Limit: limit, Troubles: []Trouble{awaited}}
-	if t.kind == Refused || (t.kind == Failed && !t.retried) {
-		o.Refusal = t.sender + " (" + t.reason + ")"
+	if (len(t.newSeries) == 0) != (len(other.newSeries) == 0) {
+		t.kind = Refused // Nothing else is as strict as both.
+		t.identity = Identity{}
 	}
-	for _, pattern := range t.newSeries {
-		o.Refused = append(o.Refused, Refusal{Pattern: pattern, Watermark: mark})
-	}
-	return o
-}
-
-// unseen returns the watermark of the series that have never been seen. When Tidemark refuses, any sender may be waiting
-// with some. One sender's own trouble delays them by a horizon at most, and not at all once that sender is long overdue.
-func (t *trouble) unseen(terms Terms, mark, limit int64) int64 {
-	switch {
-	case t.kind == Refused:
-		return mark
-	case t.retried, t.to < limit-terms.Horizon-reachBack:
-		return limit
-	}
-	return max(mark, limit-terms.Horizon)
+	t.newSeries = t.newSeries.With(other.newSeries...)
 }

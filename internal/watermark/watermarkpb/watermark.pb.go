@@ -543,30 +543,30 @@ func (x *Retry) GetIdentity() uint32 {
 	return 0
 }
 
-type Witness struct {
+type Backlog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	SeriesHigh    uint64                 `protobuf:"fixed64,1,opt,name=series_high,json=seriesHigh,proto3" json:"series_high,omitempty"`
+	SeriesLow     uint64                 `protobuf:"fixed64,2,opt,name=series_low,json=seriesLow,proto3" json:"series_low,omitempty"`
 	Longest       int64                  `protobuf:"varint,3,opt,name=longest,proto3" json:"longest,omitempty"`
-	Placed        int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Witness) Reset() {
-	*x = Witness{}
+func (x *Backlog) Reset() {
+	*x = Backlog{}
 	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Witness) String() string {
+func (x *Backlog) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Witness) ProtoMessage() {}
+func (*Backlog) ProtoMessage() {}
 
-func (x *Witness) ProtoReflect() protoreflect.Message {
+func (x *Backlog) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -578,35 +578,35 @@ func (x *Witness) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
-func (*Witness) Descriptor() ([]byte, []int) {
+// Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
+func (*Backlog) Descriptor() ([]byte, []int) {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Witness) GetIdHigh() uint64 {
+func (x *Backlog) GetSeriesHigh() uint64 {
 	if x != nil {
-		return x.IdHigh
+		return x.SeriesHigh
 	}
 	return 0
 }
 
-func (x *Witness) GetIdLow() uint64 {
+func (x *Backlog) GetSeriesLow() uint64 {
 	if x != nil {
-		return x.IdLow
+		return x.SeriesLow
 	}
 	return 0
 }
 
-func (x *Witness) GetLongest() int64 {
+func (x *Backlog) GetLongest() int64 {
 	if x != nil {
 		return x.Longest
 	}
 	return 0
 }
 
-func (x *Witness) GetPlaced() int64 {
+func (x *Backlog) GetSince() int64 {
 	if x != nil {
-		return x.Placed
+		return x.Since
 	}
 	return 0
 }
@@ -880,7 +880,7 @@ type Trouble struct {
 	Upload *Upload  `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`
 	// Label sets in their canonical encoding.
 	NewSeries     [][]byte `protobuf:"bytes,10,rep,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
-	Witness       *Witness `protobuf:"bytes,11,opt,name=witness,proto3" json:"witness,omitempty"`
+	Backlog       *Backlog `protobuf:"bytes,11,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Intake        uint64   `protobuf:"fixed64,12,opt,name=intake,proto3" json:"intake,omitempty"`
 	Sender        []byte   `protobuf:"bytes,13,opt,name=sender,proto3" json:"sender,omitempty"`
 	Reason        []byte   `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -992,9 +992,9 @@ func (x *Trouble) GetNewSeries() [][]byte {
 	return nil
 }
 
-func (x *Trouble) GetWitness() *Witness {
+func (x *Trouble) GetBacklog() *Backlog {
 	if x != nil {
-		return x.Witness
+		return x.Backlog
 	}
 	return nil
 }
@@ -1053,22 +1053,22 @@ type Loss struct {
 	Intake uint64                 `protobuf:"fixed64,1,opt,name=intake,proto3" json:"intake,omitempty"`
 	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// 0 is silence, 1 a new epoch, 2 a goodbye, 3 a time without any intake, and 4 a time in which none could be reached.
-	Kind          uint32  `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
-	Total         bool    `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
-	Clock         int64   `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
-	At            int64   `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
-	Frozen        int64   `protobuf:"varint,7,opt,name=frozen,proto3" json:"frozen,omitempty"`
-	Back          int64   `protobuf:"varint,8,opt,name=back,proto3" json:"back,omitempty"`
-	Last          int64   `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`
-	NextCall      int64   `protobuf:"varint,10,opt,name=next_call,json=nextCall,proto3" json:"next_call,omitempty"`
-	Deadline      int64   `protobuf:"varint,11,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Moved         bool    `protobuf:"varint,12,opt,name=moved,proto3" json:"moved,omitempty"`
-	Held          []*Held `protobuf:"bytes,13,rep,name=held,proto3" json:"held,omitempty"`
-	Rolls         []*Roll `protobuf:"bytes,14,rep,name=rolls,proto3" json:"rolls,omitempty"`
-	Address       uint32  `protobuf:"fixed32,15,opt,name=address,proto3" json:"address,omitempty"`
-	Since         int64   `protobuf:"varint,16,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind            uint32       `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	Total           bool         `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
+	Clock           int64        `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	At              int64        `protobuf:"varint,6,opt,name=at,proto3" json:"at,omitempty"`
+	FreezeFrom      int64        `protobuf:"varint,7,opt,name=freeze_from,json=freezeFrom,proto3" json:"freeze_from,omitempty"`
+	Returned        int64        `protobuf:"varint,8,opt,name=returned,proto3" json:"returned,omitempty"`
+	Last            int64        `protobuf:"varint,9,opt,name=last,proto3" json:"last,omitempty"`
+	NextCall        int64        `protobuf:"varint,10,opt,name=next_call,json=nextCall,proto3" json:"next_call,omitempty"`
+	Deadline        int64        `protobuf:"varint,11,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	SawLoadBalancer bool         `protobuf:"varint,12,opt,name=saw_load_balancer,json=sawLoadBalancer,proto3" json:"saw_load_balancer,omitempty"`
+	Inherited       []*Inherited `protobuf:"bytes,13,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Rolls           []*Roll      `protobuf:"bytes,14,rep,name=rolls,proto3" json:"rolls,omitempty"`
+	Address         uint32       `protobuf:"fixed32,15,opt,name=address,proto3" json:"address,omitempty"`
+	Since           int64        `protobuf:"varint,16,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
@@ -1143,16 +1143,16 @@ func (x *Loss) GetAt() int64 {
 	return 0
 }
 
-func (x *Loss) GetFrozen() int64 {
+func (x *Loss) GetFreezeFrom() int64 {
 	if x != nil {
-		return x.Frozen
+		return x.FreezeFrom
 	}
 	return 0
 }
 
-func (x *Loss) GetBack() int64 {
+func (x *Loss) GetReturned() int64 {
 	if x != nil {
-		return x.Back
+		return x.Returned
 	}
 	return 0
 }
@@ -1178,16 +1178,16 @@ func (x *Loss) GetDeadline() int64 {
 	return 0
 }
 
-func (x *Loss) GetMoved() bool {
+func (x *Loss) GetSawLoadBalancer() bool {
 	if x != nil {
-		return x.Moved
+		return x.SawLoadBalancer
 	}
 	return false
 }
 
-func (x *Loss) GetHeld() []*Held {
+func (x *Loss) GetInherited() []*Inherited {
 	if x != nil {
-		return x.Held
+		return x.Inherited
 	}
 	return nil
 }
@@ -1213,8 +1213,8 @@ func (x *Loss) GetSince() int64 {
 	return 0
 }
 
-// Held is what a loss inherits from one tenant's troubles.
-type Held struct {
+// Inherited is what a loss keeps of one tenant's troubles.
+type Inherited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tenant        []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Ceiling       *Ceiling               `protobuf:"bytes,2,opt,name=ceiling,proto3" json:"ceiling,omitempty"`
@@ -1222,20 +1222,20 @@ type Held struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Held) Reset() {
-	*x = Held{}
+func (x *Inherited) Reset() {
+	*x = Inherited{}
 	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Held) String() string {
+func (x *Inherited) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Held) ProtoMessage() {}
+func (*Inherited) ProtoMessage() {}
 
-func (x *Held) ProtoReflect() protoreflect.Message {
+func (x *Inherited) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1247,19 +1247,19 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Held.ProtoReflect.Descriptor instead.
-func (*Held) Descriptor() ([]byte, []int) {
+// Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
+func (*Inherited) Descriptor() ([]byte, []int) {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Held) GetTenant() []byte {
+func (x *Inherited) GetTenant() []byte {
 	if x != nil {
 		return x.Tenant
 	}
 	return nil
 }
 
-func (x *Held) GetCeiling() *Ceiling {
+func (x *Inherited) GetCeiling() *Ceiling {
 	if x != nil {
 		return x.Ceiling
 	}
@@ -1272,11 +1272,11 @@ type Roll struct {
 	Series  int64                  `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
 	Missing int64                  `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
 	// 2^63-1 means "not yet" in these two.
-	Tail          int64 `protobuf:"varint,4,opt,name=tail,proto3" json:"tail,omitempty"`
-	Early         int64 `protobuf:"varint,5,opt,name=early,proto3" json:"early,omitempty"`
+	HorizonFrom   int64 `protobuf:"varint,4,opt,name=horizon_from,json=horizonFrom,proto3" json:"horizon_from,omitempty"`
+	CleanStopEnd  int64 `protobuf:"varint,5,opt,name=clean_stop_end,json=cleanStopEnd,proto3" json:"clean_stop_end,omitempty"`
 	Sticky        bool  `protobuf:"varint,6,opt,name=sticky,proto3" json:"sticky,omitempty"`
-	Stale         bool  `protobuf:"varint,7,opt,name=stale,proto3" json:"stale,omitempty"`
-	Done          bool  `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	IncludesIdle  bool  `protobuf:"varint,7,opt,name=includes_idle,json=includesIdle,proto3" json:"includes_idle,omitempty"`
+	Closed        bool  `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,16 +1332,16 @@ func (x *Roll) GetMissing() int64 {
 	return 0
 }
 
-func (x *Roll) GetTail() int64 {
+func (x *Roll) GetHorizonFrom() int64 {
 	if x != nil {
-		return x.Tail
+		return x.HorizonFrom
 	}
 	return 0
 }
 
-func (x *Roll) GetEarly() int64 {
+func (x *Roll) GetCleanStopEnd() int64 {
 	if x != nil {
-		return x.Early
+		return x.CleanStopEnd
 	}
 	return 0
 }
@@ -1353,16 +1353,16 @@ func (x *Roll) GetSticky() bool {
 	return false
 }
 
-func (x *Roll) GetStale() bool {
+func (x *Roll) GetIncludesIdle() bool {
 	if x != nil {
-		return x.Stale
+		return x.IncludesIdle
 	}
 	return false
 }
 
-func (x *Roll) GetDone() bool {
+func (x *Roll) GetClosed() bool {
 	if x != nil {
-		return x.Done
+		return x.Closed
 	}
 	return false
 }
@@ -1497,12 +1497,14 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\x06R\x06prefix\"W\n" +
 	"\x05Retry\x122\n" +
 	"\x06upload\x18\x01 \x01(\v2\x1a.tidemark.watermark.UploadR\x06upload\x12\x1a\n" +
-	"\bidentity\x18\x02 \x01(\rR\bidentity\"k\n" +
-	"\aWitness\x12\x17\n" +
-	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
-	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\x18\n" +
-	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x16\n" +
-	"\x06placed\x18\x04 \x01(\x03R\x06placed\"\xf8\x02\n" +
+	"\bidentity\x18\x02 \x01(\rR\bidentity\"y\n" +
+	"\aBacklog\x12\x1f\n" +
+	"\vseries_high\x18\x01 \x01(\x06R\n" +
+	"seriesHigh\x12\x1d\n" +
+	"\n" +
+	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
+	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xf8\x02\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -1537,44 +1539,45 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"new_series\x18\n" +
 	" \x03(\fR\tnewSeries\x125\n" +
-	"\awitness\x18\v \x01(\v2\x1b.tidemark.watermark.WitnessR\awitness\x12\x16\n" +
+	"\abacklog\x18\v \x01(\v2\x1b.tidemark.watermark.BacklogR\abacklog\x12\x16\n" +
 	"\x06intake\x18\f \x01(\x06R\x06intake\x12\x16\n" +
 	"\x06sender\x18\r \x01(\fR\x06sender\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\fR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x9f\x03\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xd5\x03\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05total\x18\x04 \x01(\bR\x05total\x12\x14\n" +
 	"\x05clock\x18\x05 \x01(\x03R\x05clock\x12\x0e\n" +
-	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x16\n" +
-	"\x06frozen\x18\a \x01(\x03R\x06frozen\x12\x12\n" +
-	"\x04back\x18\b \x01(\x03R\x04back\x12\x12\n" +
+	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x1f\n" +
+	"\vfreeze_from\x18\a \x01(\x03R\n" +
+	"freezeFrom\x12\x1a\n" +
+	"\breturned\x18\b \x01(\x03R\breturned\x12\x12\n" +
 	"\x04last\x18\t \x01(\x03R\x04last\x12\x1b\n" +
 	"\tnext_call\x18\n" +
 	" \x01(\x03R\bnextCall\x12\x1a\n" +
-	"\bdeadline\x18\v \x01(\x03R\bdeadline\x12\x14\n" +
-	"\x05moved\x18\f \x01(\bR\x05moved\x12,\n" +
-	"\x04held\x18\r \x03(\v2\x18.tidemark.watermark.HeldR\x04held\x12.\n" +
+	"\bdeadline\x18\v \x01(\x03R\bdeadline\x12*\n" +
+	"\x11saw_load_balancer\x18\f \x01(\bR\x0fsawLoadBalancer\x12;\n" +
+	"\tinherited\x18\r \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\x12.\n" +
 	"\x05rolls\x18\x0e \x03(\v2\x18.tidemark.watermark.RollR\x05rolls\x12\x18\n" +
 	"\aaddress\x18\x0f \x01(\aR\aaddress\x12\x14\n" +
-	"\x05since\x18\x10 \x01(\x03R\x05since\"U\n" +
-	"\x04Held\x12\x16\n" +
+	"\x05since\x18\x10 \x01(\x03R\x05since\"Z\n" +
+	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
-	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xbc\x01\n" +
+	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xee\x01\n" +
 	"\x04Roll\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x03R\x06series\x12\x18\n" +
-	"\amissing\x18\x03 \x01(\x03R\amissing\x12\x12\n" +
-	"\x04tail\x18\x04 \x01(\x03R\x04tail\x12\x14\n" +
-	"\x05early\x18\x05 \x01(\x03R\x05early\x12\x16\n" +
-	"\x06sticky\x18\x06 \x01(\bR\x06sticky\x12\x14\n" +
-	"\x05stale\x18\a \x01(\bR\x05stale\x12\x12\n" +
-	"\x04done\x18\b \x01(\bR\x04done\"\x92\x01\n" +
+	"\amissing\x18\x03 \x01(\x03R\amissing\x12!\n" +
+	"\fhorizon_from\x18\x04 \x01(\x03R\vhorizonFrom\x12$\n" +
+	"\x0eclean_stop_end\x18\x05 \x01(\x03R\fcleanStopEnd\x12\x16\n" +
+	"\x06sticky\x18\x06 \x01(\bR\x06sticky\x12#\n" +
+	"\rincludes_idle\x18\a \x01(\bR\fincludesIdle\x12\x16\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\"\x92\x01\n" +
 	"\n" +
 	"LateStream\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
@@ -1605,13 +1608,13 @@ var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
 	(*Terms)(nil),      // 4: tidemark.watermark.Terms
 	(*Upload)(nil),     // 5: tidemark.watermark.Upload
 	(*Retry)(nil),      // 6: tidemark.watermark.Retry
-	(*Witness)(nil),    // 7: tidemark.watermark.Witness
+	(*Backlog)(nil),    // 7: tidemark.watermark.Backlog
 	(*Snapshot)(nil),   // 8: tidemark.watermark.Snapshot
 	(*Intake)(nil),     // 9: tidemark.watermark.Intake
 	(*Ceiling)(nil),    // 10: tidemark.watermark.Ceiling
 	(*Trouble)(nil),    // 11: tidemark.watermark.Trouble
 	(*Loss)(nil),       // 12: tidemark.watermark.Loss
-	(*Held)(nil),       // 13: tidemark.watermark.Held
+	(*Inherited)(nil),  // 13: tidemark.watermark.Inherited
 	(*Roll)(nil),       // 14: tidemark.watermark.Roll
 	(*LateStream)(nil), // 15: tidemark.watermark.LateStream
 }
@@ -1629,10 +1632,10 @@ var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	10, // 10: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
 	10, // 11: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
 	5,  // 12: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	7,  // 13: tidemark.watermark.Trouble.witness:type_name -> tidemark.watermark.Witness
-	13, // 14: tidemark.watermark.Loss.held:type_name -> tidemark.watermark.Held
+	7,  // 13: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	13, // 14: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
 	14, // 15: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	10, // 16: tidemark.watermark.Held.ceiling:type_name -> tidemark.watermark.Ceiling
+	10, // 16: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name

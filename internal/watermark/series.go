@@ -1,0 +1,220 @@
+package watermark
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// This file finds the watermark of one series, by comparing its timestamps with
+// its tenant's outlook. It follows the tables under "One series" in docs/watermark.md.
+
+const (
+	// History is how far before the tenant's watermark a series' timestamps must be read for Outlook.Series.
+	History = 5 * minute
+	// longestInterval is the longest time between two points of a series that counts as running.
+	longestInterval = 2 * minute
+	// leastPoints is how many points it takes to know a series' interval.
+	leastPoints = 4
+)
+
+// SourceLabels are those that name one source of series. A source's new series are taken to arrive with its old ones.
+func SourceLabels() []string { return []string{"instance", "host", "pod"} }
+
+// Evidence is what a shard knows of one series.
+type Evidence struct {
+	// Times are its timestamps in order, from History before the tenant's watermark.
+	Times []int64
+	// IsStale tells whether the point at an index is a stale marker.
+	IsStale func(int) bool
+	// At is when it was last written, and Lag the age then of the oldest point that it had been given lately.
+	At, Lag int64
+	// Target is the hash of its target, and Sender what its writes have had in common.
+	Target uint16
+	Sender model.SenderTag
+	// Recorded says that it was written by a rule, and not through an intake.
+	Recorded bool
+}
+
+// catchingUp reports whether a series has just been given late points. Its sender may have got further since
+// the outlook was taken, and so beyond the trouble that stood for it. It counts for as long again as it was late.
+func (o *Outlook) catchingUp(e Evidence) bool {
+	clock := o.Limit + o.Lateness
+	return e.Lag-max(clock-e.At, 0) > min(o.Lateness, longestInterval)
+}
+
+// Series returns the watermark of one series.
+//
+// The watermark stops at the first gap in the timestamps that may yet be filled. If the series was running and
+// the gap begins in a trouble, or if the series is catching up, its sender is expected back, and awaited is true.
+// Any other gap is like a series that has never been seen, and stops the watermark no earlier than Unseen.
+func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
+	spacing := leastSpacing(e.Times)
+	switch {
+	case e.Recorded && o.Recorded != 0:
+		return o.recordedSeries(e, spacing)
+	case o.awaitsEarlierPoints(e, spacing):
+		return o.Tenant, true
+	case len(e.Times) == 0:
+		return o.Unseen, false
+	}
+	return o.firstOpenGap(e, spacing)
+}
+
+// awaitsEarlierPoints reports whether a sender is expected to bring points from before a series' first.
+func (o *Outlook) awaitsEarlierPoints(e Evidence, spacing int64) bool {
+	if len(e.Times) == 0 {
+		return o.catchingUp(e)
+	}
+	first := e.Times[0]
+	// A series that is new, or has been far behind, may have a past that the reader has not allowed for.
+	if o.catchingUp(e) && (first > o.Tenant || e.Lag >= longestInterval) {
+		return true
+	}
+	// The request that failed may have had the series' first points.
+	return slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Identity.names(e) && !t.NoHoles && first-spacing >= t.From })
+}
+
+// firstOpenGap is Series for one that has points, and no earlier ones that are known to be on their way.
+func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awaited bool) {
+	// A series can have holes only if its own sender has failed.
+	mayHaveHoles := len(o.Troubles) == 0 || slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Identity.mayHaveSent(e) })
+	catchingUp := o.catchingUp(e)
+	watermark = o.Limit
+	if mayHaveHoles && e.Times[0]-spacing > o.Unseen {
+		watermark = o.Unseen // The first points of a new series may come last.
+	}
+	for g := range e.gaps(spacing, o.Tenant) {
+		if g.From > watermark {
+			break
+		}
+		switch trouble := o.troubleBehind(g, e); {
+		case catchingUp && !g.stale:
+			return max(g.From-1, o.Tenant), true
+		case trouble != never: // The part of the gap that lies before the trouble is like any other gap.
+			return max(g.From-1, o.Tenant, min(trouble-1, o.Unseen)), true
+		case g.To > o.Unseen && (g.stale || g.silent() || mayHaveHoles):
+			watermark = min(watermark, max(g.From-1, o.Unseen))
+		}
+	}
+	return watermark, false
+}
+
+// A gap is a span in which a series could have another point.
+type gap struct {
+	Span
+	// after is the time of the point before it, and dueBy the latest that the next would have come in good health.
+	after, dueBy int64
+	// stale says that the point before it is a stale marker, and irregular that the series has no known interval.
+	stale, irregular bool
+}
+
+// silent reports whether the series has had no point since.
+func (g gap) silent() bool { return g.To == never }
+
+// gaps yields a series' gaps that end after a time, in order.
+func (e Evidence) gaps(spacing, endAfter int64) iter.Seq[gap] {
+	return func(yield func(gap) bool) {
+		var longest int64
+		for i, t := range e.Times {
+			if i > 0 {
+				longest = max(longest, t-e.Times[i-1])
+			}
+			g := gap{Span: Span{From: t + spacing, To: never}, after: t, dueBy: t + longestInterval, stale: e.IsStale(i), irregular: spacing == 1}
+			margin := spacing
+			if g.stale {
+				// A series that has never been seen, of any sender, may have taken this one's place until its next point.
+				g.From = t
+				margin = 1
+			}
+			if i+1 < len(e.Times) {
+				g.To = e.Times[i+1] - margin
+			}
+			if i+1 >= leastPoints {
+				g.dueBy = min(g.dueBy, t+longest*5/4)
+			}
+			if g.From <= g.To && g.To > endAfter && !yield(g) {
+				return
+			}
+		}
+	}
+}
+
+// troubleBehind returns the start of the first trouble that explains a gap, or never if there is none.
+func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
+	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
+	if g.stale || (g.irregular && g.To < g.dueBy && g.To < o.Limit-o.Horizon) {
+		return never
+	}
+	from := int64(never)
+	for _, t := range o.Troubles {
+		if !t.Identity.mayHaveSent(e) || (t.NoHoles && !g.silent()) {
+			continue
+		}
+		span := t.Span
+		if t.Stuck && g.silent() {
+			span = t.stoppedIn(e, o.Horizon)
+		}
+		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
+		if span.From <= min(g.dueBy, g.To) && g.after <= span.To {
+			from = min(from, span.From)
+		}
+	}
+	return from
+}
+
+// stoppedIn returns when a series of a stuck sender may have stopped. The sender may have been down just before
+// its trouble began. If it carries several targets it may have several queues, which stop only when the first is full.
+func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
+	switch {
+	case t.Identity.names(e):
+		return Span{To: never}
+	case t.Identity.Targets == SeveralTargets && !e.Sender.SelfReported():
+		return Span{From: t.From - horizon, To: t.To + horizon}
+	}
+	return Span{From: t.From - horizon, To: t.To}
+}
+
+// recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
+// But while it is stale, one that has never been seen may have taken its place, and may be written much later.
+func (o *Outlook) recordedSeries(e Evidence, spacing int64) (watermark int64, awaited bool) {
+	if len(e.Times) == 0 {
+		return o.Recorded, false
+	}
+	last := len(e.Times) - 1
+	for i, t := range e.Times {
+		if e.IsStale(i) && (i == last || e.Times[i+1] > o.Recorded) {
+			return min(max(o.Recorded, t-1), o.Limit), false
+		}
+	}
+	watermark = max(o.Recorded, e.Times[last]+spacing-1)
+	return min(watermark, o.Limit), watermark < o.Limit
+}
+
+// leastSpacing returns how soon after one point of a series the next can be. A point may come a quarter of an interval early.
+func leastSpacing(times []int64) int64 { return max(shortestInterval(times)*3/4, 1) }
+
+// shortestInterval returns the least time between two points, which errs towards seeing gaps. It returns
+// zero if there are too few points to tell, or most are further apart. Then a point could be missing anywhere.
+func shortestInterval(times []int64) int64 {
+	if len(times) < leastPoints {
+		return 0
+	}
+	shortest := int64(longestInterval)
+	for i := 1; i < len(times); i++ {
+		shortest = min(shortest, times[i]-times[i-1])
+	}
+	// A few intervals often agree by chance, so they must agree more closely: three within a twentieth, twenty within a third.
+	tolerance := shortest * int64(min(len(times)-1, 20)) / 60
+	regular := 0
+	for i := 1; i < len(times); i++ {
+		if times[i]-times[i-1] <= shortest+tolerance {
+			regular++
+		}
+	}
+	if 2*regular < len(times) {
+		return 0
+	}
+	return shortest
+}
