@@ -28,9 +28,9 @@ import (
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -42,11 +42,9 @@ const (
 
 // Catalog is this node's copy of the catalog.
 type Catalog interface {
-	Tenant(id string) (*tenant.Tenant, bool)
+	remote.Catalog
 	Pager(tenant string) *catalog.Pager
-	Replicas(p model.Partition) []rpc.NodeID
 	Version() uint64
-	Sync(ctx context.Context) error
 }
 
 // Config is what a Service needs.
@@ -74,6 +72,7 @@ type Config struct {
 // A Service runs the pagers whose partitions this node leads, and reaches all others.
 type Service struct {
 	cfg          Config
+	client       remote.Client
 	sent, failed *prometheus.CounterVec
 	refused      prometheus.Counter
 	active       prometheus.Gauge
@@ -99,7 +98,8 @@ type runnerKey struct {
 func New(cfg Config) *Service {
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
-		cfg: cfg, runners: map[runnerKey]*runner{},
+		client: remote.Client{Catalog: cfg.Catalog, Network: cfg.Network},
+		cfg:    cfg, runners: map[runnerKey]*runner{},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
 		}, []string{"integration"}),
@@ -113,9 +113,9 @@ func New(cfg Config) *Service {
 			Name: "tidemark_pagers_active", Help: "Tenants whose pager has alerts or silences, on the partitions that this node leads.",
 		}),
 	}
-	cfg.Network.Handle(methodRead, s.serveRead)
-	cfg.Network.Handle(methodChange, s.serveChange)
-	cfg.Network.Handle(methodPutUnlogged, s.servePutUnlogged)
+	remote.Handle(s.client, methodRead, s.serveRead)
+	remote.Handle(s.client, methodChange, s.serveChange)
+	remote.Handle(s.client, methodPutUnlogged, s.servePutUnlogged)
 	return s
 }
 

@@ -9,14 +9,13 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepb"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -25,10 +24,9 @@ const (
 	methodChange rpc.Method = "pager.change"
 
 	// A call is made again until callTimeout, which outlasts an election.
-	callTimeout    = 8 * time.Second
-	attemptTimeout = 3 * time.Second
-	hedgeAfter     = 500 * time.Millisecond
-	retryAfter     = 100 * time.Millisecond
+	callTimeout = 8 * time.Second
+	// syncTimeout is how long a change waits for the configuration that it was made under.
+	syncTimeout = 500 * time.Millisecond
 
 	// fullAlert tells a tenant that its pager has no room for other alerts. It fires for fullFor after the last refusal.
 	fullAlert = "TidemarkPagerFull"
@@ -43,9 +41,6 @@ var (
 
 	errNotLeader = errors.New("this node does not lead the pager's partition")
 )
-
-// ownerPartition returns the partition that keeps a tenant's pager. Resharding never changes it.
-func ownerPartition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
 
 // Read returns the state of a tenant's pager.
 func (s *Service) Read(ctx context.Context, id string, withAlerts bool) (*pagerstate.Tenant, error) {
@@ -82,41 +77,19 @@ func (s *Service) Epoch(id string) uint64 {
 	return 0
 }
 
-// call asks the replicas of a tenant's partition until one answers. Every call may safely be served twice.
+// call asks the replicas of a tenant's first partition until one answers.
 func (s *Service) call(ctx context.Context, id string, m rpc.Method, request, answer proto.Message) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	body := codec.AppendProto(nil, request)
-	for {
-		encoded, err := s.ask(ctx, id, m, body)
-		if err == nil {
-			return proto.Unmarshal(encoded, answer)
-		}
-		if !errors.Is(err, ErrUnavailable) || !clock.Sleep(ctx, retryAfter) {
-			return err
-		}
-	}
-}
-
-// ask asks each of the replicas once at most, and returns the first answer.
-func (s *Service) ask(ctx context.Context, id string, m rpc.Method, body []byte) ([]byte, error) {
 	t, ok := s.cfg.Catalog.Tenant(id)
 	if !ok {
-		return nil, ErrNotConfigured
+		return ErrNotConfigured
 	}
-	answer, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(ownerPartition(t)), hedgeAfter, s.caller(m, body))
-	if !ok {
-		return nil, ErrUnavailable
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	err := s.client.Call(ctx, t.Layout.First(), rpc.Read, m, request, answer)
+	if errors.Is(err, remote.ErrNoAnswer) {
+		return ErrUnavailable
 	}
-	return answer, nil
-}
-
-func (s *Service) caller(m rpc.Method, body []byte) func(context.Context, rpc.NodeID) ([]byte, error) {
-	return func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
-	}
+	return err
 }
 
 func (s *Service) replicaOf(id string) (*tenant.Tenant, *partition.Replica, error) {
@@ -124,27 +97,21 @@ func (s *Service) replicaOf(id string) (*tenant.Tenant, *partition.Replica, erro
 	if !ok {
 		return nil, nil, ErrNotConfigured
 	}
-	r, ok := s.cfg.Replicas.Get(ownerPartition(t))
+	r, ok := s.cfg.Replicas.Get(t.Layout.First())
 	if !ok {
 		return nil, nil, errNotLeader
 	}
 	return t, r, nil
 }
 
-func (s *Service) serveRead(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request pagerstatepb.ReadRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
-		return nil, err
+func (s *Service) serveRead(ctx context.Context, request *pagerstatepb.ReadRequest) ([]byte, error) {
+	t, ok := s.cfg.Catalog.Tenant(request.Tenant)
+	if !ok {
+		return nil, ErrNotConfigured
 	}
-	_, r, err := s.replicaOf(request.Tenant)
+	local := remote.Local[*partition.Replica]{Get: s.cfg.Replicas.Get, CatchUp: s.cfg.CatchUp}
+	r, err := local.Current(ctx, t.Layout.First())
 	if err != nil {
-		return nil, err
-	}
-	if err := s.cfg.CatchUp(ctx, r.ID()); err != nil {
-		return nil, err
-	}
-	// Catching up may have replaced the replica by one made from a snapshot.
-	if _, r, err = s.replicaOf(request.Tenant); err != nil {
 		return nil, err
 	}
 	state := r.Pagers().Tenant(request.Tenant)
@@ -154,11 +121,7 @@ func (s *Service) serveRead(ctx context.Context, _ rpc.NodeID, body []byte) ([]b
 	return proto.Marshal(state)
 }
 
-func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var c pagerstate.Change
-	if err := proto.Unmarshal(body, &c); err != nil {
-		return nil, err
-	}
+func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte, error) {
 	t, r, err := s.replicaOf(c.Tenant)
 	if err != nil {
 		return nil, err
@@ -169,21 +132,21 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 	// An alert that was posted after a change of configuration should not be routed by the one before. But
 	// if this node is cut off from the catalog, that is better than no page.
 	if s.cfg.Catalog.Version() < c.Revision {
-		syncing, cancel := context.WithTimeout(ctx, hedgeAfter)
+		syncing, cancel := context.WithTimeout(ctx, syncTimeout)
 		_ = s.cfg.Catalog.Sync(syncing)
 		cancel()
 	}
 	c.At = s.Now()
 	c.MaxBytes = min(s.room(t.ID), t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
-	c.Alerts = r.Pagers().News(&c)
-	result, err := r.ProposePager(ctx, &c)
+	c.Alerts = r.Pagers().News(c)
+	result, err := r.ProposePager(ctx, c)
 	if err != nil {
 		return nil, err
 	}
 	if result.RefusedAlerts > 0 {
 		s.refused.Add(float64(result.RefusedAlerts))
-		_, err = r.ProposePager(ctx, fullChange(&c))
+		_, err = r.ProposePager(ctx, fullChange(c))
 	}
 	if len(c.Alerts)+len(c.Silences)+len(c.Records) > 0 {
 		s.wake(runnerKey{tenant: c.Tenant})

@@ -9,7 +9,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // An alert which says that a tenant's rules cannot run must get out even when no log works. It then goes through a second
@@ -57,7 +59,7 @@ func (s *Service) PutDespiteOutage(ctx context.Context, id string, alert *pagers
 	if firing && p.startsAt != alert.StartsAt {
 		*p = placement{startsAt: alert.StartsAt}
 	}
-	missed := slices.DeleteFunc(slices.Clone(p.pagers), func(pager rpc.NodeID) bool { return s.putAt(ctx, pager, change) })
+	missed := slices.DeleteFunc(slices.Clone(p.pagers), func(pager rpc.NodeID) bool { return s.putAt(ctx, pager, t, change) })
 	if !firing {
 		p.pagers = missed
 		if len(missed) > 0 {
@@ -74,9 +76,9 @@ func (s *Service) PutDespiteOutage(ctx context.Context, id string, alert *pagers
 		return ErrUnavailable
 	}
 	// The pagers are asked one at a time and in the same order everywhere, so that usually only one pages.
-	replicas := slices.Sorted(slices.Values(s.cfg.Catalog.Replicas(ownerPartition(t))))
+	replicas := slices.Sorted(slices.Values(s.cfg.Catalog.Replicas(t.Layout.First())))
 	for _, pager := range slices.Concat([]rpc.NodeID{loggedPager}, replicas, []rpc.NodeID{s.cfg.Network.Self()}) {
-		if !slices.Contains(missed, pager) && s.putAt(ctx, pager, change) {
+		if !slices.Contains(missed, pager) && s.putAt(ctx, pager, t, change) {
 			p.pagers = append(p.pagers, pager)
 			p.takenAt = s.cfg.Clock.Mono()
 			return nil
@@ -86,25 +88,23 @@ func (s *Service) PutDespiteOutage(ctx context.Context, id string, alert *pagers
 }
 
 // putAt makes one attempt, and reports whether the pager took the change.
-func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, c *pagerstate.Change) bool {
+func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, t *tenant.Tenant, c *pagerstate.Change) bool {
+	ctx, cancel := context.WithTimeout(ctx, remote.AttemptTimeout)
+	defer cancel()
 	var err error
-	switch body := codec.AppendProto(nil, c); pager {
+	switch pager {
 	case loggedPager:
-		_, err = s.ask(ctx, c.Tenant, methodChange, body)
+		_, err = s.client.Ask(ctx, t.Layout.First(), rpc.Read, methodChange, c)
 	case s.cfg.Network.Self():
-		_, err = s.servePutUnlogged(ctx, pager, body)
+		_, err = s.servePutUnlogged(ctx, proto.CloneOf(c))
 	default:
-		_, err = s.caller(methodPutUnlogged, body)(ctx, pager)
+		_, err = s.cfg.Network.Call(ctx, pager, rpc.Read, methodPutUnlogged, codec.AppendProto(nil, c))
 	}
 	return err == nil
 }
 
-func (s *Service) servePutUnlogged(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var c pagerstate.Change
-	if err := proto.Unmarshal(body, &c); err != nil {
-		return nil, err
-	}
-	return nil, unlogged{s}.commit(ctx, &c)
+func (s *Service) servePutUnlogged(ctx context.Context, c *pagerstate.Change) ([]byte, error) {
+	return nil, unlogged{s}.commit(ctx, c)
 }
 
 // unlogged is the store of the pagers that run from memory.

@@ -16,7 +16,6 @@ import (
 
 // ExemplarStore keeps the tenants' exemplars. *exemplars.Service is one.
 type ExemplarStore interface {
-	Partition(t *tenant.Tenant) model.Partition
 	Lookup(ctx context.Context, t *tenant.Tenant, metrics []string, minT, maxT int64) (found []model.Exemplar, complete bool)
 }
 
@@ -42,7 +41,7 @@ func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Optio
 		oldest := e.cfg.Clock.Now().Add(-r.tenant.Settings.Retention()).UnixMilli()
 		found, complete := e.cfg.Exemplars.Lookup(ctx, r.tenant, metricsOf(s.Selectors), max(s.MinT, oldest), s.MaxT)
 		if !complete {
-			r.markMissing(e.cfg.Exemplars.Partition(r.tenant))
+			r.markMissing(r.tenant.Layout.First())
 		}
 		return r.onCore(ctx, 0, func(ctx context.Context) (err error) {
 			l.Items, err = r.selectExemplars(ctx, found, regex.NewSelectors(s.Selectors))

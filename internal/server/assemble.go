@@ -41,6 +41,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/release"
@@ -197,10 +198,9 @@ func (n *node) intakes() (ids []rpc.NodeID) {
 
 func (n *node) assembleMetadata() *metadata.Service {
 	metadataService := metadata.NewService(metadata.Config{
-		Catalog: n.catalog, Network: n.network,
-		Replica: func(p model.Partition) (metadata.Replica, bool) { return n.replicas.Get(p) },
-		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Metadata() }),
-		CatchUp: n.catchUpWith,
+		Client: n.remoteClient(),
+		Local:  remote.Local[metadata.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (metadata.Replica, bool) { return n.replicas.Get(p) }},
+		Room:   n.roomIn(func(r *partition.Replica) sizedStore { return r.Metadata() }),
 	})
 	n.tasks = append(n.tasks, metadataService.Run)
 	return metadataService
@@ -208,19 +208,18 @@ func (n *node) assembleMetadata() *metadata.Service {
 
 func (n *node) assembleDashboards() {
 	service := dashboard.NewService(dashboard.Config{
-		Catalog: n.catalog, Network: n.network,
-		Replica: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) },
-		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Dashboards() }),
-		CatchUp: n.catchUpWith,
+		Client: n.remoteClient(), EnsureTenant: n.catalog.EnsureTenant,
+		Local: remote.Local[dashboard.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (dashboard.Replica, bool) { return n.replicas.Get(p) }},
+		Room:  n.roomIn(func(r *partition.Replica) sizedStore { return r.Dashboards() }),
 	})
 	n.routes = append(n.routes, dashboardapi.Routes(dashboardapi.Config{Dashboards: service, Memory: n.budget.Queries, Clock: n.env.clock})...)
 }
 
 func (n *node) assembleExemplars() {
 	n.exemplars = exemplars.NewService(exemplars.Config{
-		Network: n.network, Holders: n.catalog.Replicas, CatchUp: n.catchUpWith,
-		Replica: func(p model.Partition) (exemplars.Replica, bool) { return n.replicas.Get(p) },
-		Room:    n.roomIn(func(r *partition.Replica) sizedStore { return r.Exemplars() }),
+		Client: n.remoteClient(),
+		Local:  remote.Local[exemplars.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (exemplars.Replica, bool) { return n.replicas.Get(p) }},
+		Room:   n.roomIn(func(r *partition.Replica) sizedStore { return r.Exemplars() }),
 	})
 }
 
@@ -234,6 +233,10 @@ func (n *node) roomIn(store func(*partition.Replica) sizedStore) func(tenant str
 	return func(tenant string) int64 {
 		return n.replicas.Room(n.cfg.MemoryBytes/16, func(r *partition.Replica) (own, all int64) { return store(r).Bytes(tenant) })
 	}
+}
+
+func (n *node) remoteClient() remote.Client {
+	return remote.Client{Catalog: n.catalog, Network: n.network}
 }
 
 // catchUpWith returns once this node's replica of a partition has all that was committed before the call.

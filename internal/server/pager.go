@@ -2,11 +2,8 @@ package server
 
 import (
 	"cmp"
-	"context"
 
 	"github.com/harborlight/tidemark/internal/api/pagerapi"
-	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 )
@@ -25,10 +22,7 @@ func (n *node) assemblePagers() *pager.Service {
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: n.cfg.MemoryBytes / 16,
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
-		CatchUp: func(ctx context.Context, p model.Partition) error {
-			_, err := n.host.Barrier(ctx, multiraft.Group(p))
-			return err
-		},
+		CatchUp:     n.catchUpWith,
 	})
 	n.tasks = append(n.tasks, pagers.Run)
 	n.routes = append(n.routes, pagerapi.Routes(pagerapi.Config{

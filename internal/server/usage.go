@@ -10,14 +10,15 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 func (n *node) assembleUsage() {
 	n.meter = usage.NewMeter(usage.Config{
-		Partitions: n.catalog.Cluster().Partitions, Catalog: n.catalog, Network: n.network, CatchUp: n.catchUpWith,
-		Replica: func(p model.Partition) (usage.Replica, bool) { return n.replicas.Get(p) },
+		Partitions: n.catalog.Cluster().Partitions, Client: n.remoteClient(),
+		Local: remote.Local[usage.Replica]{CatchUp: n.catchUpWith, Get: func(p model.Partition) (usage.Replica, bool) { return n.replicas.Get(p) }},
 		Nodes: func() (ids []rpc.NodeID) {
 			for _, m := range n.catalog.Members() {
 				if m.State != catalog.Dead {

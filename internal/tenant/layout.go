@@ -63,6 +63,9 @@ func (l Layout) ShardSize() int { return l.Spans[len(l.Spans)-1].ShardSize }
 // Partitions returns every partition that the tenant has used. The caller must not change it.
 func (l Layout) Partitions() []model.Partition { return l.order }
 
+// First returns the partition that also keeps the tenant's metadata, exemplars, dashboards, usage and pager. Resharding never changes it.
+func (l Layout) First() model.Partition { return l.order[0] }
+
 // Fixed reports whether the tenant was never resharded, so that Route ignores the timestamp.
 func (l Layout) Fixed() bool { return len(l.Spans) == 1 }
 

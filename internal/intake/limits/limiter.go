@@ -275,7 +275,7 @@ func refuseSeries(t *tenant.Tenant, g *quotaGrant, culprit string) *Refusal {
 
 // ask takes a quota request to the first of the tenant's quota owners that answers, and in the end to this node's own.
 func (l *Limiter) ask(ctx context.Context, t *tenant.Tenant, c *quotaRequest) quotaGrant {
-	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.Partitions()[0])), l.unresponsive)
+	owners := slices.DeleteFunc(slices.Clone(l.placement.Replicas(t.Layout.First())), l.unresponsive)
 	for range owners {
 		node := l.failed.firstHealthy(owners, l.clock.Mono())
 		if node == 0 || node == l.network.Self() {

@@ -9,11 +9,10 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/dashboard/dashboardpb"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -22,10 +21,7 @@ const (
 	methodRead   rpc.Method = "dashboard.read"
 
 	// timeout is long enough for the partition to elect a new leader.
-	timeout    = 10 * time.Second
-	hedgeAfter = 100 * time.Millisecond
-	// attemptTimeout keeps a replica that has fallen silent from using up the whole timeout.
-	attemptTimeout = timeout / 4
+	timeout = 10 * time.Second
 )
 
 // The reasons for which a change is refused.
@@ -33,16 +29,6 @@ var (
 	ErrConflict  = errors.New("the dashboard is not the version that this change was made from; load it again")
 	ErrOverLimit = errors.New("the tenant's dashboards would take more than max_dashboard_bytes, or than their share of a node's memory; delete one, or ask for a higher limit")
 )
-
-var errNoReplica = errors.New("this node has no replica of the partition")
-
-// Catalog says where a tenant's first partition is.
-type Catalog interface {
-	Tenant(id string) (*tenant.Tenant, bool)
-	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
-	Replicas(p model.Partition) []rpc.NodeID
-	Sync(ctx context.Context) error
-}
 
 // Replica is a partition on this node.
 type Replica interface {
@@ -53,11 +39,10 @@ type Replica interface {
 
 // Config connects a Service to its node.
 type Config struct {
-	Catalog Catalog
-	Network *rpc.Network
-	Replica func(model.Partition) (Replica, bool)
-	// CatchUp returns once this node's replica has all that was committed before the call.
-	CatchUp func(context.Context, model.Partition) error
+	Client remote.Client
+	Local  remote.Local[Replica]
+	// EnsureTenant returns a tenant, and creates it if there is none.
+	EnsureTenant func(ctx context.Context, id string) (*tenant.Tenant, error)
 	// Room is how much of this node's memory a tenant's dashboards may take.
 	Room func(tenant string) int64
 }
@@ -68,13 +53,10 @@ type Service struct{ cfg Config }
 // NewService returns a Service, which answers other nodes at once.
 func NewService(cfg Config) *Service {
 	s := &Service{cfg}
-	cfg.Network.Handle(methodChange, s.serveChange)
-	cfg.Network.Handle(methodRead, s.serveRead)
+	remote.Handle(cfg.Client, methodChange, s.serveChange)
+	remote.Handle(cfg.Client, methodRead, s.serveRead)
 	return s
 }
-
-// Partition returns the partition that keeps a tenant's dashboards. Resharding never changes it.
-func Partition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
 
 // Read returns the dashboard with an id, if there is one. With an empty id it returns all, without their documents.
 //
@@ -83,19 +65,19 @@ func Partition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[
 func (s *Service) Read(ctx context.Context, tenantID, id string) (found []*Dashboard, current bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	t, err := s.find(ctx, tenantID)
+	t, err := s.cfg.Client.Find(ctx, tenantID)
 	if t == nil {
 		return nil, err == nil, err
 	}
 	var response dashboardpb.ReadResponse
-	request := &dashboardpb.ReadRequest{Partition: uint32(Partition(t)), Tenant: t.ID, Id: id}
-	firstAttempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+	request := &dashboardpb.ReadRequest{Partition: uint32(t.Layout.First()), Tenant: t.ID, Id: id}
+	firstAttempt, cancel := context.WithTimeout(ctx, remote.AttemptTimeout)
 	defer cancel()
-	if s.ask(firstAttempt, Partition(t), methodRead, request, &response) == nil {
+	if s.cfg.Client.Call(firstAttempt, t.Layout.First(), rpc.Bulk, methodRead, request, &response) == nil {
 		return response.Dashboards, true, nil
 	}
 	request.Stale = true
-	err = s.ask(ctx, Partition(t), methodRead, request, &response)
+	err = s.cfg.Client.Call(ctx, t.Layout.First(), rpc.Bulk, methodRead, request, &response)
 	return response.Dashboards, false, err
 }
 
@@ -104,7 +86,7 @@ func (s *Service) Read(ctx context.Context, tenantID, id string) (found []*Dashb
 func (s *Service) Save(ctx context.Context, tenantID string, d *Dashboard, ifMatch *string) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	t, err := s.cfg.Catalog.EnsureTenant(ctx, tenantID)
+	t, err := s.cfg.EnsureTenant(ctx, tenantID)
 	if err != nil {
 		return err
 	}
@@ -115,31 +97,19 @@ func (s *Service) Save(ctx context.Context, tenantID string, d *Dashboard, ifMat
 func (s *Service) Delete(ctx context.Context, tenantID, id string, ifMatch *string) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	t, err := s.find(ctx, tenantID)
+	t, err := s.cfg.Client.Find(ctx, tenantID)
 	if t == nil {
 		return err
 	}
 	return s.change(ctx, t, &Dashboard{Id: id}, ifMatch)
 }
 
-// find returns nil and no error for a tenant that is known not to exist.
-func (s *Service) find(ctx context.Context, id string) (*tenant.Tenant, error) {
-	if t, ok := s.cfg.Catalog.Tenant(id); ok {
-		return t, nil
-	}
-	if err := s.cfg.Catalog.Sync(ctx); err != nil {
-		return nil, err
-	}
-	t, _ := s.cfg.Catalog.Tenant(id)
-	return t, nil
-}
-
 func (s *Service) change(ctx context.Context, t *tenant.Tenant, d *Dashboard, ifMatch *string) error {
-	request := &dashboardpb.ChangeRequest{Partition: uint32(Partition(t)), Change: &dashboardpb.Change{
+	request := &dashboardpb.ChangeRequest{Partition: uint32(t.Layout.First()), Change: &dashboardpb.Change{
 		Tenant: t.ID, Generation: t.Generation, Dashboard: d, IfMatch: ifMatch, MaxBytes: t.Settings.MaxDashboardBytes,
 	}}
 	var response dashboardpb.ChangeResponse
-	if err := s.ask(ctx, Partition(t), methodChange, request, &response); err != nil {
+	if err := s.cfg.Client.Call(ctx, t.Layout.First(), rpc.Bulk, methodChange, request, &response); err != nil {
 		return fmt.Errorf("%w; the change may or may not have been made, and it is safe to send it again", err)
 	}
 	switch response.Outcome {
@@ -153,35 +123,10 @@ func (s *Service) change(ctx context.Context, t *tenant.Tenant, d *Dashboard, if
 	return nil
 }
 
-// ask calls a partition's replicas until one of them answers, or ctx ends.
-func (s *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, request, response proto.Message) error {
-	body, err := proto.Marshal(request)
+func (s *Service) serveChange(ctx context.Context, request *dashboardpb.ChangeRequest) ([]byte, error) {
+	r, err := s.cfg.Local.Replica(model.Partition(request.Partition))
 	if err != nil {
-		return err
-	}
-	call := func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-		defer cancel()
-		return s.cfg.Network.Call(ctx, node, rpc.Bulk, m, body)
-	}
-	for {
-		if answer, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(p), hedgeAfter, call); ok {
-			return proto.Unmarshal(answer, response)
-		}
-		if !clock.Sleep(ctx, hedgeAfter) {
-			return errors.New("too few of the nodes that keep this tenant's dashboards answer")
-		}
-	}
-}
-
-func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request dashboardpb.ChangeRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
 		return nil, err
-	}
-	r, ok := s.cfg.Replica(model.Partition(request.Partition))
-	if !ok {
-		return nil, errNoReplica
 	}
 	if c := request.Change; c != nil {
 		room := s.cfg.Room(c.Tenant)
@@ -198,20 +143,14 @@ func (s *Service) serveChange(ctx context.Context, _ rpc.NodeID, body []byte) ([
 	return proto.Marshal(&dashboardpb.ChangeResponse{Outcome: outcome})
 }
 
-func (s *Service) serveRead(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request dashboardpb.ReadRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
-		return nil, err
-	}
+func (s *Service) serveRead(ctx context.Context, request *dashboardpb.ReadRequest) ([]byte, error) {
 	p := model.Partition(request.Partition)
+	r, err := s.cfg.Local.Replica(p)
 	if !request.Stale {
-		if err := s.cfg.CatchUp(ctx, p); err != nil {
-			return nil, err
-		}
+		r, err = s.cfg.Local.Current(ctx, p)
 	}
-	r, ok := s.cfg.Replica(p)
-	if !ok {
-		return nil, errNoReplica
+	if err != nil {
+		return nil, err
 	}
 	var response dashboardpb.ReadResponse
 	for _, d := range r.Dashboards().All(request.Tenant) {

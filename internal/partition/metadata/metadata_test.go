@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/metadata/metadatapb"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -78,6 +79,7 @@ func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
 	return anyTenant, id != "unknown"
 }
 func (w *world) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2} }
+func (w *world) Self() rpc.NodeID                      { return 3 }
 func (w *world) Sync(context.Context) error            { return nil }
 func (w *world) Handle(m rpc.Method, h rpc.Handler)    { w.handlers[m] = h }
 func (w *world) Metadata() *Store                      { return &w.store }
@@ -106,10 +108,12 @@ func (w *world) with(f func()) {
 func (w *world) service() *Service {
 	w.handlers = map[rpc.Method]rpc.Handler{}
 	return NewService(Config{
-		Catalog: w, Network: w,
-		Replica: func(model.Partition) (Replica, bool) { return w, true },
-		CatchUp: func(context.Context, model.Partition) error { return nil },
-		Room:    func(string) int64 { return MaxTenantBytes },
+		Client: remote.Client{Catalog: w, Network: w},
+		Local: remote.Local[Replica]{
+			Get:     func(model.Partition) (Replica, bool) { return w, true },
+			CatchUp: func(context.Context, model.Partition) error { return nil },
+		},
+		Room: func(string) int64 { return MaxTenantBytes },
 	})
 }
 
@@ -180,9 +184,10 @@ func FuzzCalls(f *testing.F) {
 	f.Add(marshal(&metadatapb.StoreRequest{Entry: encode("a", gauges(0, 2, "Help."))}))
 	f.Add(marshal(&metadatapb.LookupRequest{Tenant: []byte("a"), Metric: []byte("m0")}))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		c := new(world).service()
-		_, _ = c.serveStore(t.Context(), 0, body)
-		if entry, err := c.serveLookup(t.Context(), 0, body); err == nil {
+		w := new(world)
+		w.service()
+		_, _ = w.handlers[methodStore](t.Context(), 0, body)
+		if entry, err := w.handlers[methodLookup](t.Context(), 0, body); err == nil {
 			_, err = decode(entry)
 			require.NoError(t, err)
 		}

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -14,8 +13,8 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/metadata/metadatapb"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -31,26 +30,10 @@ const (
 	forgetEvery   = time.Hour
 
 	flushInterval        = 500 * time.Millisecond
-	hedgeAfter           = 100 * time.Millisecond
 	callTimeout          = 2 * time.Second
 	maxAttempts          = 3
 	maxConcurrentTenants = 32
 )
-
-var errNoReplica = errors.New("this node has no replica of the partition")
-
-// Catalog says where a tenant's first partition is.
-type Catalog interface {
-	Tenant(id string) (*tenant.Tenant, bool)
-	Replicas(p model.Partition) []rpc.NodeID
-	Sync(ctx context.Context) error
-}
-
-// Network is the part of rpc.Network that a Service uses.
-type Network interface {
-	Handle(m rpc.Method, h rpc.Handler)
-	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
-}
 
 // Replica is a partition on this node.
 type Replica interface {
@@ -61,11 +44,8 @@ type Replica interface {
 
 // Config connects a Service to its node.
 type Config struct {
-	Catalog Catalog
-	Network Network
-	Replica func(model.Partition) (Replica, bool)
-	// CatchUp returns once this node's replica has all that was committed before the call.
-	CatchUp func(context.Context, model.Partition) error
+	Client remote.Client
+	Local  remote.Local[Replica]
 	// Room is how much of this node's memory a tenant's descriptions may take.
 	Room func(tenant string) int64
 }
@@ -97,15 +77,15 @@ func NewService(cfg Config) *Service {
 		seen:    map[uint64]struct{}{},
 		waiting: map[string]*pendingMetadata{},
 	}
-	cfg.Network.Handle(methodStore, s.serveStore)
-	cfg.Network.Handle(methodLookup, s.serveLookup)
+	remote.Handle(cfg.Client, methodStore, s.serveStore)
+	remote.Handle(cfg.Client, methodLookup, s.serveLookup)
 	return s
 }
 
 // hashTenant tells a tenant from a deleted one of the same name, whose descriptions are gone.
 func (s *Service) hashTenant(id string) uint64 {
 	hash := maphash.String(s.seed, id)
-	if t, ok := s.cfg.Catalog.Tenant(id); ok {
+	if t, ok := s.cfg.Client.Catalog.Tenant(id); ok {
 		hash += t.Generation << 8 // The low bits are for the metric's type.
 	}
 	return hash
@@ -199,15 +179,14 @@ func (s *Service) flush(ctx context.Context) {
 	_ = all.Wait() // None fails.
 }
 
-// store sends descriptions to the replicas of the tenant's owner partition. If none accepts them, it forgets that
+// store sends descriptions to the replicas of the tenant's first partition. If none accepts them, it forgets that
 // it has seen them, so that they are queued again when their sender repeats them.
 func (s *Service) store(ctx context.Context, tenant string, all []model.Metadata) {
 	entry := encode(tenant, all)
 	for range maxAttempts {
-		if t, ok := s.cfg.Catalog.Tenant(tenant); ok {
-			owner := ownerPartition(t)
-			request := &metadatapb.StoreRequest{Partition: uint32(owner), Entry: entry}
-			if _, stored := s.ask(ctx, owner, methodStore, request); stored {
+		if t, ok := s.cfg.Client.Catalog.Tenant(tenant); ok {
+			request := &metadatapb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: entry}
+			if _, err := s.ask(ctx, t, methodStore, request); err == nil {
 				return
 			}
 		}
@@ -220,28 +199,18 @@ func (s *Service) store(ctx context.Context, tenant string, all []model.Metadata
 	}
 }
 
-// ownerPartition returns the partition that keeps a tenant's descriptions. Resharding never changes it.
-func ownerPartition(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
-
-func (s *Service) ask(ctx context.Context, p model.Partition, m rpc.Method, request proto.Message) (answer []byte, ok bool) {
+func (s *Service) ask(ctx context.Context, t *tenant.Tenant, m rpc.Method, request proto.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	body := marshal(request)
-	return scatter.First(ctx, s.cfg.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-		return s.cfg.Network.Call(ctx, node, rpc.Read, m, body)
-	})
+	return s.cfg.Client.Ask(ctx, t.Layout.First(), rpc.Read, m, request)
 }
 
 // serveStore proposes only the descriptions that the store lacks. A node that has restarted sends all of them
 // again, and that should not grow the log.
-func (s *Service) serveStore(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request metadatapb.StoreRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
+func (s *Service) serveStore(ctx context.Context, request *metadatapb.StoreRequest) ([]byte, error) {
+	r, err := s.cfg.Local.Replica(model.Partition(request.Partition))
+	if err != nil {
 		return nil, err
-	}
-	r, ok := s.cfg.Replica(model.Partition(request.Partition))
-	if !ok {
-		return nil, errNoReplica
 	}
 	e, err := decode(request.Entry)
 	all := slices.DeleteFunc(e.descriptions, func(d model.Metadata) bool { return r.Metadata().has(e.tenant, d) })
@@ -261,38 +230,25 @@ type Answer struct {
 
 // Lookup returns a tenant's description of one metric or, if metric is empty, of all.
 func (s *Service) Lookup(ctx context.Context, tenant, metric string) Answer {
-	t, ok := s.cfg.Catalog.Tenant(tenant)
-	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		err := s.cfg.Catalog.Sync(ctx)
-		t, ok = s.cfg.Catalog.Tenant(tenant)
-		if !ok {
-			return Answer{Complete: err == nil}
-		}
+	finding, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	t, err := s.cfg.Client.Find(finding, tenant)
+	if t == nil {
+		return Answer{Complete: err == nil}
 	}
-	owner := ownerPartition(t)
-	request := &metadatapb.LookupRequest{Partition: uint32(owner), Tenant: []byte(tenant), Metric: []byte(metric)}
-	answer, ok := s.ask(ctx, owner, methodLookup, request)
-	if e, malformed := decode(answer); ok && malformed == nil {
+	request := &metadatapb.LookupRequest{Partition: uint32(t.Layout.First()), Tenant: []byte(tenant), Metric: []byte(metric)}
+	answer, err := s.ask(ctx, t, methodLookup, request)
+	if e, malformed := decode(answer); err == nil && malformed == nil {
 		return Answer{Descriptions: e.descriptions, Complete: true}
 	}
-	return Answer{Missing: []model.Partition{owner}}
+	return Answer{Missing: []model.Partition{t.Layout.First()}}
 }
 
-func (s *Service) serveLookup(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request metadatapb.LookupRequest
-	if err := proto.Unmarshal(body, &request); err != nil {
+func (s *Service) serveLookup(ctx context.Context, request *metadatapb.LookupRequest) ([]byte, error) {
+	r, err := s.cfg.Local.Current(ctx, model.Partition(request.Partition))
+	if err != nil {
 		return nil, err
 	}
-	p := model.Partition(request.Partition)
 	tenant := string(request.Tenant)
-	if err := s.cfg.CatchUp(ctx, p); err != nil {
-		return nil, err
-	}
-	r, ok := s.cfg.Replica(p)
-	if !ok {
-		return nil, errNoReplica
-	}
 	return encode(tenant, r.Metadata().lookup(tenant, string(request.Metric))), nil
 }

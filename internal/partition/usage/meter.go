@@ -2,7 +2,6 @@ package usage
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,9 +11,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/partition/usage/usagepb"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -24,18 +23,11 @@ const (
 
 	// reportInterval is how often a node reports to each partition. Its reports are spread evenly over that time.
 	reportInterval = 30 * time.Second
-	hedgeAfter     = 250 * time.Millisecond
 	// timeout bounds one report, a flush of all of them, or a reading of the totals.
 	timeout = 3 * time.Second
 	// maxConcurrentCalls is for flushing and reading.
 	maxConcurrentCalls = 128
 )
-
-// Catalog says where a tenant's first partition is.
-type Catalog interface {
-	Tenant(id string) (*tenant.Tenant, bool)
-	Replicas(p model.Partition) []rpc.NodeID
-}
 
 // Replica is a partition on this node.
 type Replica interface {
@@ -47,13 +39,10 @@ type Replica interface {
 // Config connects a Meter to its node.
 type Config struct {
 	Partitions int
-	Catalog    Catalog
-	Network    rpc.Caller
+	Client     remote.Client
+	Local      remote.Local[Replica]
 	// Nodes lists the members that may have counts to report.
-	Nodes   func() []rpc.NodeID
-	Replica func(model.Partition) (Replica, bool)
-	// CatchUp returns once this node's replica has all that was committed before the call.
-	CatchUp func(context.Context, model.Partition) error
+	Nodes func() []rpc.NodeID
 }
 
 // A Meter counts on behalf of one node, and reads the cluster's totals. It is safe for concurrent use.
@@ -80,25 +69,22 @@ type account struct {
 // NewMeter returns a Meter, which answers other nodes at once. It reports by itself only while Run is running.
 func NewMeter(cfg Config) *Meter {
 	m := &Meter{cfg: cfg, id: rand.Uint64(), pending: make([]pending, cfg.Partitions)}
-	cfg.Network.Handle(methodPartition, m.servePartition)
-	cfg.Network.Handle(methodFlush, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
+	remote.Handle(cfg.Client, methodPartition, m.servePartition)
+	cfg.Client.Network.Handle(methodFlush, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
 		m.Flush(ctx)
 		return nil, nil
 	})
 	return m
 }
 
-// owner returns the partition that keeps a tenant's totals. Resharding never changes it.
-func owner(t *tenant.Tenant) model.Partition { return t.Layout.Partitions()[0] }
-
 // Add counts for a tenant, if there is one of that name.
 func (m *Meter) Add(id string, c Counts) {
-	t, ok := m.cfg.Catalog.Tenant(id)
+	t, ok := m.cfg.Client.Catalog.Tenant(id)
 	if !ok {
 		return
 	}
 	key := account{t.ID, t.Generation}
-	p := &m.pending[owner(t)]
+	p := &m.pending[t.Layout.First()]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.counts == nil {
@@ -183,9 +169,9 @@ func (p *pending) acknowledge(report *usagepb.Report) {
 // left out.
 func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string]Counts {
 	m.flushAllNodes(ctx)
-	byOwner := map[model.Partition][]string{}
+	byPartition := map[model.Partition][]string{}
 	for _, t := range tenants {
-		byOwner[owner(t)] = append(byOwner[owner(t)], t.ID)
+		byPartition[t.Layout.First()] = append(byPartition[t.Layout.First()], t.ID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -193,7 +179,7 @@ func (m *Meter) Totals(ctx context.Context, tenants []*tenant.Tenant) map[string
 	var mu sync.Mutex
 	var all errgroup.Group
 	all.SetLimit(maxConcurrentCalls)
-	for p, ids := range byOwner {
+	for p, ids := range byPartition {
 		all.Go(func() error {
 			var store Store
 			if snapshot, ok := m.ask(ctx, &usagepb.Request{Partition: uint32(p)}); ok && store.Restore(snapshot) == nil {
@@ -216,39 +202,29 @@ func (m *Meter) flushAllNodes(ctx context.Context) {
 	var all sync.WaitGroup
 	for _, node := range m.cfg.Nodes() {
 		// What a node fails to report now, it reports later.
-		all.Go(func() { _, _ = m.cfg.Network.Call(ctx, node, rpc.Bulk, methodFlush, nil) })
+		all.Go(func() { _, _ = m.cfg.Client.Network.Call(ctx, node, rpc.Bulk, methodFlush, nil) })
 	}
 	all.Wait()
 }
 
 func (m *Meter) ask(ctx context.Context, request *usagepb.Request) (answer []byte, ok bool) {
-	body, err := proto.Marshal(request)
-	if err != nil {
-		return nil, false
-	}
-	replicas := m.cfg.Catalog.Replicas(model.Partition(request.Partition))
-	return scatter.First(ctx, replicas, hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
-		return m.cfg.Network.Call(ctx, node, rpc.Bulk, methodPartition, body)
-	})
+	answer, err := m.cfg.Client.Ask(ctx, model.Partition(request.Partition), rpc.Bulk, methodPartition, request)
+	return answer, err == nil
 }
 
-func (m *Meter) servePartition(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
-	var request usagepb.Request
-	if err := proto.Unmarshal(body, &request); err != nil {
-		return nil, err
-	}
+// servePartition proposes a report or, if there is none, returns the partition's totals.
+func (m *Meter) servePartition(ctx context.Context, request *usagepb.Request) ([]byte, error) {
 	p := model.Partition(request.Partition)
 	if request.Report == nil {
-		if err := m.cfg.CatchUp(ctx, p); err != nil {
+		r, err := m.cfg.Local.Current(ctx, p)
+		if err != nil {
 			return nil, err
 		}
-	}
-	r, ok := m.cfg.Replica(p)
-	if !ok {
-		return nil, errors.New("this node has no replica of the partition")
-	}
-	if request.Report == nil {
 		return r.Usage().Snapshot(), nil
+	}
+	r, err := m.cfg.Local.Replica(p)
+	if err != nil {
+		return nil, err
 	}
 	entry, err := proto.Marshal(request.Report)
 	if err != nil {

@@ -81,7 +81,7 @@ func (a *Announcer) observe() {
 	for _, replica := range a.cfg.Replicas.All() {
 		for id, cause := range replica.Watermark().RefusedBy(limits.MaxSeries) {
 			t, ok := a.cfg.Tenant(id)
-			if !ok || t.Layout.Partitions()[0] != replica.ID() {
+			if !ok || t.Layout.First() != replica.ID() {
 				continue
 			}
 			n := a.notices[id]
