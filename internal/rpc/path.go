@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -197,6 +198,11 @@ func (n *Network) findRelay(to NodeID) NodeID {
 		}
 	}
 	n.mu.RUnlock()
+	// A path outlives its node's membership, and a former member must not take the place of a node that could relay.
+	candidates = slices.DeleteFunc(candidates, func(id NodeID) bool {
+		_, known := n.addressOf(id)
+		return !known
+	})
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 
 	ctx, cancel := context.WithCancel(n.ctx)

@@ -16,8 +16,9 @@ import (
 
 // A mesh is a cluster whose links can be cut, so that they drop what is sent in one direction.
 type mesh struct {
-	nodes map[rpc.NodeID]*rpc.Network
-	cuts  sync.Map // of [2]rpc.NodeID
+	nodes   map[rpc.NodeID]*rpc.Network
+	cuts    sync.Map // of [2]rpc.NodeID
+	removed sync.Map // of rpc.NodeID
 }
 
 type cuttableConn struct {
@@ -39,13 +40,18 @@ func newMesh(t *testing.T, size rpc.NodeID) *mesh {
 	m := &mesh{nodes: map[rpc.NodeID]*rpc.Network{}}
 	for id := rpc.NodeID(1); id <= size; id++ {
 		wrap := func(conn net.Conn, to rpc.NodeID) net.Conn { return cuttableConn{conn, m, [2]rpc.NodeID{id, to}} }
-		n := wires.Start(t, rpc.Config{Self: id, Keyring: keyring(t, "salt"), Wrap: wrap})
+		n := wires.Start(t, rpc.Config{Self: id, Keyring: keyring(t, "salt"), Wrap: wrap, Resolve: m.resolve})
 		n.Join(1)
 		n.Handle("who", func(_ context.Context, from rpc.NodeID, _ []byte) ([]byte, error) { return []byte(from.String()), nil })
 		m.nodes[id] = n
 		require.NoError(t, m.call(id, rpc.Control))
 	}
 	return m
+}
+
+func (m *mesh) resolve(id rpc.NodeID) (string, bool) {
+	_, removed := m.removed.Load(id)
+	return id.String(), !removed
 }
 
 func (m *mesh) cut(from, to rpc.NodeID) { m.cuts.Store([2]rpc.NodeID{from, to}, true) }
@@ -85,6 +91,19 @@ func TestACutLinkIsRoutedRoundWithinThreeSeconds(t *testing.T) {
 			require.Empty(t, m.nodes[1].Relays())
 		})
 	}
+}
+
+func TestFormerMembersAreNotTriedAsRelays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const size = 30
+		m := newMesh(t, size)
+		for id := rpc.NodeID(4); id <= size; id++ {
+			m.removed.Store(id, true)
+			m.nodes[id].Close()
+		}
+		m.cut(1, 2)
+		require.NoError(t, m.callFor(3*time.Second))
+	})
 }
 
 func TestARelayThatFailsIsReplaced(t *testing.T) {

@@ -10,7 +10,8 @@
 // Invariants:
 //   - A frame reaches only the node it was meant for, in the same cluster: both
 //     identities are checked when a connection opens.
-//   - Messages sent to one peer on one connection class arrive in order, or not at all.
+//   - Messages sent to one peer on one connection class arrive in order, or not at all. The exception is
+//     that the last of a connection which has failed may arrive after the first of the next.
 //   - Send never blocks, and Call blocks no longer than its context.
 //   - A body is never changed once it has been handed over, by either side.
 //
