@@ -51,6 +51,40 @@ func TestSeriesWatermark(t *testing.T) {
 	}
 }
 
+func TestASeriesWaitsForPointsFromBeforeItsFirst(t *testing.T) {
+	const held, limit = 10 * minute, 12 * minute
+	const now = limit + 15*second
+	for name, c := range map[string]struct {
+		first, lag int64
+		failed     Identity
+		want       int64
+	}{
+		"it is new, and on time":                  {first: held + minute, want: limit},
+		"it is new, and late":                     {first: held + minute, lag: minute, want: held},
+		"it is so late that no point is in sight": {first: limit + 1, lag: 10 * minute, want: held},
+		"it is old, and a little late":            {first: held - minute, lag: minute, want: limit},
+		"it is old, and far behind":               {first: held - minute, lag: 3 * minute, want: held},
+		"a failed request named its target":       {first: held + minute, failed: Identity{Targets: OneTarget, Target: 7}, want: held},
+	} {
+		o := Outlook{Tenant: held, Unseen: limit, Limit: limit, Lateness: 15 * second, Troubles: []Trouble{{Span: Span{held + 1, held + second}, Identity: c.failed}}}
+		e := Evidence{At: now, Lag: c.lag, Target: 7, IsStale: func(int) bool { return false }}
+		for at := c.first; at <= limit; at += 15 * second {
+			e.Times = append(e.Times, at)
+		}
+		mark, _ := o.Series(e)
+		require.Equal(t, c.want, mark, name)
+	}
+}
+
+func TestAHoleWaitsOnlyIfTheSeriesOwnSenderMayHaveFailed(t *testing.T) {
+	e := Evidence{Times: []int64{100, 110, 120, 130, 140, 150, 160, 190, 200}, Sender: 8, IsStale: func(int) bool { return false }}
+	for failed, want := range map[Identity]int64{{}: 166, {Address: 4}: 200} {
+		o := Outlook{Tenant: 100, Unseen: 150, Limit: 200, Troubles: []Trouble{{Span: Span{101, 120}, Identity: failed}}}
+		mark, _ := o.Series(e)
+		require.Equal(t, want, mark)
+	}
+}
+
 func TestAGapWaitsForATroubleOnlyFromWhereThatBegins(t *testing.T) {
 	o := Outlook{Tenant: 10, Unseen: 150, Limit: 200, Troubles: []Trouble{{Span: Span{11, 15}}, {Span: Span{105, 120}}}}
 	newcomer := Evidence{Times: []int64{60}, IsStale: func(int) bool { return false }}
