@@ -545,4 +545,11 @@ The old mix had failed 5 runs of 6, and was mended and passed *before* this chan
 **`stall-partition` is left out of clusters that are split from outside.** The test was wrong. The order to stall is sent once to each replica, and its seconds count from when it arrives, but the checker counts them from when it asked.
 So an order that waits behind a split stalls a partition when no fault is on record. The code allows that, though the failure's cause was only inferred from its times. No check was loosened.
 **But nothing as strict has replaced it.** The final check stalls a partition only in `three-failures`, with no split or power cut beside it. A stall together with cut links is left to the local mixes, where the checker makes both.
-The cure is to give the order a time at which it ends.
+The cure is to give the order a time at which it ends, which [has been done](#an-order-to-stall-has-an-end).
+
+## An order to stall has an end
+
+The node that takes `stall_partition` now tells each replica when the stall is over at the latest: its seconds, and the 2 s for which that node waits for answers. A replica that is reached within those 2 s stalls for as long as before.
+One that is reached later stalls for what is left, and by then the node has waited the 2 s, so the checker's record of the fault lasts at least as long. No check, limit or seed changed, and `stall-partition` may be mixed with splits again.
+
+The end is read on the machines' own clocks, which the fault `clock_step_seconds` does not touch. A machine whose real clock is over 2 s ahead would stall for less. `TestALateOrderStallsOnlyUntilItsEnd` has the cases.

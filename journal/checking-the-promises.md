@@ -115,7 +115,7 @@ It had more cores than the first, so it does not show how much the fix did.
 - The nodes, held to 3 or 4 processors each, went from half a core to between one and two. Queries then took over 10 s after faults, and in two bursts with no fault at all, when writes stalled too. The deletions were steady through those bursts, so other work on the machine probably set them off.
 
 **One failure was the test's.** With `--url`, seed 310501 injected `stall-partition` while two nodes were cut off from outside. The order to stall reached them only when the link was back, so the partition was down for its 21 s after the checker had
-seen the fault end: 56 `not-visible` and 11 `writes-stalled`. That is inferred from the times, which agree to the second. On a cluster elsewhere, `stall-partition` should not be mixed with splits.
+seen the fault end: 56 `not-visible` and 11 `writes-stalled`. That is inferred from the times, which agree to the second. The order [now has an end](changed-fault-tests.md#an-order-to-stall-has-an-end).
 
 [A second reader](changed-fault-tests.md#a-second-reader-before-the-final-check) agrees, and notes that nothing as strict has taken its place.
 

@@ -24,6 +24,7 @@ import (
 
 const (
 	methodStall   rpc.Method = "fault.stall"
+	orderTimeout             = 2 * time.Second
 	slowSync                 = 200 * time.Millisecond
 	slowRead                 = 20 * time.Millisecond
 	slowBucket               = 5 * time.Second
@@ -117,8 +118,8 @@ type Cluster struct {
 
 // Routes returns POST /admin/faults, and starts to take stalls from other nodes.
 func (in *Injector) Routes(c Cluster) []rest.Route {
-	rpc.HandleJSON(c.Network, methodStall, func(_ context.Context, _ rpc.NodeID, r request) (bool, error) {
-		in.stall(c, *r.StallPartition, seconds(r.Seconds))
+	rpc.HandleJSON(c.Network, methodStall, func(_ context.Context, _ rpc.NodeID, order stallOrder) (bool, error) {
+		in.stall(c, order)
 		return true, nil
 	})
 	serve := func(w http.ResponseWriter, r *http.Request, _ string) {
@@ -167,23 +168,45 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 	return nil
 }
 
+// A stallOrder tells one replica to stall. It may wait behind a network split, so it also says when the stall is over at the latest.
+type stallOrder struct {
+	Group   multiraft.Group `json:"stall_partition"`
+	Seconds float64         `json:"seconds"`
+	// End is by the machines' own clocks, which faults do not step. Release 0.1.0 does not send it.
+	End time.Time `json:"end"`
+}
+
+// newStallOrder allows for orderTimeout, so that a replica which answers in time stalls for all the seconds.
+func newStallOrder(r request) stallOrder {
+	return stallOrder{Group: *r.StallPartition, Seconds: r.Seconds, End: time.Now().Add(orderTimeout + seconds(r.Seconds))}
+}
+
 func stallEverywhere(ctx context.Context, c Cluster, r request) error {
 	holders := c.Holders(*r.StallPartition)
 	if len(holders) == 0 {
 		return fmt.Errorf("there is no partition %d", *r.StallPartition)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	order := newStallOrder(r)
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	var all sync.WaitGroup
 	for _, id := range holders {
 		// A replica that cannot be reached is as good as stalled.
-		all.Go(func() { _, _ = rpc.CallJSON[bool](ctx, c.Network, id, rpc.Control, methodStall, r) })
+		all.Go(func() { _, _ = rpc.CallJSON[bool](ctx, c.Network, id, rpc.Control, methodStall, order) })
 	}
 	all.Wait()
 	return nil
 }
 
-func (in *Injector) stall(c Cluster, g multiraft.Group, d time.Duration) {
+func (in *Injector) stall(c Cluster, order stallOrder) {
+	g := order.Group
+	d := seconds(order.Seconds)
+	if !order.End.IsZero() {
+		d = min(d, time.Until(order.End))
+	}
+	if d < 0 {
+		return
+	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if earlier := in.stalls[g]; earlier != nil {
