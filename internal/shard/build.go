@@ -322,7 +322,8 @@ type blockSource struct {
 func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
 	s := &blockSource{compaction: c, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
 	for _, m := range inputs {
-		s.inputs = append(s.inputs, c.served.blocks[slices.Index(c.served.Blocks, m)])
+		at := slices.IndexFunc(c.served.Blocks, func(served *block.Meta) bool { return served.Name == m.Name })
+		s.inputs = append(s.inputs, c.served.blocks[at])
 	}
 	return s
 }

@@ -2,10 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -237,4 +240,34 @@ func TestDeletedSeriesStopCountingAsStoredBeforeTheNextSnapshot(t *testing.T) {
 	require.Equal(t, neighbour, sh.Usage()["b"].Bytes)
 	settleBlocks(t, sh, start)
 	require.Zero(t, sh.Usage()["a"].Bytes)
+}
+
+// The compactor takes a step a second, so a deletion every four seconds leaves it three besides sealing.
+func TestDeletingWithoutPauseLeavesFewBlocksAndFewTombstones(t *testing.T) {
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks, BlockDuration: 30 * time.Second}), 0, dir, nil)
+	const deletions, every, stepsBetween = 600, 4000, 4
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range int64(deletions) {
+		now := start + i*every
+		var batch []model.Series
+		for host := range 20 {
+			batch = append(batch, point("a", now, 1, "__name__", "m", "host", fmt.Sprint(host)))
+		}
+		sh.Append("a", Origin{At: now}, batch)
+		// Half of the deletions are of series in other partitions.
+		sel := everything("a", "host", fmt.Sprint(random.IntN(40)))
+		sel.MinT = start + random.Int64N(i+1)*every
+		sel.MaxT = sel.MinT + random.Int64N(i+1)*every/2
+		require.NoError(t, deleteNow(t, sh, uint64(i), sel), "deletion %d", i)
+		for range stepsBetween {
+			_, err := sh.Compact(t.Context(), now, func(_ context.Context, list []byte) error {
+				sh.Publish(decodeList(t, list))
+				return nil
+			})
+			require.NoError(t, err)
+		}
+		require.Less(t, len(sh.served.Blocks), 64, "after deletion %d", i)
+		require.Less(t, len(sh.tombstones().after(sh.served.Purged)), 8, "after deletion %d", i)
+	}
 }

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -9,45 +11,89 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
-// purge rewrites one block without its deleted points or, if none has any, records that in the
+// purge rewrites the blocks of one window that have deleted points or, if none has any, records that in the
 // list. Every period that has ended must be sealed. It reports whether it proposed a list.
+//
+// Those blocks are merged as they are rewritten, which costs nothing more, and leaves fewer for the next deletion.
+// The blocks that have waited longest go first, so that each deletion is finished however many come after it.
 func (c *compaction) purge() (proposed bool, _ error) {
-	pending := c.tombstones.after(c.next.Purged)
-	if len(pending) == 0 {
+	if len(c.tombstones.after(c.next.Purged)) == 0 {
 		return false, nil
 	}
-	blocks := slices.Clone(c.next.Blocks)
+	runs := c.policy.Runs(c.next.Blocks, c.now)
+	slices.SortStableFunc(runs, func(a, b block.Run) int { return cmp.Compare(purgedThrough(a.Blocks), purgedThrough(b.Blocks)) })
+	c.next.Blocks = slices.Clone(c.next.Blocks)
 	// One damaged block must not keep the others from being purged.
 	var failures []error
-	for i, m := range blocks {
-		dirty, err := c.hasDeleted(m)
-		if err == nil && !dirty {
-			// This saves searching the block again at each later step.
+	for _, run := range runs {
+		dirty, err := c.findDirty(run.Blocks)
+		failures = append(failures, err)
+		for _, inputs := range c.purgePlans(dirty) {
+			built, err := c.rebuild(inputs)
+			if err == nil {
+				defer built.release()
+				return true, c.replace(inputs, built)
+			}
+			failures = append(failures, err)
+			if errors.Is(err, errBucketUnusable) || c.ctx.Err() != nil {
+				return false, errors.Join(failures...)
+			}
+		}
+	}
+	if err := errors.Join(failures...); err != nil {
+		return false, err
+	}
+	return true, c.replace(nil, nil)
+}
+
+// findDirty returns those of some blocks that may have deleted points. It marks the others as purged in c.next,
+// which saves searching them again at each later step.
+func (c *compaction) findDirty(blocks []*block.Meta) (dirty []*block.Meta, failures error) {
+	for _, m := range blocks {
+		switch found, err := c.hasDeleted(m); {
+		case err != nil:
+			failures = errors.Join(failures, err)
+		case found:
+			dirty = append(dirty, m)
+		default:
 			clean := *m
 			clean.Purged = c.closed
-			blocks[i] = &clean
-			continue
-		}
-		var built *history
-		if err == nil {
-			built, err = c.rebuild([]*block.Meta{m})
-		}
-		if err == nil {
-			defer built.release()
-			c.next.Blocks = block.Replace(blocks, []*block.Meta{m}, built.Blocks)
-			return true, c.publish(built)
-		}
-		failures = append(failures, err)
-		if errors.Is(err, errBucketUnusable) || c.ctx.Err() != nil {
-			break
+			c.next.Blocks[slices.Index(c.next.Blocks, m)] = &clean
 		}
 	}
-	if len(failures) > 0 {
-		return false, errors.Join(failures...)
+	return dirty, failures
+}
+
+// purgePlans returns the ways to rewrite some blocks, the best first: all as one, or else any that can be read.
+func (c *compaction) purgePlans(dirty []*block.Meta) (plans [][]*block.Meta) {
+	if len(dirty) > 1 {
+		plans = append(plans, block.WithConflicts(c.next.Blocks, dirty))
 	}
-	c.next.Blocks = blocks
-	c.next.Purged = pending[len(pending)-1].period
-	return true, c.publish(nil)
+	return slices.AppendSeq(plans, slices.Chunk(dirty, 1))
+}
+
+// purgedThrough returns the last period whose deleted points are gone from all of some blocks.
+func purgedThrough(blocks []*block.Meta) uint64 {
+	through := uint64(math.MaxUint64)
+	for _, m := range blocks {
+		through = min(through, m.Purged)
+	}
+	return through
+}
+
+// replace publishes c.next with what has been built in place of its inputs, if there are any, and with the
+// deletions that this finishes. Every period that has ended must be sealed.
+func (c *compaction) replace(inputs []*block.Meta, built *history) error {
+	if built != nil {
+		c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
+	}
+	through := purgedThrough(c.next.Blocks)
+	for _, stone := range c.tombstones.after(c.next.Purged) {
+		if stone.period <= through {
+			c.next.Purged = stone.period
+		}
+	}
+	return c.publish(built)
 }
 
 // hasDeleted reports whether a block may have points that a tombstone covers. It reads only the block's index.

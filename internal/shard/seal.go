@@ -106,34 +106,32 @@ func (c *compaction) step() (bool, error) {
 	if c.next.Sealed < c.closed {
 		return true, c.seal()
 	}
-	proposed, err := c.purge()
-	if proposed {
-		return true, err
-	}
+	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
 	var failures []error
-	if err != nil {
-		failures = append(failures, err)
-	}
 	for _, inputs := range c.policy.Plan(c.next.Blocks, c.now, c.retentions) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
 			defer built.release()
-			c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
-			return true, c.publish(built)
+			return true, c.replace(inputs, built)
 		}
 		failures = append(failures, err)
 		if errors.Is(err, errBucketUnusable) || c.ctx.Err() != nil {
-			break
+			return false, errors.Join(failures...)
 		}
 	}
-	if len(failures) == 0 && !c.next.InBucket && c.store.cfg.Blocks.HasBucket() {
+	proposed, err := c.purge()
+	if proposed {
+		return true, err
+	}
+	err = errors.Join(append(failures, err)...)
+	if err == nil && !c.next.InBucket && c.store.cfg.Blocks.HasBucket() {
 		// The cluster has been given a bucket. Every period that has ended is sealed and purged in this
 		// list, so no replica is ahead of it, and all will be able to adopt the next.
 		c.next.InBucket = true
 		return true, c.publish(c.served)
 	}
-	return false, errors.Join(failures...)
+	return false, err
 }
 
 // rebuild builds the blocks that may take the place of some of the served ones.

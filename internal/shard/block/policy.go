@@ -117,29 +117,43 @@ func (p Policy) Plan(blocks []*Meta, now int64, retentions []Retention) [][]*Met
 			plans = append(plans, []*Meta{m})
 		}
 	}
+	for _, run := range p.Runs(blocks, now) {
+		if !run.closed && !run.crowded {
+			continue
+		}
+		inputs := worthMerging(run.Blocks)
+		// A block that was built while its window was open is built again however little that saves, to be downsampled.
+		if first := slices.IndexFunc(run.Blocks, func(m *Meta) bool { return !m.Downsampled }); run.closed && first >= 0 {
+			inputs = run.Blocks[min(first, len(run.Blocks)-len(inputs)):]
+		}
+		if len(inputs) > 0 {
+			plans = append(plans, WithConflicts(blocks, inputs))
+		}
+	}
+	return plans
+}
+
+// A Run is blocks of one window and one retention that may be merged into one, in the order of the list.
+type Run struct {
+	Blocks []*Meta
+	// These describe the window.
+	closed, crowded bool
+}
+
+// Runs divides blocks into runs.
+func (p Policy) Runs(blocks []*Meta, now int64) (runs []Run) {
 	for _, g := range groupBy(blocks, func(m *Meta) Window { return p.WindowOf(m.MinT, now, m.Retention) }) {
 		groups := []group{g}
 		if totalSize(g.blocks) > maxLongWindowBytes {
 			groups = groupBy(g.blocks, func(m *Meta) Window { return p.window(shortWindow, m.MinT) })
 		}
 		for _, g := range groups {
-			closed := p.IsClosed(g.window, now)
-			if !closed && len(g.blocks) < maxOpenWindowBlocks {
-				continue
-			}
 			for _, run := range splitByNewSeries(g.blocks) {
-				inputs := worthMerging(run)
-				// A block that was built while its window was open is built again however little that saves, to be downsampled.
-				if first := slices.IndexFunc(run, func(m *Meta) bool { return !m.Downsampled }); closed && first >= 0 {
-					inputs = run[min(first, len(run)-len(inputs)):]
-				}
-				if len(inputs) > 0 {
-					plans = append(plans, withConflicts(blocks, inputs))
-				}
+				runs = append(runs, Run{Blocks: run, closed: p.IsClosed(g.window, now), crowded: len(g.blocks) >= maxOpenWindowBlocks})
 			}
 		}
 	}
-	return plans
+	return runs
 }
 
 // outlivesItsTenants reports whether a change of retention has left much in a block that has expired.
@@ -215,9 +229,9 @@ func worthMerging(blocks []*Meta) []*Meta {
 	return blocks[from:]
 }
 
-// withConflicts adds to the inputs each block that a later input would otherwise overtake and
+// WithConflicts adds to the inputs each block that a later input would otherwise overtake and
 // may disagree with. There are such blocks only when a tenant's retention has been changed.
-func withConflicts(blocks, inputs []*Meta) []*Meta {
+func WithConflicts(blocks, inputs []*Meta) []*Meta {
 	var result []*Meta
 	for _, m := range slices.Backward(blocks[slices.Index(blocks, inputs[0]):]) {
 		if slices.Contains(inputs, m) || slices.ContainsFunc(result, m.conflictsWith) {
