@@ -57,9 +57,29 @@ Adopting the blocks in place would need the new cluster to have the old one's pa
 **A reset partition was saved over its own dashboards and silences.** Its blocks are safe because a new list has a new ID, but a partition has no list until its first seal, and nothing else in it tells one life from the next.
 A leap in Raft's term would, and so would a new field, but the first changes the log for the sake of a copy, and the second needs a cluster version. A note left by `recover` is on one node only, and another may soon lead.
 So the leader does not ask whether there was a reset. It reads the copy before each save, and removes only what it has seen deleted, or what belongs to a tenant or a pager that is gone. The format is the same.
-The price is one more read for each save, and that a dashboard deleted between one leader's last save and the next one's first stays in the copy.
+The price was one more read for each save, and that a dashboard deleted between one leader's last save and the next one's first stayed in the copy. [That was later undone](#the-bucket-must-say-whose-it-is).
 
 **An incremental backup knew an earlier archive by its name.** It now compares the checksum that it would record with the one in that backup's manifest, and copies the blocks again if they differ.
 
 **A backup to S3 succeeded with half an archive.** An answer that is cut short ends with `io.ErrUnexpectedEOF`, which the S3 client takes for the end of an upload of unknown length.
 The manifest then had the checksum of the half. Backups to a folder were not affected, and no test had failed a node during one to S3.
+
+## The bucket must say whose it is
+
+Three faults had one cause: an object in the bucket outlives the history that wrote it, and did not say which that was. Two tests of real processes showed all three before the fix.
+
+**A later tenant got a deleted one's points and dashboards.** A list of blocks from before a reset is never replaced, so no later deletion reaches it. Lists and documents now record each tenant's generation, and a restore takes only what matches its catalog.
+
+| Where the generation could come from | Verdict |
+|---|---|
+| The partition's own record of deletions | A reset erases that, and the living tenant's points would then pass for an earlier one's. |
+| Marking the old lists when a tenant is deleted | A deletion would depend on the bucket, or be forgotten in a crash. |
+| The catalog, read before a barrier in the partition's log | Built. The catalog has a later tenant only once every partition has committed the deletion, so after the barrier this replica has applied it. |
+
+**A deleted dashboard came back, and a newer one was overwritten.** A leader could not tell a deletion that it had missed from a loss. We had rejected the leap in Raft's term for that, but a recovery leaps already, and a reset can begin at any term.
+So the term divided by 2²⁰ now names the log's *life*, and the copy records it. In the same life the partition is right about everything. In another, what it lacks or has in an older version stays until it is changed.
+That replaced each leader's memory of what it had seen.
+
+**Newer settings and rules were overwritten.** Merging two catalogs has no right answer, since a rule that the recovered one lacks may be lost or deleted. So the earlier one is kept beside it if they differ, and the operator chooses.
+
+**Not mended:** a replica that was behind may have missed a tenant's deletion, and then serves those points to a later tenant itself. Sending every deletion again after a recovery would close that, but in a partition that was once reset it would delete the living tenant's points.

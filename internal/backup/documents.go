@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -19,14 +22,38 @@ type documents struct {
 	Format     int                                   `json:"format"`
 	Dashboards map[string]map[string]json.RawMessage `json:"dashboards"`
 	Silences   map[string][]Silence                  `json:"silences"`
+	// Origin is stored from cluster version 2.
+	Origin *origin `json:"origin,omitempty"`
+}
+
+// An origin says where a copy's documents came from. Those that the partition did not have are orphans.
+type origin struct {
+	// Life is that of the partition's log.
+	Life uint64 `json:"life"`
+	// Generations has those of the tenants, unless they are 0.
+	Generations map[string]uint64 `json:"generations,omitempty"`
+	// Versions has each dashboard's, by dashboardKey.
+	Versions map[string]version `json:"versions,omitempty"`
+	// OwnSilences says how many of each tenant's silences were the partition's. The orphans come after those.
+	OwnSilences map[string]int `json:"own_silences,omitempty"`
+}
+
+type version struct {
+	SavedAt int64 `json:"saved_at"`
+	Orphan  bool  `json:"orphan,omitempty"`
+	// Over is the SavedAt of the partition's older version, if an orphan has taken the place of one.
+	Over int64 `json:"over,omitempty"`
 }
 
 func documentsName(cluster uint64, p model.Partition) string {
 	return path.Join(blockstore.ClusterFolder(cluster), "documents", fmt.Sprintf("%04d", p))
 }
 
-func newDocuments() documents {
-	return documents{Format: formatVersion, Dashboards: map[string]map[string]json.RawMessage{}, Silences: map[string][]Silence{}}
+func newDocuments(life uint64) documents {
+	return documents{
+		Format: formatVersion, Dashboards: map[string]map[string]json.RawMessage{}, Silences: map[string][]Silence{},
+		Origin: &origin{Life: life, Generations: map[string]uint64{}, Versions: map[string]version{}, OwnSilences: map[string]int{}},
+	}
 }
 
 // readDocuments returns none if none were saved.
@@ -45,22 +72,19 @@ func readDocuments(ctx context.Context, from bucket.Bucket, name string) (docume
 	return docs, nil
 }
 
-func (d documents) setDashboard(tenant, id string, text json.RawMessage) {
+func dashboardKey(tenant, id string) string { return tenant + "/" + id }
+
+func (d documents) setDashboard(tenant, id string, text json.RawMessage, v version) {
 	if d.Dashboards[tenant] == nil {
 		d.Dashboards[tenant] = map[string]json.RawMessage{}
 	}
 	d.Dashboards[tenant][id] = text
+	d.Origin.Versions[dashboardKey(tenant, id)] = v
 }
 
-func (d documents) add(other documents) {
-	for tenant, texts := range other.Dashboards {
-		for id, text := range texts {
-			d.setDashboard(tenant, id, text)
-		}
-	}
-	for tenant, silences := range other.Silences {
-		d.Silences[tenant] = append(d.Silences[tenant], silences...)
-	}
+// areOf reports whether the documents under a tenant's name are that tenant's, as far as the copy says.
+func (d documents) areOf(t *tenant.Tenant) bool {
+	return d.Origin == nil || d.Origin.Generations[t.ID] == t.Generation
 }
 
 func (d documents) count() (n int) {
@@ -73,39 +97,50 @@ func (d documents) count() (n int) {
 	return n
 }
 
-func (d documents) filter(keepDashboard func(tenant, id string) bool, keepSilence func(tenant string, s Silence) bool) documents {
-	kept := newDocuments()
+// orphans returns those of the stored documents that must outlast a save of the partition's own.
+//
+// While a partition lives, all that it lacks or has changed is out of date. After a reset or a recovery, the copy may be
+// the only one of what the partition lacks or has in an older version. That stays until the partition changes it.
+func (d documents) orphans(own documents) documents {
+	from := cmp.Or(d.Origin, new(origin))
+	sameLife := d.Origin != nil && from.Life == own.Origin.Life
+	orphans := newDocuments(own.Origin.Life)
+	orphans.Origin.Generations = from.Generations
 	for tenant, texts := range d.Dashboards {
 		for id, text := range texts {
-			if keepDashboard(tenant, id) {
-				kept.setDashboard(tenant, id, text)
+			stored := from.Versions[dashboardKey(tenant, id)]
+			current, exists := own.Origin.Versions[dashboardKey(tenant, id)]
+			if sameLife && stored.Orphan && stored.Over == current.SavedAt || !sameLife && (!exists || stored.SavedAt > current.SavedAt) {
+				orphans.setDashboard(tenant, id, text, version{SavedAt: stored.SavedAt, Orphan: true, Over: current.SavedAt})
 			}
 		}
 	}
+	// Silences are stored without their IDs, so their matchers stand for those.
+	key := func(s Silence) string { return fmt.Sprintf("%#v", s.Matchers) }
 	for tenant, silences := range d.Silences {
-		for _, s := range silences {
-			if keepSilence(tenant, s) {
-				kept.Silences[tenant] = append(kept.Silences[tenant], s)
-			}
+		if sameLife {
+			silences = silences[min(from.OwnSilences[tenant], len(silences)):]
 		}
+		present := map[string]bool{}
+		for _, s := range own.Silences[tenant] {
+			present[key(s)] = true
+		}
+		orphans.Silences[tenant] = slices.DeleteFunc(slices.Clone(silences), func(s Silence) bool { return present[key(s)] })
 	}
-	return kept
+	return orphans
 }
 
-// without leaves out the documents of which other has any version. Silences are stored without their IDs, so their
-// matchers stand for those.
-func (d documents) without(other documents) documents {
-	key := func(tenant string, s Silence) string { return fmt.Sprintf("%q %#v", tenant, s.Matchers) }
-	present := map[string]bool{}
-	for tenant, silences := range other.Silences {
-		for _, s := range silences {
-			present[key(tenant, s)] = true
+// add puts orphans beside a partition's own documents, or in their place.
+func (d documents) add(orphans documents) {
+	for tenant, texts := range orphans.Dashboards {
+		for id, text := range texts {
+			d.setDashboard(tenant, id, text, orphans.Origin.Versions[dashboardKey(tenant, id)])
 		}
 	}
-	return d.filter(
-		func(tenant, id string) bool { return other.Dashboards[tenant][id] == nil },
-		func(tenant string, s Silence) bool { return !present[key(tenant, s)] },
-	)
+	for tenant, silences := range orphans.Silences {
+		d.Silences[tenant] = append(d.Silences[tenant], silences...)
+	}
+	maps.Copy(d.Origin.Generations, orphans.Origin.Generations)
 }
 
 // replayDocuments restores some tenants' dashboards and silences from a partition's copy, if one was saved.
@@ -115,6 +150,9 @@ func (r *restore) replayDocuments(ctx context.Context, from bucket.Bucket, name 
 		return err
 	}
 	for _, t := range users {
+		if !docs.areOf(t) {
+			continue
+		}
 		if err := r.saveDashboards(ctx, t, docs.Dashboards[t.ID]); err != nil {
 			return err
 		}

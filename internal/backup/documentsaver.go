@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"maps"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -14,12 +16,12 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A DocumentSaver keeps a copy in the cluster's bucket of the dashboards and silences in the partitions that this node leads.
 //
-// A leader removes from the copy only what it has seen the partition lose. Whatever else the copy has and the
-// partition lacks is an orphan, and stays: after a partition has been reset, there may be no other copy of it.
+// What a partition has lost in a reset or a recovery stays in the copy, since there may be no other. See documents.orphans.
 type DocumentSaver struct {
 	Catalog  *catalog.Catalog
 	Replicas *partition.Set
@@ -32,6 +34,8 @@ type DocumentSaver struct {
 type savedCopy struct {
 	holdings holdings
 	orphans  documents
+	// origin stands in for the copy's own, while the cluster version forbids storing that.
+	origin *origin
 }
 
 // Run works until ctx ends.
@@ -41,6 +45,7 @@ func (s DocumentSaver) Run(ctx context.Context) error {
 	var failing bool
 	for clock.Sleep(ctx, saveInterval) {
 		current := map[*partition.Replica]savedCopy{}
+		generations := s.Catalog.Generations()
 		var failure error
 		for _, r := range s.Replicas.All() {
 			if !r.Status().Leading {
@@ -50,10 +55,10 @@ func (s DocumentSaver) Run(ctx context.Context) error {
 			if known {
 				current[r] = last
 			}
-			if known && last.holdings.equal(s.holdingsOf(r)) && s.stillWanted(last.orphans).count() == last.orphans.count() {
+			if known && last.holdings.equal(s.holdingsOf(r, generations)) && s.stillWanted(last.orphans).count() == last.orphans.count() {
 				continue
 			}
-			if next, err := s.save(ctx, r, last.holdings); err != nil {
+			if next, err := s.save(ctx, r, generations, last.origin); err != nil {
 				failure = err
 			} else {
 				current[r] = next
@@ -73,14 +78,26 @@ func (s DocumentSaver) Run(ctx context.Context) error {
 type holdings struct {
 	dashboards map[*dashboard.Dashboard]string
 	silences   map[*pagerstate.Silence]string
+	// generations has those of these tenants, unless they are 0.
+	generations map[string]uint64
+	withOrigin  bool
 }
 
 func (h holdings) equal(other holdings) bool {
-	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences)
+	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
+		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin
 }
 
-func (s DocumentSaver) holdingsOf(r *partition.Replica) holdings {
-	h := holdings{map[*dashboard.Dashboard]string{}, map[*pagerstate.Silence]string{}}
+func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
+	h := holdings{
+		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
+		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins,
+	}
+	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
+		if generations[id] != 0 {
+			h.generations[id] = generations[id]
+		}
+	}
 	for _, id := range r.Dashboards().Tenants() {
 		for _, d := range r.Dashboards().All(id) {
 			h.dashboards[d] = id
@@ -99,8 +116,8 @@ func (s DocumentSaver) holdingsOf(r *partition.Replica) holdings {
 	return h
 }
 
-// save replaces a partition's copy. previous is what the partition held when this node last did so, if it has.
-func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, previous holdings) (savedCopy, error) {
+// save replaces a partition's copy. last is the origin of the one that this node last saved, if it has.
+func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generations map[string]uint64, last *origin) (savedCopy, error) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	name := documentsName(s.Catalog.Cluster().ID, r.ID())
@@ -108,59 +125,82 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, previous 
 	if err != nil && !errors.Is(err, bucket.ErrDamaged) {
 		return savedCopy{}, err
 	}
-	// A node that only believes that it leads must not replace a newer copy.
+	stored.Origin = cmp.Or(stored.Origin, last)
+	// A node that only believes that it leads must not replace a newer copy, nor give a deleted tenant's documents a later generation.
 	if _, err := s.Host.Barrier(ctx, multiraft.Group(r.ID())); err != nil {
 		return savedCopy{}, err
 	}
-	h := s.holdingsOf(r)
-	docs, err := h.documents()
+	h := s.holdingsOf(r, generations)
+	docs, err := h.documents(r.Status().Life())
 	if err != nil {
 		return savedCopy{}, err
 	}
-	seen, err := previous.documents()
-	if err != nil {
-		return savedCopy{}, err
+	orphans := stored.orphans(docs)
+	if stored.Origin == nil {
+		orphans.Origin.Generations = generations
 	}
-	orphans := stored.without(docs).without(seen)
 	if orphans.count() > 0 {
 		// A tenant that this node has yet to hear of must not pass for a deleted one.
 		if err := s.Catalog.Sync(ctx); err != nil {
 			return savedCopy{}, err
 		}
-		orphans = s.stillWanted(orphans)
 	}
+	orphans = s.stillWanted(orphans)
 	docs.add(orphans)
+	saved := savedCopy{h, orphans, docs.Origin}
+	if !h.withOrigin {
+		docs.Origin = nil
+	}
 	data, err := json.Marshal(docs)
 	if err != nil {
 		return savedCopy{}, err
 	}
-	return savedCopy{h, orphans}, bucket.WriteRecord(ctx, s.Bucket, name, data)
+	return saved, bucket.WriteRecord(ctx, s.Bucket, name, data)
 }
 
 // stillWanted leaves out the documents of tenants and pagers that have been deleted, and silences that have ended.
 func (s DocumentSaver) stillWanted(orphans documents) documents {
-	return orphans.filter(
-		func(tenant, _ string) bool {
-			_, exists := s.Catalog.Tenant(tenant)
-			return exists
-		},
-		func(tenant string, silence Silence) bool {
-			return s.Catalog.Pager(tenant) != nil && !silence.endsSoon()
-		},
-	)
+	kept := newDocuments(orphans.Origin.Life)
+	wanted := func(id string) bool {
+		t, exists := s.Catalog.Tenant(id)
+		if !exists || !orphans.areOf(t) {
+			return false
+		}
+		if t.Generation != 0 {
+			kept.Origin.Generations[id] = t.Generation
+		}
+		return true
+	}
+	for tenant, texts := range orphans.Dashboards {
+		for id, text := range texts {
+			if wanted(tenant) {
+				kept.setDashboard(tenant, id, text, orphans.Origin.Versions[dashboardKey(tenant, id)])
+			}
+		}
+	}
+	for tenant, silences := range orphans.Silences {
+		for _, silence := range silences {
+			if s.Catalog.Pager(tenant) != nil && !silence.endsSoon() && wanted(tenant) {
+				kept.Silences[tenant] = append(kept.Silences[tenant], silence)
+			}
+		}
+	}
+	return kept
 }
 
-func (h holdings) documents() (documents, error) {
-	docs := newDocuments()
+func (h holdings) documents(life uint64) (documents, error) {
+	docs := newDocuments(life)
+	maps.Copy(docs.Origin.Generations, h.generations)
 	for d, id := range h.dashboards {
 		text, err := dashboard.JSON(d)
 		if err != nil {
 			return documents{}, err
 		}
-		docs.setDashboard(id, d.Id, text)
+		docs.setDashboard(id, d.Id, text, version{SavedAt: d.SavedAt})
 	}
 	for stored, id := range h.silences {
 		docs.Silences[id] = append(docs.Silences[id], silenceOf(stored))
+		docs.Origin.OwnSilences[id]++
 	}
 	return docs, nil
 }

@@ -1,13 +1,17 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
 	"path"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,14 +58,19 @@ type CatalogSaver struct {
 
 // Run works until ctx ends.
 func (s CatalogSaver) Run(ctx context.Context) error {
+	// saved is 0 until this node has saved the catalog since it began to lead.
 	var saved uint64
 	var failing bool
 	for clock.Sleep(ctx, saveInterval) {
 		version := s.Catalog.Version()
-		if version == saved || !s.Leading() {
+		if !s.Leading() {
+			saved = 0
 			continue
 		}
-		err := s.save(ctx)
+		if version == saved {
+			continue
+		}
+		err := s.save(ctx, saved == 0)
 		if err == nil {
 			saved = version
 		} else if !failing && ctx.Err() == nil {
@@ -72,17 +81,53 @@ func (s CatalogSaver) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s CatalogSaver) save(ctx context.Context) error {
+func (s CatalogSaver) save(ctx context.Context, first bool) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return err
 	}
+	name := path.Join(catalogsFolder, blockstore.ClusterFolder(s.Catalog.Cluster().ID))
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: WithoutSecrets(s.Catalog)})
+	// A recovery stops every node, so only a leader's first save can follow one.
+	if err == nil && first {
+		err = s.keepWhatWasLost(ctx, name, data)
+	}
 	if err != nil {
 		return err
 	}
-	return bucket.WriteRecord(ctx, s.Bucket, path.Join(catalogsFolder, blockstore.ClusterFolder(s.Catalog.Cluster().ID)), data)
+	return bucket.WriteRecord(ctx, s.Bucket, name, data)
+}
+
+// keepWhatWasLost copies the saved catalog to a name of its own, if the cluster has since been recovered and
+// has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
+func (s CatalogSaver) keepWhatWasLost(ctx context.Context, name string, replacement []byte) error {
+	data, err := bucket.ReadRecord(ctx, s.Bucket, name)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	saved, err := decodeManifest(data)
+	if err != nil {
+		return err
+	}
+	now, err := decodeManifest(replacement)
+	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
+		return err
+	}
+	kept := fmt.Sprintf("%s-before-recovery-%d", name, saved.Catalog.Version)
+	if err := bucket.WriteRecord(ctx, s.Bucket, kept, data); err != nil {
+		return err
+	}
+	s.Logger.Warn("the bucket has settings or rules from before the recovery that the cluster lacks; "+
+		"bring them back with tidemark restore --from-bucket and --cluster-id, or delete the object", "object", kept, "cluster_id", path.Base(kept))
+	return nil
+}
+
+func restoredParts(s catalog.Snapshot) []any {
+	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers}
 }
 
 // findCatalog returns that of the cluster with the given ID or, with none, of the only cluster that has tenants.
@@ -116,7 +161,7 @@ func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manif
 	case 1:
 		return found, nil
 	}
-	return found, fmt.Errorf("several clusters use the bucket; choose one with --cluster-id: %s", strings.Join(choices, ", "))
+	return found, fmt.Errorf("the bucket has the catalogs of several clusters, or one from before a recovery; choose one with --cluster-id: %s", strings.Join(choices, ", "))
 }
 
 // RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
@@ -143,24 +188,51 @@ func RestoreBucket(ctx context.Context, from bucket.Bucket, cluster string, to c
 
 // replayLists replays a partition's latest list. One that was reset or recovered also has a list from before that.
 func (r *restore) replayLists(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, users []*tenant.Tenant) error {
-	objects, err := from.List(ctx, folder)
+	lists, err := readLists(ctx, from, folder)
 	if err != nil {
 		return err
 	}
-	for _, name := range block.LatestLists(objects) {
-		state, err := bucket.ReadRecord(ctx, from, path.Join(folder, name))
+	for i, list := range lists {
+		owners := slices.DeleteFunc(slices.Clone(users), func(t *tenant.Tenant) bool { return !owns(t, list, i == 0) })
+		replica, err := downloadReplica(ctx, from, folder, p, list.State)
 		if err != nil {
 			return err
 		}
-		replica, err := downloadReplica(ctx, from, folder, p, state)
-		if err != nil {
-			return err
-		}
-		if err := r.replayReplica(ctx, replica, users); err != nil {
+		if err := r.replayReplica(ctx, replica, owners); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readLists returns the last list of each of a partition's lives, the newest first.
+func readLists(ctx context.Context, from bucket.Bucket, folder string) (lists []shard.SavedList, _ error) {
+	objects, err := from.List(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range block.LatestLists(objects) {
+		state, err := bucket.ReadRecord(ctx, from, path.Join(folder, name))
+		if err != nil {
+			return nil, err
+		}
+		list, err := shard.DecodeSavedList(state)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		lists = append(lists, list)
+	}
+	slices.SortFunc(lists, func(a, b shard.SavedList) int { return cmp.Compare(b.Clock, a.Clock) })
+	return lists, nil
+}
+
+// owns reports whether a list's points under a tenant's name are that tenant's, and not those of another of the name.
+// A list from before cluster version 2 does not say, so if there has been another, only the newest is believed.
+func owns(t *tenant.Tenant, list shard.SavedList, newest bool) bool {
+	if generation, recorded := list.Generations[t.ID]; recorded {
+		return generation == t.Generation
+	}
+	return t.Generation == 0 || newest
 }
 
 func downloadReplica(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, state []byte) (*tempReplica, error) {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/multiraft/core"
@@ -49,8 +50,10 @@ func Force(self rpc.NodeID, fsys vfs.FS, lost []rpc.NodeID, dryRun bool) ([]Surv
 // Reset deletes all that a stopped node has of some groups, and starts them anew
 // with it as their only voter. No other node may have a replica of them.
 func Reset(self rpc.NodeID, fsys vfs.FS, groups []Group) error {
+	// Nobody may be left who knows a group's last life, so the next is drawn at random.
+	rebootstrap := func(node *core.Node, g Group) { node.Rebootstrap(g, rand.Uint32()) }
 	// Opening the node again is what deletes the discarded files.
-	for _, step := range []func(*core.Node, Group){(*core.Node).Discard, (*core.Node).Rebootstrap} {
+	for _, step := range []func(*core.Node, Group){(*core.Node).Discard, rebootstrap} {
 		err := withOfflineNode(self, fsys, func(node *core.Node) {
 			for _, g := range groups {
 				step(node, g)

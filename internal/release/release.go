@@ -43,6 +43,8 @@ const (
 	CompressedSnapshots Version = 2
 	// BoundedCatalog has each change of the catalog say how much room the tenants have there.
 	BoundedCatalog Version = 2
+	// BucketOrigins has the lists and documents in the bucket say which tenant of each name they belong to.
+	BucketOrigins Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

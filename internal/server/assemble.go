@@ -139,7 +139,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		)
 	}
 	n.tasks = append(n.tasks, compactor.New(compactor.Config{
-		Replicas: n.replicas, Claim: claim, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Replicas: n.replicas, Claim: claim, Generations: n.appliedGenerations, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}).Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks)...)
 	return store, nil

@@ -10,7 +10,9 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -160,6 +162,19 @@ func holdsReplica(s catalog.Snapshot, id rpc.NodeID) bool {
 		}
 	}
 	return false
+}
+
+// appliedGenerations returns the tenants' generations, once this node's replica of a partition has applied the
+// deletions that they stand for. It returns nil while the cluster version forbids recording them.
+func (n *node) appliedGenerations(ctx context.Context, p model.Partition) (map[string]uint64, error) {
+	if n.catalog.Versions().Current < release.BucketOrigins {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	generations := n.catalog.Generations()
+	_, err := n.host.Barrier(ctx, multiraft.Group(p))
+	return generations, err
 }
 
 // announce keeps the catalog's entry for this node true. A node may have restarted with other addresses, another zone,

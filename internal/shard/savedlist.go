@@ -18,12 +18,19 @@ func (sh *Shard) ServedVersion() uint64 {
 // SaveList writes the served list to the bucket, if its blocks are there, so that they can be read when every
 // replica is lost. The object is the state of a snapshot that has the tenants, the tombstones and the
 // blocks, and no files or series of its own. Store.Open reads it like any other.
-func (sh *Shard) SaveList(ctx context.Context) error {
+//
+// A list may outlive a tenant, since one from before a reset is never replaced. So unless generations is nil, the list
+// records each tenant's from it. The shard must have applied the deletions that those stand for.
+func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) error {
 	sh.mu.RLock()
 	served := sh.served
 	h := &shardpb.Header{Clock: sh.clock.Load(), Serial: sh.serial, OpenPeriod: &shardpb.Period{Number: sh.period.number}}
 	for _, t := range sh.tenantsByNumber {
-		h.Tenants = append(h.Tenants, &shardpb.Tenant{Name: []byte(t.name), Newest: t.newest, SealedSeriesMaxTime: math.MaxInt64})
+		saved := &shardpb.Tenant{Name: []byte(t.name), Newest: t.newest, SealedSeriesMaxTime: math.MaxInt64}
+		if generations != nil {
+			saved.Generation = new(generations[t.name])
+		}
+		h.Tenants = append(h.Tenants, saved)
 	}
 	stones := sh.tombstones().after(served.Purged)
 	sh.mu.RUnlock()
@@ -34,4 +41,28 @@ func (sh *Shard) SaveList(ctx context.Context) error {
 	h.Tombstones = stones.toProto()
 	state := appendHeader(nil, h)
 	return sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state)))
+}
+
+// A SavedList is what SaveList has written.
+type SavedList struct {
+	State []byte
+	// Clock is the partition's at that time.
+	Clock int64
+	// Generations has those that were recorded, by tenant.
+	Generations map[string]uint64
+}
+
+// DecodeSavedList reads an object that SaveList has written.
+func DecodeSavedList(state []byte) (SavedList, error) {
+	h, _, err := decodeState(state)
+	if err != nil {
+		return SavedList{}, err
+	}
+	list := SavedList{State: state, Clock: h.Clock, Generations: map[string]uint64{}}
+	for _, t := range h.Tenants {
+		if t.Generation != nil {
+			list.Generations[string(t.Name)] = *t.Generation
+		}
+	}
+	return list, nil
 }

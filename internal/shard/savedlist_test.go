@@ -16,7 +16,7 @@ func sealPoint(t *testing.T, sh *Shard, at int64) {
 	period, _ := sh.CutDue(at)
 	sh.Cut(period)
 	compactNow(t, sh, at)
-	require.NoError(t, sh.SaveList(t.Context()))
+	require.NoError(t, sh.SaveList(t.Context(), nil))
 	garbage, err := sh.Garbage(t.Context())
 	require.NoError(t, err)
 	for _, name := range garbage {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // ownMetric returns one of a node's own metrics, named with its labels, or 0.
@@ -235,16 +236,7 @@ func TestAResetPartitionsDocumentsStayInTheBucket(t *testing.T) {
 	root := t.TempDir()
 	withBucket := func(int) []string { return []string{"--bucket", "file://" + root} }
 	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: withBucket}).Nodes[0]
-	awaitSaved := func(text string) (saved string) {
-		eventually(t, func(t *assert.CollectT) {
-			names, _ := filepath.Glob(root + "/*/documents/0000")
-			require.Len(t, names, 1)
-			data, _ := os.ReadFile(names[0])
-			saved = string(data)
-			require.Contains(t, saved, text)
-		})
-		return saved
-	}
+	awaitSaved := func(text string) string { return awaitObject(t, root+"/*/documents/0000", text) }
 	a := team{t, n.URL, "a"}
 	a.configure("http://127.0.0.1:1", true)
 	a.silence("Noisy")
@@ -333,4 +325,96 @@ func TestACopyOfAClusterOnTheSameBucketIsNoticed(t *testing.T) {
 			require.Contains(t, string(log), "nothing is deleted from the bucket")
 		}
 	})
+}
+
+// awaitObject waits until a file that matches a pattern has a text, and returns its content.
+func awaitObject(t *testing.T, pattern, text string) (saved string) {
+	t.Helper()
+	eventually(t, func(t *assert.CollectT) {
+		names, _ := filepath.Glob(pattern)
+		require.NotEmpty(t, names)
+		data, _ := os.ReadFile(names[0])
+		saved = string(data)
+		require.Contains(t, saved, text)
+	})
+	return saved
+}
+
+func TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	withBucket := func(int) []string { return []string{"--block-duration", "2s", "--bucket", "file://" + root} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: withBucket}).Nodes[0]
+	a := team{t, n.URL, "reused"}
+	(&feed{tenant: a.id}).write(t, n.URL)
+	a.must("PUT", dashboardPath, `{"title":"secret"}`)
+	awaitObject(t, root+"/*/0000/*saved.list", a.id)
+	awaitObject(t, root+"/*/documents/0000", "secret")
+
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	require.Equal(t, 2, call("DELETE", n.URL+"/admin/tenants/"+a.id, "").status/100)
+	require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/"+a.id, `{"max_series": 4321}`).status)
+	later := &feed{tenant: a.id}
+	later.write(t, n.URL)
+	a.must("PUT", dashboardPath+"2", `{"title":"later"}`)
+	awaitObject(t, root+"/catalogs/*", `"max_series":4321`)
+	assert.NotContains(t, awaitObject(t, root+"/*/documents/0000", "later"), "secret")
+	eventually(t, func(t *assert.CollectT) {
+		lists, _ := filepath.Glob(root + "/*/0000/*saved.list")
+		require.Len(t, block.LatestLists(baseNames(lists)), 2)
+	})
+
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, fmt.Sprint(feedSeries, " points"))
+	later.check(t, fresh)
+}
+
+func baseNames(paths []string) (names []string) {
+	for _, path := range paths {
+		names = append(names, filepath.Base(path))
+	}
+	return names
+}
+
+func TestARecoveryFromAReplicaThatWasBehindOverwritesNothingNewerInTheBucket(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	withBucket := func(int) []string { return []string{"--bucket", "file://" + root} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: withBucket})
+	behind := c.Nodes[2]
+	documents := root + "/*/documents/0000"
+	a := team{t, behind.URL, "a"}
+	a.must("PUT", dashboardPath, `{"title":"older"}`)
+	a.must("PUT", dashboardPath+"2", `{"title":"deleted as the leader changed"}`)
+	awaitObject(t, documents, "deleted as")
+	a.must("DELETE", dashboardPath+"2", "")
+	require.Contains(t, a.call("GET", dashboardPath, "").body, "older")
+	c.Stop()
+
+	for _, n := range c.Nodes[:2] {
+		require.NoError(t, n.Start())
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 2, call("PUT", c.Nodes[0].URL+"/admin/tenants/a", `{"max_series": 4321}`).status/100)
+		require.Equal(t, 2, team{url: c.Nodes[0].URL, id: "a"}.call("PUT", dashboardPath, `{"title":"newer"}`).status/100)
+	})
+	assert.NotContains(t, awaitObject(t, documents, "newer"), "deleted as")
+	awaitObject(t, root+"/catalogs/*", `"max_series":4321`)
+	c.Kill()
+
+	shell{node: behind}.run(t, "recover --accept-loss --data "+behind.Data+" --lost "+c.Nodes[0].ID()+","+c.Nodes[1].ID(), 0, "Done")
+	require.NoError(t, behind.Restart(patiently(t)))
+	a.must("PUT", dashboardPath+"3", `{"title":"after the recovery"}`)
+	assert.Contains(t, awaitObject(t, documents, "after the recovery"), "newer")
+	awaitObject(t, root+"/catalogs/*", `"removed"`)
+	kept, _ := filepath.Glob(root + "/catalogs/*-before-recovery-*")
+	require.Len(t, kept, 1)
+
+	restore := "restore --from-bucket file://" + root
+	shell{node: behind}.run(t, restore, 1, filepath.Base(kept[0]))
+	shell{node: behind}.run(t, restore+" --cluster-id "+filepath.Base(kept[0]), 0)
+	require.Contains(t, call("GET", behind.URL+"/admin/tenants/a", "").body, "4321")
+	require.Contains(t, a.call("GET", dashboardPath, "").body, "newer")
 }

@@ -76,6 +76,19 @@ func (c *Catalog) PendingDeletions() map[string]DeletedTenant {
 	})
 }
 
+// Generations returns the Generation of each tenant for which that is not 0.
+func (c *Catalog) Generations() map[string]uint64 {
+	return read(c, func(s *state) map[string]uint64 {
+		generations := map[string]uint64{}
+		for id, record := range s.Tenants {
+			if record.Generation != 0 {
+				generations[id] = record.Generation
+			}
+		}
+		return generations
+	})
+}
+
 // AlertmanagerURLs returns a tenant's own Alertmanagers, also while it is being deleted.
 func (c *Catalog) AlertmanagerURLs(id string) []string {
 	return read(c, func(s *state) []string {

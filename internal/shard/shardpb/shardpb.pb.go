@@ -313,7 +313,10 @@ type Tenant struct {
 	// No series that only the blocks' indexes know has a point after this.
 	SealedSeriesMaxTime int64 `protobuf:"zigzag64,3,opt,name=sealed_series_max_time,json=sealedSeriesMaxTime,proto3" json:"sealed_series_max_time,omitempty"`
 	// How many records follow the header for it.
-	Series        uint64 `protobuf:"varint,4,opt,name=series,proto3" json:"series,omitempty"`
+	Series uint64 `protobuf:"varint,4,opt,name=series,proto3" json:"series,omitempty"`
+	// Which tenant of this name the points belong to: the catalog version of the name's latest deletion, or 0.
+	// Only a list that is saved in the bucket has it, from cluster version 2.
+	Generation    *uint64 `protobuf:"varint,5,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +375,13 @@ func (x *Tenant) GetSealedSeriesMaxTime() int64 {
 func (x *Tenant) GetSeries() uint64 {
 	if x != nil {
 		return x.Series
+	}
+	return 0
+}
+
+func (x *Tenant) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
 	}
 	return 0
 }
@@ -659,12 +669,16 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x0ffooter_checksum\x18\x02 \x01(\aR\x0efooterChecksum\x12\x16\n" +
 	"\x06period\x18\x03 \x01(\x04R\x06period\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\x81\x01\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\"\xb5\x01\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06newest\x18\x02 \x01(\x12R\x06newest\x123\n" +
 	"\x16sealed_series_max_time\x18\x03 \x01(\x12R\x13sealedSeriesMaxTime\x12\x16\n" +
-	"\x06series\x18\x04 \x01(\x04R\x06series\"\xc3\x01\n" +
+	"\x06series\x18\x04 \x01(\x04R\x06series\x12#\n" +
+	"\n" +
+	"generation\x18\x05 \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xc3\x01\n" +
 	"\bDeletion\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x126\n" +
@@ -727,6 +741,7 @@ func file_internal_shard_shardpb_shardpb_proto_init() {
 	if File_internal_shard_shardpb_shardpb_proto != nil {
 		return
 	}
+	file_internal_shard_shardpb_shardpb_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
