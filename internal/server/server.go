@@ -31,6 +31,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/conntrack"
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/api/writeloop"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
@@ -60,7 +62,7 @@ type process struct {
 	bucket      bucket.Bucket // nil without --bucket
 	memory      *footprint.Gauge
 	front       api.FrontHandler
-	server      *http.Server
+	server      *writeloop.Server
 	listener    *conntrack.Listener
 	// lost are the nodes that "tidemark recover" has given up, which the catalog may not know yet.
 	lost []rpc.NodeID
@@ -103,7 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	p.listener = port
 	p.listener.Missed = p.missed
-	p.server = &http.Server{
+	server := &http.Server{
 		Handler:           &p.front,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
@@ -112,7 +114,8 @@ func Run(ctx context.Context, cfg Config) error {
 		MaxHeaderBytes:    int(min(max(cfg.MemoryBytes>>13, 32<<10), 256<<10)),
 		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
 	}
-	conntrack.ConfigureServer(p.server)
+	conntrack.ConfigureServer(server)
+	p.server = writeloop.New(server, writeapi.IsWrite())
 	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
 	defer p.server.Close()
 

@@ -2,6 +2,9 @@ package conntrack
 
 import "golang.org/x/sys/unix"
 
+// pollHungUp is the event of a socket whose other end has been closed, whatever is left to read.
+const pollHungUp = unix.POLLRDHUP
+
 // backlog returns how many connections wait to be accepted, and how many the kernel lets wait.
 func backlog(listener int32) (length, capacity int) {
 	info, err := unix.GetsockoptTCPInfo(int(listener), unix.IPPROTO_TCP, unix.TCP_INFO)

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A conn is a client's connection. It records whether it has read bytes that may be an unseen request, and how much
@@ -117,7 +119,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	sent := 0
 	// Whatever fails here fails again below, where it is reported.
 	_ = c.raw.Write(func(fd uintptr) bool {
-		n, _ := syscall.Write(int(fd), p)
+		n, _ := write(fd, p)
 		sent = max(n, 0)
 		return true
 	})
@@ -174,7 +176,7 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		c.cleared.Store(round)
 	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
-		c.n, c.err = syscall.Read(int(fd), c.buffer)
+		c.n, c.err = read(fd, c.buffer)
 	}
 	if c.err != syscall.EAGAIN {
 		c.readInRound += max(c.n, 0)
@@ -190,8 +192,12 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 func (c *conn) hungUp() (gone bool) {
 	_ = c.raw.Control(func(fd uintptr) { // If this end is closed, its request has been cancelled.
 		var next [1]byte
-		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK)
+		n, err := peek(fd, next[:])
 		gone = (n == 0 && err == nil) || err == syscall.ECONNRESET
+		if n > 0 && c.secure { // TLS sends a last message before it closes.
+			socket := []unix.PollFd{{Fd: c.fd, Events: pollHungUp}}
+			gone = poll(socket) && socket[0].Revents != 0
+		}
 	})
 	return gone
 }

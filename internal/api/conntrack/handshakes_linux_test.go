@@ -2,6 +2,7 @@ package conntrack
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"io"
 	"log"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -50,4 +52,29 @@ func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.
 	connect(balancer, "a")
 	require.True(t, turnedAway(stranger, 1000))
 	require.False(t, turnedAway(balancer, 50))
+}
+
+// The handler leaves the body unread, so the server's own watch on the connection never starts.
+func TestAHandlerLearnsThatItsClientHasGoneThoughTLSSaidGoodbye(t *testing.T) {
+	in, requests := listen(t), make(chan context.Context)
+	server := &httptest.Server{Listener: in, Config: &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		requests <- r.Context()
+		<-t.Context().Done()
+	})}}
+	ConfigureServer(server.Config)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	c, err := tls.Dial("tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, err)
+	_, err = io.WriteString(c, request)
+	require.NoError(t, err)
+	ctx := <-requests
+	CancelIfGone(ctx)
+	require.NoError(t, ctx.Err())
+
+	require.NoError(t, c.Close())
+	require.Eventually(t, func() bool {
+		CancelIfGone(ctx)
+		return ctx.Err() != nil
+	}, 10*time.Second, time.Millisecond)
 }

@@ -56,6 +56,15 @@ func Routes(in Intake) []rest.Route {
 	}
 }
 
+// IsWrite returns a function that reports whether a path is one of the write endpoints'.
+func IsWrite() func(path string) bool {
+	paths := map[string]bool{}
+	for _, route := range Routes(nil) {
+		paths[strings.TrimPrefix(route.Pattern, "POST ")] = true
+	}
+	return func(path string) bool { return paths[strings.TrimPrefix(path, "/prometheus")] }
+}
+
 type handlers struct{ intake Intake }
 
 func (h handlers) remoteWrite(w http.ResponseWriter, r *http.Request, tenant string) {

@@ -1,0 +1,121 @@
+// Package writeloop serves the small writes that follow each other on one connection, at less cost than net/http does.
+//
+// For each request, net/http starts a goroutine that watches for the client to hang up, and stops it again. Waking a
+// thread for that costs more than decoding an agent's points. So a [Server] takes a connection over from net/http when
+// it brings a small write, and serves that write and the next ones on the connection's own goroutine. As soon as
+// anything else arrives, it gives the connection back.
+//
+// Invariants:
+//   - Only net/http ever calls a request malformed. Whatever is not plainly a small write reaches it untouched.
+//   - The handler and the ConnState hook are called for each request, just as net/http would call them.
+//   - A write's context does not end when its client hangs up after the body. Its handler must ask: see
+//     conntrack.CancelIfGone.
+package writeloop
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+)
+
+// A Server is an http.Server for HTTP/1.1 that serves small writes itself.
+type Server struct {
+	*http.Server
+	handler  http.Handler
+	isWrite  func(path string) bool
+	stopping atomic.Bool
+
+	mu    sync.Mutex
+	loops map[*loop]struct{}
+}
+
+// connContextKey finds, in a request's context, the context of its connection.
+type connContextKey struct{}
+
+// New wraps a server that has its handler, its hooks and all its timeouts, and has not begun to serve. A POST to a path
+// for which isWrite is true must get a short answer, since that is sent only once the handler has returned.
+func New(server *http.Server, isWrite func(path string) bool) *Server {
+	s := &Server{Server: server, handler: server.Handler, isWrite: isWrite, loops: map[*loop]struct{}{}}
+	server.Handler = http.HandlerFunc(s.serve)
+	// The hooks must not notice that a connection has been away.
+	connContext, connState := server.ConnContext, server.ConnState
+	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		if returned, ok := c.(*returnedConn); ok {
+			return returned.ctx
+		}
+		ctx = connContext(ctx, c)
+		return context.WithValue(ctx, connContextKey{}, &ctx)
+	}
+	server.ConnState = func(c net.Conn, state http.ConnState) {
+		if returned, ok := c.(*returnedConn); ok {
+			c = returned.Conn
+		}
+		connState(c, state)
+	}
+	return s
+}
+
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
+	hijacker, ok := w.(http.Hijacker)
+	if !ok || !s.isSmallWrite(r) {
+		s.handler.ServeHTTP(w, r)
+		return
+	}
+	// The loop is listed before net/http forgets the connection, so that Shutdown cannot miss it.
+	l := &loop{server: s}
+	s.mu.Lock()
+	s.loops[l] = struct{}{}
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.loops, l)
+	}()
+	conn, buffers, err := hijacker.Hijack()
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	l.run(conn, buffers, r)
+}
+
+// Shutdown closes the listeners and the idle connections, and waits until the others have had their answers or ctx ends.
+func (s *Server) Shutdown(ctx context.Context) error {
+	const pause = 5 * time.Millisecond
+	s.stopping.Store(true)
+	s.closeLoops(idle)
+	if err := s.Server.Shutdown(ctx); err != nil {
+		return err
+	}
+	for s.closeLoops(idle) > 0 {
+		if !clock.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Close closes the listeners and all connections.
+func (s *Server) Close() error {
+	s.stopping.Store(true)
+	err := s.Server.Close()
+	s.closeLoops(idle)
+	s.closeLoops(serving)
+	return err
+}
+
+// closeLoops closes the connections of the loops that are in a state, and returns how many loops have yet to end.
+func (s *Server) closeLoops(state int32) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for l := range s.loops {
+		if l.state.CompareAndSwap(state, closed) {
+			go l.conn.Close() // With TLS, this may wait for the client.
+		}
+	}
+	return len(s.loops)
+}
