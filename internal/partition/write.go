@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -49,21 +50,20 @@ func resultOf[T any](result any, err error) (T, error) {
 	return value, multiraft.ErrUnknownOutcome
 }
 
-// firstSeriesIDs appends the ID of each batch's first series to ids, up to its capacity. Prefetching these is
-// enough, since a batch's other series are mostly next to the first in memory.
-func firstSeriesIDs(ids []model.SeriesID, batches [][]byte) []model.SeriesID {
+// Warm prefetches the memory that the shard will read when it is asked to identify the series of these batches. The
+// first of each batch is enough, since the others are mostly next to it in memory.
+func (r *Replica) Warm(batches [][]byte) {
+	ids := make([]model.SeriesID, 0, shard.PrefetchBatch)
 	for _, data := range batches[:min(len(batches), cap(ids))] {
 		if id, ok := batch.First(data); ok {
 			ids = append(ids, id)
 		}
 	}
-	return ids
+	r.shard.PrefetchIdentify(ids)
 }
 
-// Warm prefetches the memory that the shard will read when it is asked which series of these batches it knows.
-func (r *Replica) Warm(batches [][]byte) {
-	r.shard.PrefetchUnknown(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches))
-}
+// TakesSerials reports whether every node can read a batch that names its series by their serial numbers.
+func (s *Set) TakesSerials() bool { return s.clusterVersion() >= release.SerialBatches }
 
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
 // encoded by hand: its batches are decoded in place, without allocating.
@@ -71,21 +71,14 @@ func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) 
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
 	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock()}
-	batches := make([][]byte, 0, shard.PrefetchBatch)
-	for in.Len() > 0 {
-		batches = append(batches, in.Bytes())
-	}
-	for i, data := range batches {
-		if i%shard.PrefetchBatch == 0 {
-			r.shard.PrefetchAppend(firstSeriesIDs(make([]model.SeriesID, 0, shard.PrefetchBatch), batches[i:]))
-		}
-		if err := p.Decode(data); err != nil {
+	for i := 0; in.Len() > 0; i++ {
+		if err := p.Decode(in.Bytes()); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", i, err)
 		}
 		from.Sender = p.Sender
 		if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			failed = append(failed, BatchError{Batch: i, Stale: true})
-		} else if unknown := r.shard.Append(p.Tenant, from, p.Series); len(unknown) > 0 && !p.Empty() {
+		} else if unknown := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials); len(unknown) > 0 && !p.Empty() {
 			failed = append(failed, BatchError{Batch: i, Unknown: slices.Clone(unknown)})
 		}
 	}

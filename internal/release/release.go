@@ -45,6 +45,8 @@ const (
 	BoundedCatalog Version = 2
 	// BucketOrigins has the lists and documents in the bucket say which tenant of each name they belong to.
 	BucketOrigins Version = 2
+	// SerialBatches lets a log entry name series by their serial numbers.
+	SerialBatches Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -20,12 +20,14 @@ func TestTheHotPathsDoNotAllocate(t *testing.T) {
 	for i := range 1000 {
 		batch = append(batch, point("a", start, 1, "__name__", "up", "id", fmt.Sprint(i), "rack", fmt.Sprint(i%50)))
 	}
+	var serials []uint64
 	scrape := func() {
 		for i := range batch {
 			batch[i].Points[0].T += 15_000
 			batch[i].Points[0].V += 0.25
 		}
-		sh.Unknown("a", batch, nil)
+		serials, _ = sh.Identify("a", batch, serials[:0])
+		sh.AppendBySerial("a", Origin{}, batch, serials)
 		sh.Append("a", Origin{At: start}, batch)
 	}
 	sh.Append("a", Origin{At: start}, batch)

@@ -239,10 +239,19 @@ func (s *simulation) append(p int) {
 			wantUnknown = append(wantUnknown, i)
 		}
 	}
-	require.Equal(s.t, wantUnknown, r.Unknown(tenant, batch, nil))
+	serials, unknown := r.Identify(tenant, batch, nil)
+	require.Equal(s.t, wantUnknown, unknown)
 	from := Origin{Via: uint32(s.rng.IntN(3)) << 28, At: s.now}
 	skipped := r.reference.append(tenant, from, batch, all)
-	r.apply(func(sh *Shard) { require.Equal(s.t, skipped, sh.Append(tenant, from, batch)) })
+	// As a leader does, it names the series by their serial numbers if none has to be created. A restart replays those.
+	if !slices.ContainsFunc(unknown, func(i int) bool { return batch[i].Labels != nil }) {
+		for i := range batch {
+			batch[i].ID, batch[i].Labels = model.SeriesID{}, nil
+		}
+	} else {
+		serials = nil
+	}
+	r.apply(func(sh *Shard) { require.Equal(s.t, skipped, sh.AppendBySerial(tenant, from, batch, serials)) })
 }
 
 func (r *replica) apply(entry func(*Shard)) {

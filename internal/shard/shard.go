@@ -147,6 +147,12 @@ func seconds(t int64) uint32 { return uint32(min(max(t/1000, 0), math.MaxUint32)
 // Append stores a copy of a batch. It skips the series that it does not know and
 // that came without valid labels, and returns their positions.
 func (sh *Shard) Append(tenant string, from Origin, batch []model.Series) (unknown []int) {
+	return sh.AppendBySerial(tenant, from, batch, nil)
+}
+
+// AppendBySerial is Append for series that are named by the serial numbers which Identify gave, on this replica or
+// another. With none, it goes by their IDs.
+func (sh *Shard) AppendBySerial(tenant string, from Origin, batch []model.Series, serials []uint64) (unknown []int) {
 	for next := 0; next < len(batch); {
 		sh.mu.Lock()
 		if sh.closed {
@@ -158,7 +164,7 @@ func (sh *Shard) Append(tenant string, from Origin, batch []model.Series) (unkno
 			t = sh.addTenant(tenant, math.MinInt64)
 		}
 		sh.advance(from.At)
-		next, unknown = sh.appendSome(t, from, batch, next, unknown)
+		next, unknown = sh.appendSome(t, from, batch, serials, next, unknown)
 		sh.mu.Unlock()
 		if len(sh.newSeries) > 0 {
 			t.index.Add(sh.partition, sh.newSeries)
@@ -170,7 +176,7 @@ func (sh *Shard) Append(tenant string, from Origin, batch []model.Series) (unkno
 }
 
 // appendSome does about a tenth of a millisecond's work, and returns where to go on.
-func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next int, unknown []int) (int, []int) {
+func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, serials []uint64, next int, unknown []int) (int, []int) {
 	const budget, seriesCost = 8192, 32
 	if sh.heads[len(sh.heads)-1].PointBytes() > maxHeadBytes {
 		sh.newGeneration()
@@ -178,7 +184,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 	g := sh.heads[len(sh.heads)-1]
 	at := seconds(from.At)
 	now := sh.clock.Load()
-	find := sh.newLookup(t.number, batch, g.Head)
+	find := sh.newLookup(t.number, batch, serials, g.Head)
 	for spent := 0; spent < budget && next < len(batch); next++ {
 		s := &batch[next]
 		points := len(s.Points) + len(s.Histograms)
@@ -203,7 +209,7 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, next i
 			rec.NoteLag(at, age)
 			sh.table.Extend(slot, seriestable.Between(minT, maxT))
 			t.newest = max(t.newest, maxT)
-			t.noteWrite(now, s.ID, minT)
+			t.noteWrite(now, rec.ID, minT)
 			g.Append(slot, s.Points, s.Histograms)
 			g.count(t.number, uint64(points))
 			sh.period.count(uint64(points), maxT, from.At)
@@ -248,23 +254,27 @@ func (sh *Shard) advance(now int64) {
 	}
 }
 
-// Unknown appends to dst the positions of the series in batch that are not known, with labels or without.
-func (sh *Shard) Unknown(tenant string, batch []model.Series, dst []int) []int {
+// Identify appends to serials the serial number of each series in batch. It also returns the positions of those that
+// are not known, with labels or without, whose numbers are 0.
+func (sh *Shard) Identify(tenant string, batch []model.Series, serials []uint64) (_ []uint64, unknown []int) {
 	for i := 0; i < len(batch); {
 		sh.mu.RLock()
 		number := uint32(math.MaxUint32)
 		if t := sh.tenants[tenant]; t != nil {
 			number = t.number
 		}
-		find := sh.newLookup(number, batch, nil)
+		find := sh.newLookup(number, batch, nil, nil)
 		for end := min(i+seriesPerLock, len(batch)); i < end; i++ {
-			if _, ok := find.slot(i); !ok {
-				dst = append(dst, i)
+			if slot, ok := find.slot(i); ok {
+				serials = append(serials, sh.table.Get(slot).Key.Serial())
+			} else {
+				serials = append(serials, 0)
+				unknown = append(unknown, i)
 			}
 		}
 		sh.mu.RUnlock()
 	}
-	return dst
+	return serials, unknown
 }
 
 // seriesPerLock is how many series are handled in one hold of a shard's lock.

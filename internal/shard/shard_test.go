@@ -272,7 +272,8 @@ func TestAnIDNeverReachesAnotherTenantsSeries(t *testing.T) {
 	sh.Append("a", Origin{}, []model.Series{own})
 	forged := []model.Series{{ID: own.ID, Points: []model.Point{{T: start + 1}}}}
 	require.Equal(t, []int{0}, sh.Append("b", Origin{}, forged))
-	require.Equal(t, []int{0}, sh.Unknown("b", forged, nil))
+	_, unknown := sh.Identify("b", forged, nil)
+	require.Equal(t, []int{0}, unknown)
 	require.Equal(t, 1, countPoints(t, store, everything("a")))
 }
 
@@ -340,4 +341,25 @@ func FuzzLabelFile(f *testing.F) {
 			labels.Prometheus()
 		}
 	})
+}
+
+func TestASerialNumberNamesOneIncarnationOfOneTenantsSeries(t *testing.T) {
+	sh := openShard(t, New(Config{}), 0, vfstest.NewMemory(), nil)
+	up := []model.Series{point("a", start, 1, "__name__", "up")}
+	sh.Append("a", Origin{At: start}, up)
+	serials, _ := sh.Identify("a", up, nil)
+	write := func(tenant string, serial uint64) []int {
+		return sh.AppendBySerial(tenant, Origin{At: start}, []model.Series{{Points: up[0].Points}}, []uint64{serial})
+	}
+	require.Empty(t, write("a", serials[0]))
+	require.Equal(t, []int{0}, write("b", serials[0]), "another tenant's")
+	require.Equal(t, []int{0}, write("a", serials[0]+1), "not given yet")
+
+	const later = start + 3*3_600_000
+	sh.Forget(later)
+	require.Equal(t, []int{0}, write("a", serials[0]), "forgotten")
+	snapshotNow(t, sh)
+	sh.Append("a", Origin{At: later}, up)
+	require.Equal(t, []int{0}, write("a", serials[0]), "evicted, and its slot used again")
+	require.Empty(t, write("a", serials[0]+1))
 }

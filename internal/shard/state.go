@@ -180,6 +180,7 @@ func (sh *Shard) restore(state []byte) error {
 			return err
 		}
 	}
+	sh.table.IndexSerials()
 	sh.setFiles(sh.files)
 	for _, f := range sh.files.all() {
 		if slices.ContainsFunc(f.Extents(), func(e table.Extent) bool { return int(e.Tenant) >= len(sh.tenantsByNumber) }) {

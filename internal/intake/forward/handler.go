@@ -66,13 +66,22 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 	h := &AppendHandler{
 		cfg:      cfg,
 		creation: cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
-		scratch:  sync.Pool{New: func() any { return new(batch.Batch) }},
+		scratch:  sync.Pool{New: func() any { return new(scratch) }},
 		entries:  counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
 		bytes:    counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
 		late:     counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
 	cfg.Network.Handle(methodAppend, h.serve)
 	return h
+}
+
+// A scratch is the memory in which the batches of one message are checked. It is pooled.
+type scratch struct {
+	// batch is the last that was checked, and serials has its series' serial numbers, unless it has no points.
+	batch   batch.Batch
+	serials []uint64
+	// shortened holds the batches of the next entry that name their series by serial number.
+	shortened []byte
 }
 
 // A reply collects the acks of one message, as its proposals finish.
@@ -103,14 +112,14 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if m.class == Live {
 		r.via = uint32(from)
 	}
-	scratch := h.scratch.Get().(*batch.Batch)
+	s := h.scratch.Get().(*scratch)
 	for start, end := 0, 0; start < len(m.batches); start = end {
 		for end < len(m.batches) && m.partitions[end] == m.partitions[start] {
 			end++
 		}
-		h.handlePartition(ctx, &m, start, end, scratch, r)
+		h.handlePartition(ctx, &m, start, end, s, r)
 	}
-	h.scratch.Put(scratch)
+	h.scratch.Put(s)
 	if m.linger != defaultLinger {
 		h.cfg.Replicas.Linger(m.linger)
 	}
@@ -182,13 +191,15 @@ func (h *AppendHandler) release(batches []admittedBatch) {
 
 // handlePartition takes the batches of m from start to end, which are all for one partition. It proposes as one entry
 // those that can be admitted now, and acks or defers the others.
-func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, end int, scratch *batch.Batch, r *reply) {
+func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, end int, s *scratch, r *reply) {
 	var status multiraft.Status
 	replica, ok := h.cfg.Replicas.Get(m.partitions[start])
 	if ok {
 		status = replica.Status()
 		replica.Warm(m.batches[start:end])
 	}
+	takesSerials := h.cfg.Replicas.TakesSerials()
+	s.shortened = s.shortened[:0]
 	batches := m.batches[start:start]
 	accepted := make([]admittedBatch, 0, end-start)
 	for i := start; i < end; i++ {
@@ -197,7 +208,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		data := m.batches[i]
-		t, ack := h.admit(replica, m.class, data, scratch)
+		t, ack := h.admit(replica, m.class, data, s)
 		t.position = i
 		if ack != nil {
 			r.add(i, *ack)
@@ -210,6 +221,11 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 				go h.proposeLater(ctx, replica, data, t, r)
 				continue
 			}
+		}
+		if len(s.serials) > 0 && s.batch.Labelled == 0 && takesSerials {
+			from := len(s.shortened)
+			s.shortened = s.batch.AppendBySerial(s.shortened, s.serials)
+			data = s.shortened[from:]
 		}
 		batches = append(batches, data)
 		accepted = append(accepted, t)
@@ -252,7 +268,8 @@ func (h *AppendHandler) propose(replica *partition.Replica, batches [][]byte, ac
 
 // admit checks a batch and takes memory for it. If the batch cannot be proposed as it is, it returns the ack that says
 // why.
-func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, p *batch.Batch) (admittedBatch, *Ack) {
+func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []byte, s *scratch) (admittedBatch, *Ack) {
+	p := &s.batch
 	if len(data) > maxBatchBytes {
 		detail := fmt.Sprintf("one of its series takes over %d MiB; send its points in several requests", maxBatchBytes>>20)
 		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: detail}
@@ -262,8 +279,9 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
 	var unknown []int
+	s.serials = s.serials[:0]
 	if !p.Empty() {
-		unknown = replica.Shard().Unknown(p.Tenant, p.Series, nil)
+		s.serials, unknown = replica.Shard().Identify(p.Tenant, p.Series, s.serials)
 	}
 	fresh := len(unknown)
 	if err := h.mayStoreLabels(p, unknown); err != nil {

@@ -1,8 +1,9 @@
 // Package batch encodes one tenant's points for one partition.
 //
-// The intake that received the points encodes a batch once, and the same bytes cross the network and enter the Raft
+// The intake that received the points encodes them once, and the same bytes cross the network and enter the Raft
 // log. To keep it small, a batch names series by their IDs, and carries labels only for the series that the
-// partition has reported as unknown. Decoding returns every value bit for bit.
+// partition has reported as unknown. A leader that knows all the series names them by their serial numbers instead,
+// which every replica has given alike. Decoding returns every value bit for bit.
 //
 // The format is written by hand because every point passes through it, and it must decode without allocating.
 // docs/formats/batch.md describes it.
@@ -18,8 +19,11 @@ import (
 )
 
 const (
-	version = 2
-	idSize  = 16
+	// The versions of a batch, which differ in how they name its series.
+	byID     = 2
+	bySerial = 3
+
+	idSize = 16
 
 	// The low bits of the number that opens a series' points.
 	codingMask    = 0b0111
@@ -30,9 +34,7 @@ const (
 // Append encodes a batch and appends it to dst. shardSize is the number of partitions over which the sender hashed
 // the tenant's series. The partition rejects the batch if that is out of date.
 func Append(dst []byte, tenant string, shardSize int, sender model.SenderTag, batch []model.Series) []byte {
-	dst = codec.AppendString(append(dst, version), tenant)
-	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), int(sender))
-	dst = codec.AppendCount(dst, len(batch))
+	dst = appendHeader(dst, byID, tenant, shardSize, sender, len(batch))
 	labelled := 0
 	base := int64(math.MaxInt64)
 	for i := range batch {
@@ -73,10 +75,24 @@ func Append(dst []byte, tenant string, shardSize int, sender model.SenderTag, ba
 	return dst
 }
 
+func appendHeader(dst []byte, version byte, tenant string, shardSize int, sender model.SenderTag, series int) []byte {
+	dst = codec.AppendString(append(dst, version), tenant)
+	dst = codec.AppendCount(codec.AppendCount(dst, shardSize), int(sender))
+	return codec.AppendCount(dst, series)
+}
+
+// versionOf returns the version to expect of a batch: its own if this build knows that.
+func versionOf(data []byte) byte {
+	if len(data) > 0 && data[0] == bySerial {
+		return bySerial
+	}
+	return byID
+}
+
 // First returns the ID of a batch's first series, if it has one.
 func First(data []byte) (id model.SeriesID, ok bool) {
 	r := codec.NewReader(data)
-	r.Version(version)
+	r.Version(byID)
 	r.Bytes()   // the tenant
 	r.Uvarint() // the shard size
 	r.Uvarint() // the sender
@@ -85,10 +101,10 @@ func First(data []byte) (id model.SeriesID, ok bool) {
 	return id, count > 0 && r.Err() == nil
 }
 
-// CheckVersion returns an error unless a batch is in this build's format.
+// CheckVersion returns an error unless a batch is in one of this build's formats.
 func CheckVersion(data []byte) error {
 	r := codec.NewReader(data)
-	r.Version(version)
+	r.Version(versionOf(data))
 	return r.Err()
 }
 
@@ -99,14 +115,17 @@ type Batch struct {
 	ShardSize int
 	Sender    model.SenderTag
 	Series    []model.Series
+	// Serials is empty, or else has the serial number of each of the series, which then have no IDs.
+	Serials []uint64
 	// Labelled counts the series that came with labels.
 	Labelled int
 	// MinT and MaxT bound the timestamps.
 	MinT, MaxT int64
 
-	points     []model.Point
-	histograms []model.Histogram
-	tenants    map[string]string
+	encodedPoints []byte
+	points        []model.Point
+	histograms    []model.Histogram
+	tenants       map[string]string
 }
 
 // Empty reports whether the batch only names series, and has no point of any.
@@ -115,7 +134,9 @@ func (p *Batch) Empty() bool { return p.MinT == math.MaxInt64 }
 // Decode replaces the contents of p by the batch in data.
 func (p *Batch) Decode(data []byte) error {
 	r := codec.NewReader(data)
-	p.readSeries(r)
+	p.readSeries(r, versionOf(data))
+	p.encodedPoints = data[len(data)-r.Len():]
+	p.MinT = r.Varint()
 	p.points = p.points[:0]
 	p.histograms = p.histograms[:0]
 	p.MaxT = math.MinInt64
@@ -140,13 +161,18 @@ func (p *Batch) Decode(data []byte) error {
 	return r.Finish()
 }
 
-func (p *Batch) readSeries(r *codec.Reader) {
+func (p *Batch) readSeries(r *codec.Reader, version byte) {
 	r.Version(version)
 	p.Tenant = p.intern(r.Bytes())
 	p.ShardSize = int(r.Uvarint() & math.MaxInt32)
 	p.Sender = model.SenderTag(r.Uvarint() % (1 << model.SenderTagBits))
+	p.Series, p.Serials, p.Labelled = p.Series[:0], p.Serials[:0], 0
+	if version == bySerial {
+		p.readSerials(r)
+		return
+	}
 	ids := r.Take(r.Count(idSize) * idSize)
-	p.Series = slices.Grow(p.Series[:0], len(ids)/idSize)
+	p.Series = slices.Grow(p.Series, len(ids)/idSize)
 	for ; len(ids) >= idSize; ids = ids[idSize:] {
 		id := model.SeriesID{Hi: binary.LittleEndian.Uint64(ids), Lo: binary.LittleEndian.Uint64(ids[8:])}
 		p.Series = append(p.Series, model.Series{ID: id})
@@ -161,7 +187,6 @@ func (p *Batch) readSeries(r *codec.Reader) {
 		}
 		p.Series[i].Labels = labels
 	}
-	p.MinT = r.Varint()
 }
 
 // intern spares an allocation for each batch of a tenant seen before.

@@ -84,6 +84,32 @@ func TestEverythingComesBackBitForBit(t *testing.T) {
 	}
 }
 
+// bySerials encodes a batch as an intake does, and then as a leader does.
+func bySerials(t testing.TB, batch []model.Series, serials []uint64) []byte {
+	var p Batch
+	require.NoError(t, p.Decode(Append(nil, "team", 8, 6, batch)))
+	return p.AppendBySerial(nil, serials)
+}
+
+func TestSerialNumbersComeBackInPlaceOfIDs(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	var p Batch
+	for range 5000 {
+		batch := randomBatch(rng)
+		serials := []uint64{}
+		for i := range batch {
+			batch[i].ID, batch[i].Labels = model.SeriesID{}, nil
+			serials = append(serials, []uint64{uint64(i + 1), uint64(i + 1), 1 + rng.Uint64N(1<<48-1)}[rng.IntN(3)])
+		}
+		require.NoError(t, p.Decode(bySerials(t, batch, serials)))
+		require.Equal(t, spell(batch), spell(p.Series))
+		require.Equal(t, []any{"team", 8, model.SenderTag(6), serials}, []any{p.Tenant, p.ShardSize, p.Sender, append([]uint64{}, p.Serials...)})
+
+		require.NoError(t, p.Decode(Append(nil, "team", 8, 0, randomBatch(rng))))
+		require.Empty(t, p.Serials)
+	}
+}
+
 func evenBatch(count, points int, value func(i int) float64) []model.Series {
 	batch := make([]model.Series, count)
 	for i := range batch {
@@ -129,13 +155,15 @@ func FuzzDecode(f *testing.F) {
 	for range 10 {
 		f.Add(Append(nil, "team", 8, 0, randomBatch(rng)))
 	}
+	f.Add(bySerials(f, evenBatch(4, 2, func(int) float64 { return 1 }), []uint64{7, 8, 9, 3}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second Batch
 		id, named := First(data)
 		if first.Decode(data) != nil {
 			return
 		}
-		require.Equal(t, len(first.Series) > 0, named)
+		require.Equal(t, len(first.Series) > len(first.Serials), named)
+		require.Contains(t, []int{0, len(first.Series)}, len(first.Serials))
 		if named {
 			require.Equal(t, first.Series[0].ID, id)
 		}

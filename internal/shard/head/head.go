@@ -9,6 +9,7 @@ package head
 import (
 	"encoding/binary"
 	"math"
+	"runtime"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -78,12 +79,15 @@ func (h *Head) Append(slot uint32, floats []model.Point, histograms []model.Hist
 	}
 }
 
-// Touch reads what an Append to the slot will change. What it returns means nothing.
-func (h *Head) Touch(slot uint32) uint32 {
-	if int(slot) >= len(h.streams) {
-		return 0
+// PrefetchAppend reads what an Append to each of a few slots will change, so that the cache misses overlap.
+func (h *Head) PrefetchAppend(slots []uint32) {
+	var read byte
+	for _, slot := range slots {
+		if int(slot) < len(h.streams) {
+			read += h.arena.Touch(h.streams[slot].bytes)
+		}
 	}
-	return uint32(h.arena.Touch(h.streams[slot].bytes))
+	runtime.KeepAlive(read)
 }
 
 func (s *stream) encode(dst []byte, points []model.Point) []byte {

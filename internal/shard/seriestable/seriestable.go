@@ -2,7 +2,7 @@
 //
 // A series keeps one slot from Add to Remove, and other structures refer to it by
 // that number. Slots are reused, lowest first, so whoever keeps one while the
-// series table may change must keep the series' Key too, and check it with Holds.
+// series table may change must keep the series' Key too, and check it with HasKey.
 package seriestable
 
 import (
@@ -126,6 +126,7 @@ type Table struct {
 	seed      maphash.Seed
 	records   []Record
 	byID      hashtab.Table
+	runs      []run // in order of serial number
 	count     int
 	firstFree int // no slot before it is free
 	// groupEnds has, for each group of slots, a time that is no earlier than the end of any lifetime in it.
@@ -169,23 +170,18 @@ func (r *Table) ProbableSlots(slots []uint32, ids []model.SeriesID) []uint32 {
 	return slots
 }
 
-// Touch reads both ends of a slot's record. What it returns means nothing.
-func (r *Table) Touch(slot uint32) uint32 {
-	return uint32(r.records[slot].ID.Hi) + r.records[slot].At
-}
-
 // Prefetch reads the records of some slots, which may be out of date, so that the cache misses overlap.
 func (r *Table) Prefetch(slots []uint32) {
 	var read uint32
 	for _, slot := range slots {
 		if int(slot) < len(r.records) {
-			read += r.Touch(slot)
+			read += uint32(r.records[slot].ID.Hi) + r.records[slot].At // Its ends may lie in two cache lines.
 		}
 	}
 	runtime.KeepAlive(read)
 }
 
-// Add gives a record a slot.
+// Add gives a record a slot. Unless its serial number is the highest so far, IndexSerials must follow.
 func (r *Table) Add(rec Record) uint32 {
 	slot := r.firstFree
 	for slot < len(r.records) && r.records[slot].Key != 0 {
@@ -197,6 +193,7 @@ func (r *Table) Add(rec Record) uint32 {
 	hash := r.hash(rec.ID)
 	r.unlistForgotten(hash)
 	r.byID.Insert(r.pool, hash, uint32(slot))
+	r.noteSerial(rec.Key.Serial(), uint32(slot))
 	r.firstFree = slot + 1
 	r.count++
 	return uint32(slot)
@@ -254,16 +251,20 @@ func (r *Table) Shrink() {
 	r.records = r.records[:end]
 	r.firstFree = min(r.firstFree, end)
 	r.byID.Shrink(r.pool)
+	r.IndexSerials()
 }
 
 // Bytes is the series table's memory.
-func (r *Table) Bytes() int64 { return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() }
+func (r *Table) Bytes() int64 {
+	return slab.Bytes(r.records[:r.count]) + r.byID.Bytes() + int64(len(r.runs))*runBytes
+}
 
 // Free empties the series table.
 func (r *Table) Free() {
 	slab.Free(r.pool, r.records)
 	r.byID.Free(r.pool)
 	r.records = nil
+	r.runs = nil
 	r.groupEnds = nil
 	r.count = 0
 	r.firstFree = 0
