@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -109,7 +110,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 
 func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) error) {
 	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{})}
-	n.set = partition.NewSet(partition.Config{Store: n.store})
+	n.set = partition.NewSet(partition.Config{Store: n.store, ClusterVersion: func() release.Version { return release.Supported().Newest }})
 	n.set.Attach(n)
 	for p := range partitions {
 		machine, err := n.set.Open(multiraft.Group(p), vfstest.NewMemory(), multiraft.Snapshot{})
