@@ -80,7 +80,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	Limits  Limits
-	// Critical names the small groups that go on when the disk is nearly full.
+	// Critical names the small groups that go on when the disk is nearly full, and whose proposals wait for no others.
 	Critical func(Group) bool
 	// Gone names the nodes that will never come back, and that a starting node does not wait for.
 	Gone func(rpc.NodeID) bool

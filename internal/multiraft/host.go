@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -29,11 +30,17 @@ const (
 	methodSnapshot rpc.Method = "raft.snapshot"
 )
 
+// MaxLinger is how long a proposal waits for others, since a group commit costs much the same whatever it carries.
+// Those of critical groups do not wait, and a proposer that knows better can say so with Host.Linger.
+const MaxLinger = 20 * time.Millisecond
+
+const never = time.Duration(math.MaxInt64)
+
 // Host runs all of a node's replicas.
 type Host struct {
 	cfg     Config
-	node    *core.Node  // belongs to Run
-	flush   flushPolicy // likewise
+	node    *core.Node    // belongs to Run
+	flushAt time.Duration // likewise; when the queued proposals are due
 	views   *core.Views
 	inbox   *inbox
 	pools   [core.Queues]*pool
@@ -44,7 +51,7 @@ type Host struct {
 // before Run, which opens the machines, wait for it in order.
 func Open(cfg Config) (*Host, error) {
 	cfg = cfg.withDefaults()
-	h := &Host{cfg: cfg, inbox: newInbox(cfg.Limits.PendingBytes), metrics: newMetrics()}
+	h := &Host{cfg: cfg, flushAt: never, inbox: newInbox(cfg.Limits.PendingBytes), metrics: newMetrics()}
 	for q := range h.pools {
 		h.pools[q] = newPool(workersFor(core.Queue(q)), h.inbox)
 	}
@@ -123,17 +130,9 @@ func (h *Host) Propose(g Group, entry []byte, done func(result any, err error)) 
 	}
 }
 
-// Linger tells the host over what time the proposals that should share a group commit arrive. Without it
-// the host guesses from its load.
-func (h *Host) Linger(spread time.Duration) {
-	h.inbox.post(func() {
-		switch now := h.cfg.Clock.Mono(); {
-		case spread >= busyLinger:
-			h.flush.extendLinger(now)
-		case h.node.Queued() > 0:
-			h.flush.flushWithin(now, spread)
-		}
-	})
+// Linger has the proposals that have been made so far wait no longer than this for others.
+func (h *Host) Linger(wait time.Duration) {
+	h.inbox.post(func() { h.flushWithin(wait) })
 }
 
 // Status describes this node's replica of a group, if it has one.

@@ -48,6 +48,24 @@ func TestProposalsAreAppliedEverywhereAndAnswered(t *testing.T) {
 	})
 }
 
+func TestAProposalWaitsForOthersUnlessItIsToldNotTo(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		leader := c.bootstrapped(1, 1, 2, 3).leader(0)
+		c.write(0, "first")
+		took := func(then func()) time.Duration {
+			began, done := time.Now(), make(chan error)
+			leader.Propose(0, []byte("entry"), func(_ any, err error) { go func() { done <- err }() })
+			then()
+			require.NoError(t, <-done)
+			return time.Since(began)
+		}
+		atOnce := took(func() { leader.Linger(0) })
+		require.Equal(t, atOnce+multiraft.MaxLinger, took(func() {}))
+		require.Equal(t, atOnce+3*time.Millisecond, took(func() { leader.Linger(3 * time.Millisecond) }))
+		require.Equal(t, atOnce+multiraft.MaxLinger, took(func() { leader.Linger(time.Second) }))
+	})
+}
+
 func TestAcknowledgedEntriesSurviveAPowerCutOfAllNodes(t *testing.T) {
 	for name, voters := range map[string][]rpc.NodeID{"one node": {1}, "three nodes": {1, 2, 3}} {
 		t.Run(name, func(t *testing.T) {

@@ -51,13 +51,12 @@ func (h *Host) loop(ctx context.Context) {
 		// What has arrived goes first, so that a node which was starved does not take its peers for silent.
 		inputs = h.inbox.swap(inputs)
 		h.feed(inputs)
-		if queued := h.node.Queued(); queued > 0 {
-			if wait := h.flush.wait(h.cfg.Clock.Mono(), queued, h.node.Overlaps()); wait > 0 {
-				flushTimer.Reset(wait)
-			} else {
-				h.metrics.flushed.Observe(float64(queued))
-				h.node.Flush()
-			}
+		if wait := h.flushWithin(MaxLinger); wait <= 0 {
+			h.metrics.flushed.Observe(float64(h.node.Queued()))
+			h.node.Flush()
+			h.flushAt = never
+		} else if wait != never {
+			flushTimer.Reset(wait)
 		}
 		if !tick.IsZero() {
 			h.node.Tick(time.Since(tick))
@@ -70,6 +69,16 @@ func (h *Host) loop(ctx context.Context) {
 	}
 }
 
+// flushWithin brings the flush of the queued proposals forward, if there are any, and returns the time until then.
+func (h *Host) flushWithin(wait time.Duration) time.Duration {
+	if h.node.Queued() == 0 {
+		return never
+	}
+	now := h.cfg.Clock.Mono()
+	h.flushAt = min(h.flushAt, now+wait)
+	return h.flushAt - now
+}
+
 func (h *Host) feed(inputs []input) {
 	for _, in := range inputs {
 		switch {
@@ -77,6 +86,9 @@ func (h *Host) feed(inputs []input) {
 			in.run()
 		case in.done != nil:
 			h.node.Propose(in.group, in.data, in.done)
+			if h.cfg.Critical(in.group) {
+				h.flushWithin(0)
+			}
 		default:
 			h.node.Receive(in.from, in.data)
 		}

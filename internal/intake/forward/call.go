@@ -76,7 +76,7 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 		c := loading[to]
 		for _, item := range items {
 			if c == nil {
-				c = &call{route: to, sentAt: now, linger: fw.policy.linger(now, onTimer)}
+				c = &call{route: to, sentAt: now, linger: fw.policy.linger(q.class, now, onTimer)}
 			}
 			c.items = append(c.items, item)
 			c.bytes += len(item.Batch)

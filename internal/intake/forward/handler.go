@@ -120,9 +120,7 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 		h.handlePartition(ctx, &m, start, end, s, r)
 	}
 	h.scratch.Put(s)
-	if m.linger != defaultLinger {
-		h.cfg.Replicas.Linger(m.linger)
-	}
+	h.cfg.Replicas.Linger(m.linger)
 	return h.awaitAcks(ctx, from, m.id, r)
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -11,10 +12,8 @@ const (
 	// flushInterval divides the second, so that the heartbeats, which are sent on the second, share a group commit
 	// with a flush.
 	flushInterval = time.Second / 24
-	// A message tells its leader how long to linger for other intakes' messages before a group commit. The messages of
-	// one flush arrive within flushLinger of each other, or staggeredLinger if flushes are staggered. defaultLinger is
-	// not a duration: it leaves the choice to the leader.
-	flushLinger, staggeredLinger, defaultLinger = 3 * time.Millisecond, 20 * time.Millisecond, 255 * time.Millisecond
+	// flushLinger is the time within which all intakes' messages of one flush reach a leader.
+	flushLinger = 3 * time.Millisecond
 
 	// A request that arrives in the first two thirds of a flush interval adds 1 to the score, and a later one
 	// subtracts lateCost. Requests that arrive at random times hardly ever reach eagerScore.
@@ -154,16 +153,13 @@ func (p *batchPolicy) untilFlush(wall time.Time, mono time.Duration) time.Durati
 	return interval - time.Duration(wall.Nanosecond())%interval
 }
 
-// linger returns how long a leader should at most wait for other messages to share a group commit with this one. The
-// leader must be told, because it cannot tell a small flush from stray proposals, for which it waits longer.
-func (p *batchPolicy) linger(mono time.Duration, onTimer bool) time.Duration {
-	switch {
-	case onTimer && p.period(mono) > 1:
-		return staggeredLinger
-	case onTimer && p.interval(mono) == flushInterval:
+// linger returns how long a leader should at most wait for other messages to share a group commit with one of this
+// class. Staggered messages come from many intakes, and those between flushes come one by one, so both wait longest.
+func (p *batchPolicy) linger(class Class, mono time.Duration, onTimer bool) time.Duration {
+	if class == Backfill || (onTimer && p.period(mono) == 1) {
 		return flushLinger
 	}
-	return defaultLinger
+	return multiraft.MaxLinger
 }
 
 func (p *batchPolicy) interval(mono time.Duration) time.Duration {

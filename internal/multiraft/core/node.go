@@ -41,7 +41,6 @@ type Node struct {
 	// proposing lists the replicas that have proposals queued for the next Flush.
 	proposing    []*replica
 	queued       int
-	overlaps     int
 	pendingBytes int64
 	// preferredTransfers is how many transfers to preferred leaders may still begin in this tick.
 	preferredTransfers int

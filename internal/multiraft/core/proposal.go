@@ -40,9 +40,6 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 		if len(l.queue) == 0 {
 			n.proposing = append(n.proposing, r)
 		}
-		if l.pendingBytes > 0 {
-			n.overlaps++
-		}
 		l.queue = append(l.queue, proposal{entry: entry, done: done, bytes: bytes, since: n.now})
 		l.pendingBytes += bytes
 		n.pendingBytes += bytes
@@ -52,9 +49,6 @@ func (n *Node) Propose(g Group, entry []byte, done func(result any, err error)) 
 
 // Queued returns how many proposals have come since the last Flush.
 func (n *Node) Queued() int { return n.queued }
-
-// Overlaps returns how many of the queued proposals arrived while their group had another in progress.
-func (n *Node) Overlaps() int { return n.overlaps }
 
 // Flush appends the queued proposals of all groups, so that they share one
 // write, one sync and one message batch to each peer.
@@ -67,7 +61,6 @@ func (n *Node) Flush() {
 	}
 	n.proposing = n.proposing[:0]
 	n.queued = 0
-	n.overlaps = 0
 }
 
 func (l *leaderState) flush() {
