@@ -281,10 +281,11 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 // Unsaved implements multiraft.UnsavedSizer.
 func (r *Replica) Unsaved() int64 { return r.shard.Unsaved() }
 
-// LogPerSnapshot implements multiraft.LogSizer. A snapshot pays for each series, so it should have several points of each.
+// LogPerSnapshot implements multiraft.LogSizer. A snapshot pays for each series, so it should have many points of each.
 func (r *Replica) LogPerSnapshot() int64 {
-	const pointsPerSeries, loggedPerPoint = 8, 20
-	return int64(r.shard.SeriesInMemory()) * pointsPerSeries * loggedPerPoint
+	// That is 8 points by ID, and over 20 by serial number.
+	const bytesPerSeries = 160
+	return int64(r.shard.SeriesInMemory()) * bytesPerSeries
 }
 
 func (r *Replica) restore(dir vfs.FS, state []byte) error {

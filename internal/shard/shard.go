@@ -220,8 +220,8 @@ func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, serial
 	return next, unknown
 }
 
-// firstPointsBytes is what a series' first few points take in a head.
-const firstPointsBytes = 48
+// firstPointsBytes is what a series' first 16 points or so take in a head. A snapshot of fewer costs nearly as much.
+const firstPointsBytes = 80
 
 func (sh *Shard) addSeries(t *tenant, s *model.Series) (slot uint32) {
 	sh.serial++
@@ -355,7 +355,7 @@ func (sh *Shard) Newest(tenant string) int64 {
 }
 
 // Unsaved is the memory that a snapshot would free for long: the points since the last
-// Capture, less the first few of each series, whose room the next scrape takes again.
+// Capture, less the first few of each series, whose room the next scrapes take again.
 // Like Append, it follows the log.
 func (sh *Shard) Unsaved() int64 { return sh.unsaved }
 
