@@ -35,15 +35,14 @@ func (w *Writer) tellFormerPartitions(ctx context.Context, stored *write, now ti
 	if layout.Fixed() {
 		return nil
 	}
-	var kept, released []piece
-	for i := range stored.pieces {
-		s := &stored.pieces[i].Series
+	kept, released := new(write), new(write)
+	for i := range stored.cuts {
+		s := &stored.cuts[i]
 		for old, release := range layout.FormerPartitions(s, now.UnixMilli()) {
-			name := piece{Series: model.Series{ID: s.ID}, partition: old}
 			if release {
-				released = append(released, name)
+				released.add(model.Series{ID: s.ID}, old)
 			} else {
-				kept = append(kept, name)
+				kept.add(model.Series{ID: s.ID}, old)
 			}
 		}
 	}
@@ -54,11 +53,10 @@ func (w *Writer) tellFormerPartitions(ctx context.Context, stored *write, now ti
 }
 
 // writeIDs delivers series that have neither labels nor points.
-func (w *Writer) writeIDs(ctx context.Context, t *tenant.Tenant, class forward.Class, names []piece) error {
-	if len(names) == 0 {
+func (w *Writer) writeIDs(ctx context.Context, t *tenant.Tenant, class forward.Class, job *write) error {
+	if len(job.pieces) == 0 {
 		return nil
 	}
-	job := &write{sorter: sorter{pieces: names}}
-	job.arrange()
+	job.arrange(job.cuts)
 	return w.deliver(ctx, job, t, class, nil)
 }

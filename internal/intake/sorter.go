@@ -19,31 +19,51 @@ type sorter struct {
 	partitions []model.Partition
 	ends       []int32 // indexed by partition: where its series end in sorted
 
-	pieces     []piece
+	pieces []piece
+	// cuts has what each piece holds, if the tenant has been resharded. Otherwise the pieces are the whole series.
+	cuts       []model.Series
 	table      []int32 // open addressing: 1 + the last piece of a series and partition
 	points     []model.Point
 	histograms []model.Histogram
 }
 
-// A piece is some of the points of one series that go to one partition.
+// A piece stands for some of the points of one series that go to one partition. It does not hold them, since a
+// request's memory is seldom in the processor's cache, and every copy of its series shows in a profile.
 type piece struct {
-	model.Series
+	id        model.SeriesID
 	partition model.Partition
-	next      int32 // the series' following piece for that partition, or 0
 	follows   bool
+	next      int32 // the series' following piece for that partition, or 0
 }
 
 func (s *sorter) sort(hasher model.Hasher, layout tenant.Layout, batch []model.Series) {
 	s.pieces = slices.Grow(s.pieces[:0], len(batch))
-	for _, whole := range batch {
-		whole.ID = hasher.ID(whole.Labels)
-		s.cut(layout, whole)
+	s.cuts = s.cuts[:0]
+	if !layout.Fixed() || slices.ContainsFunc(batch, hasNoPoints) {
+		for _, whole := range batch {
+			whole.ID = hasher.ID(whole.Labels)
+			s.cut(layout, whole)
+		}
+		s.arrange(s.cuts)
+		return
 	}
-	s.arrange()
+	for i := range batch {
+		id := hasher.ID(batch[i].Labels)
+		s.pieces = append(s.pieces, piece{id: id, partition: layout.Route(id, 0)})
+	}
+	s.arrange(batch)
 }
 
-// arrange builds sorted, partitions and ends from pieces.
-func (s *sorter) arrange() {
+func hasNoPoints(s model.Series) bool { return len(s.Points)+len(s.Histograms) == 0 }
+
+// add appends a piece and what it holds.
+func (s *sorter) add(part model.Series, p model.Partition) {
+	s.pieces = append(s.pieces, piece{id: part.ID, partition: p})
+	s.cuts = append(s.cuts, part)
+}
+
+// arrange builds sorted, partitions and ends from pieces. parts has what each piece holds.
+func (s *sorter) arrange(parts []model.Series) {
 	for _, p := range s.partitions {
 		s.ends[p] = 0
 	}
@@ -58,31 +78,31 @@ func (s *sorter) arrange() {
 	s.sorted = slices.Grow(s.sorted[:0], int(total))[:total]
 	for i := range s.pieces {
 		if p := &s.pieces[i]; !p.follows {
-			s.sorted[s.ends[p.partition]] = s.join(p)
+			to := &s.sorted[s.ends[p.partition]]
+			*to = parts[i]
+			to.ID = p.id
+			if p.next != 0 {
+				s.join(to, parts, p.next)
+			}
 			s.ends[p.partition]++
 		}
 	}
 }
 
-// cut adds a series to pieces. It is one piece unless the tenant has been resharded, in which case each point's
-// partition depends on its timestamp.
+// cut adds a series of a resharded tenant, for which each point's partition depends on its timestamp.
 func (s *sorter) cut(layout tenant.Layout, whole model.Series) {
-	if layout.Fixed() && len(whole.Points)+len(whole.Histograms) > 0 {
-		s.pieces = append(s.pieces, piece{Series: whole, partition: layout.Route(whole.ID, 0)})
-		return
-	}
 	for rest := whole.Points; len(rest) > 0; {
 		p := layout.Route(whole.ID, rest[0].T)
 		n := 1
 		for n < len(rest) && layout.Route(whole.ID, rest[n].T) == p {
 			n++
 		}
-		s.pieces = append(s.pieces, piece{Series: model.Series{ID: whole.ID, Labels: whole.Labels, Points: rest[:n]}, partition: p})
+		s.add(model.Series{ID: whole.ID, Labels: whole.Labels, Points: rest[:n]}, p)
 		rest = rest[n:]
 	}
 	for i, h := range whole.Histograms {
 		one := model.Series{ID: whole.ID, Labels: whole.Labels, Histograms: whole.Histograms[i : i+1]}
-		s.pieces = append(s.pieces, piece{Series: one, partition: layout.Route(whole.ID, h.T)})
+		s.add(one, layout.Route(whole.ID, h.T))
 	}
 }
 
@@ -93,9 +113,9 @@ func (s *sorter) link() {
 	clear(s.table)
 	for i := range s.pieces {
 		p := &s.pieces[i]
-		slot := int(p.ID.Lo) & (size - 1)
+		slot := int(p.id.Lo) & (size - 1)
 		for ; s.table[slot] != 0; slot = (slot + 1) & (size - 1) {
-			if last := &s.pieces[s.table[slot]-1]; last.ID == p.ID && last.partition == p.partition {
+			if last := &s.pieces[s.table[slot]-1]; last.id == p.id && last.partition == p.partition {
 				last.next = int32(i)
 				p.follows = true
 				break
@@ -115,21 +135,16 @@ func (s *sorter) link() {
 	}
 }
 
-// join returns the series that a chain of pieces makes.
-func (s *sorter) join(p *piece) model.Series {
-	joined := p.Series
-	if p.next == 0 {
-		return joined
-	}
+// join adds to a series the points of a chain of further pieces.
+func (s *sorter) join(to *model.Series, parts []model.Series, next int32) {
 	points := len(s.points)
 	histograms := len(s.histograms)
-	for ; ; p = &s.pieces[p.next] {
-		s.points = append(s.points, p.Points...)
-		s.histograms = append(s.histograms, p.Histograms...)
-		if p.next == 0 {
-			joined.Points = s.points[points:]
-			joined.Histograms = s.histograms[histograms:]
-			return joined
-		}
+	s.points = append(s.points, to.Points...)
+	s.histograms = append(s.histograms, to.Histograms...)
+	for ; next != 0; next = s.pieces[next].next {
+		s.points = append(s.points, parts[next].Points...)
+		s.histograms = append(s.histograms, parts[next].Histograms...)
 	}
+	to.Points = s.points[points:]
+	to.Histograms = s.histograms[histograms:]
 }

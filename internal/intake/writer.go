@@ -221,7 +221,8 @@ func (job *write) begin(t *tenant.Tenant) {
 		}
 	}
 	for i := range job.items {
-		job.encode(&job.items[i])
+		span := job.spans[i]
+		job.send(&job.items[i], job.sorted[span.start:span.end], batch.AppendWithoutLabels)
 	}
 }
 
@@ -233,7 +234,7 @@ func maxEncodedSize(s *model.Series) int {
 	return size
 }
 
-// encode makes an item's batch according to the current states of its series, and adds the item to outgoing. If all
+// encode makes an item's batch again, according to the current states of its series, and adds the item to outgoing. If all
 // its series are omitted, there is nothing to send.
 func (job *write) encode(item *forward.Item) {
 	job.scratch = job.scratch[:0]
@@ -245,15 +246,22 @@ func (job *write) encode(item *forward.Item) {
 			job.scratch[len(job.scratch)-1].Labels = nil
 		}
 	}
-	if len(job.scratch) == 0 {
-		return
+	if len(job.scratch) > 0 {
+		job.send(item, job.scratch, batch.Append)
 	}
+}
+
+// An encoder is batch.Append or batch.AppendWithoutLabels.
+type encoder func(dst []byte, tenant string, shardSize int, sender model.SenderTag, series []model.Series) []byte
+
+// send gives an item its batch, and adds it to outgoing.
+func (job *write) send(item *forward.Item, series []model.Series, encode encoder) {
 	start := len(job.encoded)
 	size := 0
-	for i := range job.scratch {
-		size += maxEncodedSize(&job.scratch[i])
+	for i := range series {
+		size += maxEncodedSize(&series[i])
 	}
-	job.encoded = batch.Append(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, job.scratch)
+	job.encoded = encode(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]
 	job.outgoing = append(job.outgoing, item)
 }

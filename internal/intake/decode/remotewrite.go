@@ -63,7 +63,7 @@ func metadata1(message []byte, b *Builder) error {
 func plainSeries1(message []byte, b *Builder) bool {
 	// A label is its tag and length, the name's tag and length, the name, the value's tag and length, and the value.
 	const labelOverhead = 6
-	if len(message) > maxPlainSeriesBytes || b.Size()+len(message) > b.granted || b.err != nil {
+	if len(message) > maxPlainSeriesBytes || !b.fits(len(message)) {
 		return false
 	}
 	labels := codec.Double(b.labels, len(message))

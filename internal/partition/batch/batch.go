@@ -34,6 +34,15 @@ const (
 // Append encodes a batch and appends it to dst. shardSize is the number of partitions over which the sender hashed
 // the tenant's series. The partition rejects the batch if that is out of date.
 func Append(dst []byte, tenant string, shardSize int, sender model.SenderTag, batch []model.Series) []byte {
+	return appendByID(dst, tenant, shardSize, sender, batch, true)
+}
+
+// AppendWithoutLabels is Append, but leaves out whatever labels the series have.
+func AppendWithoutLabels(dst []byte, tenant string, shardSize int, sender model.SenderTag, batch []model.Series) []byte {
+	return appendByID(dst, tenant, shardSize, sender, batch, false)
+}
+
+func appendByID(dst []byte, tenant string, shardSize int, sender model.SenderTag, batch []model.Series, withLabels bool) []byte {
 	dst = appendHeader(dst, byID, tenant, shardSize, sender, len(batch))
 	labelled := 0
 	base := int64(math.MaxInt64)
@@ -46,7 +55,7 @@ func Append(dst []byte, tenant string, shardSize int, sender model.SenderTag, ba
 			base = min(base, h.T)
 		}
 		dst = model.AppendID(dst, s.ID)
-		if s.Labels != nil {
+		if withLabels && s.Labels != nil {
 			labelled++
 		}
 	}
