@@ -42,6 +42,12 @@ func (p *period) count(points uint64, maxT, now int64) {
 	}
 }
 
+// full reports whether a period has as much as should be sealed at once. Sealing goes through all the series in memory,
+// so a shard that is growing to millions waits each time until they have doubled.
+func (p *period) full(seriesInMemory int) bool {
+	return p.points >= maxPeriodPoints || p.newSeries >= max(block.MaxNewSeries, uint64(seriesInMemory)/2)
+}
+
 // CutDue returns the open period, and reports whether it should end. The time is the partition's clock.
 func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	sh.mu.RLock()
@@ -49,8 +55,7 @@ func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	p := &sh.period
 	backfilled := p.backfilledPoints >= max(minBackfillPoints, p.points/4) && now-p.backfilledAt >= backfillPause.Milliseconds()
 	expired := p.openedAt != 0 && sh.policy.CutBetween(p.openedAt, now)
-	full := p.points >= maxPeriodPoints || p.newSeries >= block.MaxNewSeries
-	return p.number, expired || backfilled || full
+	return p.number, expired || backfilled || p.full(sh.table.Len())
 }
 
 // Cut ends a period, unless it has ended already. Like Append, it follows the log.

@@ -36,7 +36,7 @@ const (
 	minExpiredShare = 0.1
 )
 
-// MaxNewSeries bounds the series that begin in one period, or in the blocks of one merge. Building a block
+// MaxNewSeries bounds the series that begin in the blocks of one merge, or in one period of all but a huge shard. Building a block
 // holds a tenant's labels in memory, so without it a tenant whose series are all short-lived could fill a node.
 const MaxNewSeries = 256 << 10
 
