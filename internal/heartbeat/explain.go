@@ -166,7 +166,7 @@ func (w *Watermarks) explanations(ctx context.Context, q question) map[model.Par
 }
 
 // askAbout returns a function that asks a node about one tenant, by a method that answers in JSON.
-func askAbout[Answer any](n Network, method rpc.Method, terms watermark.Terms) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
+func askAbout[Answer any](n rpc.Caller, method rpc.Method, terms watermark.Terms) func(context.Context, rpc.NodeID, []model.Partition) (Answer, error) {
 	return func(ctx context.Context, node rpc.NodeID, partitions []model.Partition) (answer Answer, err error) {
 		body, err := n.Call(ctx, node, rpc.Control, method, encodeQuestions([]question{{terms, partitions}}))
 		if err == nil {

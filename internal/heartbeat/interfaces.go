@@ -1,20 +1,11 @@
 package heartbeat
 
 import (
-	"context"
-
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
-
-// Network is the part of *rpc.Network that this package uses.
-type Network interface {
-	Self() rpc.NodeID
-	Handle(rpc.Method, rpc.Handler)
-	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
-}
 
 // Placement says which nodes hold a partition, the preferred leader first. It may be a little stale.
 type Placement interface {

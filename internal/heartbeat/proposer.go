@@ -32,7 +32,7 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
-	Network Network
+	Network rpc.Caller
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer

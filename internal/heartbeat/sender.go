@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/wakeup"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -58,7 +59,7 @@ type SenderConfig struct {
 	CatchUp func(context.Context) bool
 	// Unreachable reports whether senders seem unable to reach the cluster. Nil means that they always can.
 	Unreachable func() bool
-	Network     Network
+	Network     rpc.Caller
 	Clock       clock.Clock
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
@@ -67,7 +68,7 @@ type SenderConfig struct {
 // A Sender is an intake's source of heartbeats. It is safe for concurrent use.
 type Sender struct {
 	cfg       SenderConfig
-	wake      chan struct{}
+	wake      wakeup.Signal
 	sentBytes prometheus.Counter
 	epochs    prometheus.Counter
 
@@ -107,7 +108,7 @@ func NewSender(cfg SenderConfig) *Sender {
 		cfg.CatchUp = func(context.Context) bool { return true }
 	}
 	s := &Sender{
-		cfg: cfg, wake: make(chan struct{}, 1), changed: make(chan struct{}),
+		cfg: cfg, wake: wakeup.New(), changed: make(chan struct{}),
 		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
 		waitedFor: make([]bool, cfg.Partitions),
 	}
@@ -247,10 +248,7 @@ func (s *Sender) Goodbye(ctx context.Context) {
 		s.notifyChanged()
 	}
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Send()
 	ctx, cancel := context.WithTimeout(ctx, goodbyeTimeout)
 	defer cancel()
 	for {

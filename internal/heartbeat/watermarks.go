@@ -28,7 +28,7 @@ const (
 type WatermarksConfig struct {
 	Replicas  Replicas
 	Placement Placement
-	Network   Network
+	Network   rpc.Caller
 	Clock     clock.Clock
 }
 

@@ -34,6 +34,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
@@ -47,7 +48,7 @@ const (
 // Network is the part of rpc.Network that the write path uses.
 type Network interface {
 	forward.Network
-	limits.Network
+	rpc.Caller
 }
 
 // Config configures a Service.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/multiraft/core"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 // Run works until ctx ends, and then closes the machines and returns nil. It
@@ -129,7 +130,7 @@ type input struct {
 
 // inbox is where inputs wait for the loop.
 type inbox struct {
-	wake chan struct{}
+	wake wakeup.Signal
 
 	mu           sync.Mutex
 	inputs       []input
@@ -137,7 +138,7 @@ type inbox struct {
 	closed       bool
 }
 
-func newInbox(limit int64) *inbox { return &inbox{wake: make(chan struct{}, 1), limit: limit} }
+func newInbox(limit int64) *inbox { return &inbox{wake: wakeup.New(), limit: limit} }
 
 // offer adds an input from outside, unless too many are waiting.
 func (b *inbox) offer(in input) error {
@@ -172,12 +173,7 @@ func (b *inbox) postQuietly(run func()) bool {
 	return !b.closed
 }
 
-func (b *inbox) notify() {
-	select {
-	case b.wake <- struct{}{}:
-	default:
-	}
-}
+func (b *inbox) notify() { b.wake.Send() }
 
 func (b *inbox) swap(spare []input) []input {
 	b.mu.Lock()

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -35,7 +36,7 @@ type runner struct {
 	*Service
 	store  store
 	tenant string
-	wake   chan struct{}
+	wake   wakeup.Signal
 	// source is the configuration that the latest plan went by.
 	source atomic.Pointer[catalog.Pager]
 	// finished takes the key of each notification that is over.
@@ -49,17 +50,12 @@ type runner struct {
 
 func newRunner(s *Service, store store, tenant string) *runner {
 	return &runner{
-		Service: s, store: store, tenant: tenant, wake: make(chan struct{}, 1),
+		Service: s, store: store, tenant: tenant, wake: wakeup.New(),
 		finished: make(chan uint64, plan.MaxTenantAttempts), underWay: map[uint64]*amconfig.Integration{},
 	}
 }
 
-func (r *runner) wakeUp() {
-	select {
-	case r.wake <- struct{}{}:
-	default:
-	}
-}
+func (r *runner) wakeUp() { r.wake.Send() }
 
 func (r *runner) run(ctx context.Context) {
 	defer func() {

@@ -58,7 +58,7 @@ type Config struct {
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
-	Network probe.Network
+	Network rpc.Caller
 	Catalog Catalog
 	Log     Log
 	Store   *shard.Store

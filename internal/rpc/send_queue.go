@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -20,14 +22,14 @@ var writers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeB
 
 // A sendQueue holds the frames that wait to be written to one connection.
 type sendQueue struct {
-	wake chan struct{}
+	wake wakeup.Signal
 
 	mu     sync.Mutex
 	frames []frame
 	bytes  int
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wake: make(chan struct{}, 1)} }
+func newSendQueue() *sendQueue { return &sendQueue{wake: wakeup.New()} }
 
 // offer queues f unless the backlog is at its limit.
 func (o *sendQueue) offer(f frame) bool {
@@ -51,10 +53,7 @@ func (o *sendQueue) put(f frame) {
 func (o *sendQueue) add(f frame) {
 	o.frames = append(o.frames, f)
 	o.bytes += headerSize + len(f.body)
-	select {
-	case o.wake <- struct{}{}:
-	default:
-	}
+	o.wake.Send()
 }
 
 func (o *sendQueue) swap(spare []frame) []frame {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -49,13 +51,13 @@ type Process struct {
 	pressure atomic.Uint64 // the bits of a float64
 	// asked says whether Pressure has been called since Run last looked, and wake tells a Run that is waiting for that.
 	asked atomic.Bool
-	wake  chan struct{}
+	wake  wakeup.Signal
 	inUse atomic.Bool
 }
 
 // NewProcess returns a Process.
 func NewProcess() *Process {
-	p := &Process{wake: make(chan struct{}, 1)}
+	p := &Process{wake: wakeup.New()}
 	p.countCores()
 	return p
 }
@@ -68,10 +70,7 @@ func (p *Process) Cores() int { return int(p.cores.Load()) }
 
 func (p *Process) Pressure() float64 {
 	if !p.asked.Load() && !p.asked.Swap(true) {
-		select {
-		case p.wake <- struct{}{}:
-		default:
-		}
+		p.wake.Send()
 	}
 	return p.LastPressure()
 }

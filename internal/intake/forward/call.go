@@ -236,7 +236,7 @@ func (fw *Forwarder) complete(item *Item, ack Ack) {
 	}
 	s.outstanding--
 	if s.outstanding == 0 || ack.Outcome != Stored {
-		signal(s.wake)
+		s.wake.Send()
 	}
 }
 

@@ -32,6 +32,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -75,7 +76,7 @@ type Forwarder struct {
 	clock    clock.Clock
 	messages prometheus.Counter
 	retries  prometheus.Counter
-	wake     chan struct{}
+	wake     wakeup.Signal
 
 	mu        sync.Mutex
 	open      int // requests
@@ -127,7 +128,7 @@ type Item struct {
 type Request struct {
 	forwarder *Forwarder
 	class     Class
-	wake      chan struct{}
+	wake      wakeup.Signal
 	handed    []*Item
 
 	// Guarded by the Forwarder's lock.
@@ -146,7 +147,7 @@ func New(cfg Config) *Forwarder {
 		network: cfg.Network, leaders: cfg.Leaders, clock: cfg.Clock,
 		// IDs start at random, so that a late ack from before this node restarted does not match a new message.
 		lastID: rand.Uint64() >> 1,
-		wake:   make(chan struct{}, 1), inflight: map[uint64]*call{},
+		wake:   wakeup.New(), inflight: map[uint64]*call{},
 		lastHeard: map[route]time.Duration{}, unresponsive: map[rpc.NodeID]bool{}, extraTimeout: map[rpc.NodeID]time.Duration{},
 		messages: metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_messages_total", Help: "Messages of batches sent to leaders."}),
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_retries_total", Help: "Batches sent again because a leader had moved, failed or fallen silent."}),
@@ -158,7 +159,7 @@ func New(cfg Config) *Forwarder {
 // Open begins a request.
 func (fw *Forwarder) Open(r *Request, class Class) {
 	if r.wake == nil {
-		r.wake = make(chan struct{}, 1)
+		r.wake = wakeup.New()
 	}
 	r.forwarder = fw
 	r.class = class
@@ -262,20 +263,13 @@ func (fw *Forwarder) schedule(q *queue, immediate bool) {
 	case immediate && !q.immediate:
 		q.immediate = true
 		fw.immediate = append(fw.immediate, q)
-		signal(fw.wake)
+		fw.wake.Send()
 	case !immediate && !q.due:
 		q.due = true
 		fw.due = append(fw.due, q)
 		if !fw.timerSet {
-			signal(fw.wake)
+			fw.wake.Send()
 		}
-	}
-}
-
-func signal(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -87,7 +88,7 @@ type scratch struct {
 // A reply collects the acks of one message, as its proposals finish.
 type reply struct {
 	via     uint32 // the intake that a live message came through, or 0
-	changed chan struct{}
+	changed wakeup.Signal
 
 	mu        sync.Mutex
 	response  []byte
@@ -107,7 +108,7 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if err := m.decode(body); err != nil {
 		return nil, err
 	}
-	r := &reply{changed: make(chan struct{}, 1), response: newResponse(m.id, 3*len(m.batches))}
+	r := &reply{changed: wakeup.New(), response: newResponse(m.id, 3*len(m.batches))}
 	r.sentAhead = len(r.response)
 	if m.class == Live {
 		r.via = uint32(from)
@@ -373,7 +374,7 @@ func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.
 	}
 	r.waiting--
 	if first || r.waiting == 0 {
-		signal(r.changed)
+		r.changed.Send()
 	}
 }
 

@@ -32,7 +32,7 @@ const (
 
 // Config configures a Limiter.
 type Config struct {
-	Network   Network
+	Network   rpc.Caller
 	Placement Placement
 	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
 	Active func(p model.Partition, tenant string) (int, bool)
@@ -47,7 +47,7 @@ type Config struct {
 // with the quota owner's in the background, so no request waits for it. Only a
 // request that brings new series asks first.
 type Limiter struct {
-	network      Network
+	network      rpc.Caller
 	placement    Placement
 	clock        clock.Clock
 	owner        *QuotaOwner

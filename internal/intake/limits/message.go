@@ -1,7 +1,6 @@
 package limits
 
 import (
-	"context"
 	"fmt"
 	"math"
 	"sync"
@@ -18,13 +17,6 @@ const (
 	methodQuota rpc.Method = "limits.quota"
 	methodCount rpc.Method = "limits.count"
 )
-
-// Network is the part of rpc.Network that this package uses.
-type Network interface {
-	Self() rpc.NodeID
-	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
-	Handle(m rpc.Method, h rpc.Handler)
-}
 
 // Placement says where partitions are.
 type Placement interface {

@@ -35,7 +35,7 @@ const (
 // happen to hash plays no part. The total is an estimate that each grant raises
 // and that a count of the shards corrects.
 type QuotaOwner struct {
-	network   Network
+	network   rpc.Caller
 	placement Placement
 	active    func(p model.Partition, tenant string) (int, bool)
 	clock     clock.Clock

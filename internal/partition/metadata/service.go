@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -54,7 +55,7 @@ type Config struct {
 type Service struct {
 	cfg  Config
 	seed maphash.Seed
-	wake chan struct{}
+	wake wakeup.Signal
 
 	mu           sync.RWMutex
 	seen         map[uint64]struct{} // fingerprints of the descriptions that are stored or waiting to be
@@ -73,7 +74,7 @@ func NewService(cfg Config) *Service {
 	s := &Service{
 		cfg:     cfg,
 		seed:    maphash.MakeSeed(),
-		wake:    make(chan struct{}, 1),
+		wake:    wakeup.New(),
 		seen:    map[uint64]struct{}{},
 		waiting: map[string]*pendingMetadata{},
 	}
@@ -136,10 +137,7 @@ func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
 		p.bytes += size(d)
 		s.waitingBytes += size(d)
 	}
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.wake.Send()
 	return added
 }
 

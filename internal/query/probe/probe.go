@@ -38,17 +38,10 @@ const (
 	suspectFor = 3 * time.Second
 )
 
-// Network carries probes.
-type Network interface {
-	Self() rpc.NodeID
-	Call(ctx context.Context, to rpc.NodeID, connClass rpc.Class, m rpc.Method, body []byte) ([]byte, error)
-	Handle(m rpc.Method, h func(ctx context.Context, from rpc.NodeID, body []byte) ([]byte, error))
-}
-
 // Config configures a Prober.
 type Config struct {
 	Clock   clock.Clock
-	Network Network
+	Network rpc.Caller
 	// Replicas names the nodes that probably hold a partition.
 	Replicas func(model.Partition) []rpc.NodeID
 	// Positions reports on this node's own replicas. It must not block.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
 const (
@@ -47,7 +48,7 @@ type DispatcherConfig struct {
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
 type Dispatcher struct {
 	DispatcherConfig
-	wake     chan struct{}
+	wake     wakeup.Signal
 	finished chan func()
 	tasks    sync.WaitGroup
 	inFlight inFlightPages
@@ -73,18 +74,13 @@ type routeState struct {
 
 // NewDispatcher returns a Dispatcher that is not yet running.
 func NewDispatcher(cfg DispatcherConfig) *Dispatcher {
-	d := &Dispatcher{DispatcherConfig: cfg, wake: make(chan struct{}, 1), finished: make(chan func()), routes: map[route]*routeState{}}
+	d := &Dispatcher{DispatcherConfig: cfg, wake: wakeup.New(), finished: make(chan func()), routes: map[route]*routeState{}}
 	d.inFlight = inFlightPages{takeover: d.latestTime(), leaderSince: cfg.Clock.Mono(), timedOut: map[uint64]time.Duration{}}
 	return d
 }
 
 // Wake says that the rule state has changed. It never blocks.
-func (d *Dispatcher) Wake() {
-	select {
-	case d.wake <- struct{}{}:
-	default:
-	}
-}
+func (d *Dispatcher) Wake() { d.wake.Send() }
 
 // Run delivers until ctx ends.
 func (d *Dispatcher) Run(ctx context.Context) {
