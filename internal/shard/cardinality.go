@@ -60,11 +60,11 @@ func (g *growth) advance(now int64, serial uint64) {
 	}
 }
 
-// Cardinality describes a tenant's known series in the given partitions. If hold
+// Cardinality describes a tenant's known series in the given partitions. If reserve
 // is not nil, it is told of the bytes that the tables take, and may forbid them.
-func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, hold func(bytes int) error) (Cardinality, error) {
-	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64, Hold: hold}
-	sel.Room = func(series int) error { return sel.hold(bytesPerCountedSeries * series) }
+func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []model.Partition, reserve func(bytes int) error) (Cardinality, error) {
+	sel := Selection{Tenant: tenant, Partitions: partitions, MinT: math.MinInt64, MaxT: math.MaxInt64, Reserve: reserve}
+	sel.Room = func(series int) error { return sel.reserve(bytesPerCountedSeries * series) }
 	f, err := s.match(ctx, sel)
 	if err != nil {
 		return Cardinality{}, err
@@ -97,10 +97,10 @@ func (s *Store) Cardinality(ctx context.Context, tenant string, partitions []mod
 		}
 		total += len(docs)
 	}
-	return summarize(ctx, total, all, recent, sel.hold)
+	return summarize(ctx, total, all, recent, sel.reserve)
 }
 
-func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, hold func(int) error) (Cardinality, error) {
+func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, reserve func(int) error) (Cardinality, error) {
 	type label struct {
 		values, bytes, newValues int
 		sample, newSample        Sketch
@@ -138,7 +138,7 @@ func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, 
 			grown += metrics.offer(value, count)
 			grown += newMetrics.offer(value, newCount)
 		}
-		return hold(grown)
+		return reserve(grown)
 	})
 	if err != nil {
 		return Cardinality{}, err
@@ -147,7 +147,7 @@ func summarize(ctx context.Context, total int, all, recent *index.LabelCounter, 
 		grown := values.offer([]byte(name), l.values)
 		grown += bytes.offer([]byte(name), l.bytes)
 		grown += newValues.offer([]byte(name), l.newValues)
-		if err := cmp.Or(hold(grown), ctx.Err()); err != nil {
+		if err := cmp.Or(reserve(grown), ctx.Err()); err != nil {
 			return Cardinality{}, err
 		}
 	}

@@ -29,17 +29,17 @@ type Selection struct {
 	Downsampled downsample.Need
 	// Room, if set, is told how many series in memory match before anything is gathered of them, and may forbid it.
 	Room func(series int) error
-	// Hold, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
-	Hold func(bytes int) error
+	// Reserve, if set, is told of the bytes of labels that are copied out of the store, and may forbid it.
+	Reserve func(bytes int) error
 
 	withoutBlocks bool
 }
 
-func (sel *Selection) hold(bytes int) error {
-	if sel.Hold == nil {
+func (sel *Selection) reserve(bytes int) error {
+	if sel.Reserve == nil {
 		return nil
 	}
-	return sel.Hold(bytes)
+	return sel.Reserve(bytes)
 }
 
 // A finder finds the series of one Selection, in memory and on disk. Its buffers

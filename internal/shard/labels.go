@@ -85,7 +85,7 @@ func (l *lister) add(item []byte) error {
 	}
 	bytes := l.unheld
 	l.unheld = 0
-	return l.sel.hold(bytes)
+	return l.sel.reserve(bytes)
 }
 
 func (l *lister) addLabel(name, value []byte) error {

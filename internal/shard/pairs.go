@@ -34,7 +34,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 	if !slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() }) {
 		return nil
 	}
-	if err := f.sel.hold(bytesPerHalf * len(f.series)); err != nil {
+	if err := f.sel.reserve(bytesPerHalf * len(f.series)); err != nil {
 		return err
 	}
 	numbers, count, err := f.numberPairs(ctx)

@@ -31,7 +31,7 @@ type selected struct {
 	latestByID map[model.SeriesID]int32
 }
 
-// A incarnation is a series from its first point until it was forgotten. Most have one.
+// An incarnation is a series from its first point until it was forgotten. Most have one.
 type incarnation struct {
 	id       model.SeriesID
 	key      seriestable.Key
@@ -108,7 +108,7 @@ func (f *finder) collect(ctx context.Context, part int) error {
 			l.at = f.incarnations[other].at
 			l.size = f.incarnations[other].size
 		} else {
-			if err := f.sel.hold(len(s.Labels)); err != nil {
+			if err := f.sel.reserve(len(s.Labels)); err != nil {
 				return err
 			}
 			l.at = len(f.labels)

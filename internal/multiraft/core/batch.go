@@ -21,14 +21,14 @@ const (
 // uses.
 type batchHeader struct {
 	health health
-	// incarnation is a random number that tells this start of the sender from every other.
-	incarnation uint64
+	// bootID is a random number that tells this start of the sender from every other.
+	bootID uint64
 	// The sender's sync sequence number when it started, and now.
 	startSyncSeq, syncSeq uint64
-	// peerIncarnation is the receiver's incarnation as the sender last heard it. peerIsStale says that this
-	// incarnation started on a disk that is older than the sender remembers.
-	peerIncarnation uint64
-	peerIsStale     bool
+	// peerBootID is the receiver's boot ID as the sender last heard it. peerIsStale says that this
+	// boot was from a disk that is older than the sender remembers.
+	peerBootID  uint64
+	peerIsStale bool
 	// wantsReply says that the receiver has yet to verify the sender's disk, and should send a batch soon.
 	wantsReply bool
 	// The sender's uptime, and its echo of the receiver's.
@@ -38,7 +38,7 @@ type batchHeader struct {
 
 func (h batchHeader) append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(append(b, batchVersion, byte(h.health)), h.peerIsStale), h.wantsReply)
-	words := [...]uint64{h.incarnation, h.startSyncSeq, h.syncSeq, h.peerIncarnation, uint64(h.time), uint64(h.echo), uint64(h.latency)}
+	words := [...]uint64{h.bootID, h.startSyncSeq, h.syncSeq, h.peerBootID, uint64(h.time), uint64(h.echo), uint64(h.latency)}
 	for _, word := range words {
 		b = binary.LittleEndian.AppendUint64(b, word)
 	}
@@ -49,7 +49,7 @@ func readBatchHeader(r *codec.Reader) batchHeader {
 	r.Version(batchVersion)
 	return batchHeader{
 		health: health(r.Byte()), peerIsStale: r.Bool(), wantsReply: r.Bool(),
-		incarnation: r.Uint64(), startSyncSeq: r.Uint64(), syncSeq: r.Uint64(), peerIncarnation: r.Uint64(),
+		bootID: r.Uint64(), startSyncSeq: r.Uint64(), syncSeq: r.Uint64(), peerBootID: r.Uint64(),
 		time: time.Duration(r.Uint64()), echo: time.Duration(r.Uint64()), latency: latency(r.Uint64()),
 	}
 }

@@ -19,7 +19,7 @@ func sampleEntries() []*pb.Entry {
 }
 
 func FuzzMessageBatch(f *testing.F) {
-	sample := batchHeader{health: diskFull, incarnation: 1, startSyncSeq: 2, syncSeq: 3, peerIncarnation: 4, wantsReply: true}.append(nil)
+	sample := batchHeader{health: diskFull, bootID: 1, startSyncSeq: 2, syncSeq: 3, peerBootID: 4, wantsReply: true}.append(nil)
 	sample = appendMessage(sample, 7, &pb.Message{Type: pb.MsgApp.Enum(), Term: new(uint64(3)), Entries: sampleEntries()})
 	f.Add(codec.AppendUvarints(appendMessageHeader(appendMessageHeader(sample, 7, kindCommitAck, 9, true), 7, kindCommitted, 9, false), 3))
 	f.Fuzz(func(t *testing.T, batch []byte) {

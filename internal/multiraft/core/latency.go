@@ -54,7 +54,7 @@ func (n *Node) measureRoundTrip(peer *peerState, h batchHeader) {
 	peer.offset = h.time - now
 	peer.running = true
 	peer.latency = h.latency
-	if h.peerIncarnation == n.incarnation && h.echo != 0 {
+	if h.peerBootID == n.bootID && h.echo != 0 {
 		peer.sample = min(max(now-h.echo, time.Millisecond), maxRoundTrip)
 		if peer.roundTrip == 0 {
 			peer.roundTrip = peer.sample

@@ -73,7 +73,7 @@ func (l *leaderState) tickTransfer() {
 // delayPreference puts off the return of a peer's groups if the header of its batch shows it to be in trouble.
 func (n *Node) delayPreference(peer *peerState, h batchHeader) {
 	switch {
-	case h.incarnation != peer.incarnation:
+	case h.bootID != peer.bootID:
 		peer.preferredFrom = n.now + minHealthyTicks
 	case h.health&cpuStarved != 0 && n.health&cpuBusy == 0:
 		peer.preferredFrom = n.now + minRestedTicks

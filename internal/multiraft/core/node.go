@@ -30,8 +30,8 @@ type Node struct {
 	peersByID map[rpc.NodeID]*peerState
 	peers     []*peerState
 
-	// incarnation is a random number for this start of the node.
-	incarnation uint64
+	// bootID is a random number for this start of the node.
+	bootID uint64
 	// The sync sequence number (see peerState) at the start, in the latest group commit, and in the last
 	// durable one.
 	startSyncSeq, syncSeq, durableSyncSeq uint64
@@ -59,7 +59,7 @@ type Node struct {
 
 func newNode(cfg Config) *Node {
 	return &Node{
-		cfg: cfg, raftID: uint64(cfg.Self), incarnation: cfg.Rand.Uint64() | 1,
+		cfg: cfg, raftID: uint64(cfg.Self), bootID: cfg.Rand.Uint64() | 1,
 		views: &Views{byGroup: map[Group]*view{}}, replicas: map[Group]*replica{}, peersByID: map[rpc.NodeID]*peerState{},
 	}
 }

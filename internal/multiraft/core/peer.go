@@ -31,10 +31,10 @@ type peerState struct {
 	id     rpc.NodeID
 	raftID uint64
 
-	// The peer's current incarnation, its highest sync sequence number, and the last such number written to
+	// The peer's current boot ID, its highest sync sequence number, and the last such number written to
 	// our WAL.
-	incarnation, syncSeq, savedSyncSeq uint64
-	// verifiedUs says that the peer has seen this node's incarnation and has not found its disk stale.
+	bootID, syncSeq, savedSyncSeq uint64
+	// verifiedUs says that the peer has seen this node's boot ID and has not found its disk stale.
 	verifiedUs bool
 
 	health    health
@@ -90,22 +90,22 @@ func (n *Node) Receive(from rpc.NodeID, body []byte) {
 // acceptHeader updates the peer's state from a batch's header. It returns false if either node's disk is
 // stale, in which case the messages must be ignored.
 func (n *Node) acceptHeader(peer *peerState, h batchHeader) bool {
-	if h.peerIncarnation == n.incarnation && h.peerIsStale {
+	if h.peerBootID == n.bootID && h.peerIsStale {
 		n.fail(fmt.Errorf("%w: node %v has seen it further on", ErrStaleDisk, peer.id))
 		return false
 	}
-	if h.incarnation != peer.incarnation && h.startSyncSeq < peer.syncSeq {
+	if h.bootID != peer.bootID && h.startSyncSeq < peer.syncSeq {
 		n.observe(StalePeerIgnored)
-		n.sendWithHeader(peer, batchHeader{peerIncarnation: h.incarnation, peerIsStale: true}, nil)
+		n.sendWithHeader(peer, batchHeader{peerBootID: h.bootID, peerIsStale: true}, nil)
 		return false
 	}
 	n.delayPreference(peer, h)
 	n.measureRoundTrip(peer, h)
-	peer.incarnation = h.incarnation
+	peer.bootID = h.bootID
 	peer.syncSeq = max(peer.syncSeq, h.syncSeq)
 	peer.health = h.health
 	peer.lastHeard = n.now
-	peer.verifiedUs = peer.verifiedUs || h.peerIncarnation == n.incarnation
+	peer.verifiedUs = peer.verifiedUs || h.peerBootID == n.bootID
 	peer.replyDue = peer.replyDue || h.wantsReply
 	// If this disk is old, it may not know that it shares a group with the sender. So wait for the sender's
 	// verdict too.
@@ -178,7 +178,7 @@ func (n *Node) sendBatches() {
 }
 
 func (n *Node) sendBatch(peer *peerState) {
-	n.sendWithHeader(peer, batchHeader{peerIncarnation: peer.incarnation, wantsReply: !peer.verifiedUs}, peer.out)
+	n.sendWithHeader(peer, batchHeader{peerBootID: peer.bootID, wantsReply: !peer.verifiedUs}, peer.out)
 	peer.out = peer.out[:0]
 	peer.replyDue = false
 	peer.lastSent = n.now
@@ -190,7 +190,7 @@ func (n *Node) sendBatch(peer *peerState) {
 func (n *Node) sendWithHeader(peer *peerState, h batchHeader, messages []byte) {
 	if n.err == nil {
 		h.health = n.health
-		h.incarnation = n.incarnation
+		h.bootID = n.bootID
 		h.startSyncSeq = n.startSyncSeq
 		h.syncSeq = n.durableSyncSeq
 		h.time = n.uptime()

@@ -69,12 +69,12 @@ func (r *replica) requestRead() {
 	n.readRequests++
 	r.inflightRequest = n.readRequests
 	r.requestedAt = n.now
-	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.incarnation), r.inflightRequest))
+	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, n.bootID), r.inflightRequest))
 }
 
 func (r *replica) readAnswered(answer raft.ReadState) {
 	ctx := answer.RequestCtx
-	if len(ctx) != 16 || binary.LittleEndian.Uint64(ctx) != r.n.incarnation {
+	if len(ctx) != 16 || binary.LittleEndian.Uint64(ctx) != r.n.bootID {
 		return
 	}
 	request := binary.LittleEndian.Uint64(ctx[8:])

@@ -77,16 +77,16 @@ func readStateRecord(r *codec.Reader) stateRecord {
 
 // syncSeqRecord stores this node's sync sequence number, or a peer's. See peerState.
 type syncSeqRecord struct {
-	node                 rpc.NodeID
-	incarnation, syncSeq uint64
+	node            rpc.NodeID
+	bootID, syncSeq uint64
 }
 
 func (p syncSeqRecord) append(b []byte) []byte {
-	return codec.AppendUvarints(append(b, recordSyncSeq), uint64(p.node), p.incarnation, p.syncSeq)
+	return codec.AppendUvarints(append(b, recordSyncSeq), uint64(p.node), p.bootID, p.syncSeq)
 }
 
 func readSyncSeqRecord(r *codec.Reader) syncSeqRecord {
-	return syncSeqRecord{node: rpc.NodeID(r.Uvarint()), incarnation: r.Uvarint(), syncSeq: r.Uvarint()}
+	return syncSeqRecord{node: rpc.NodeID(r.Uvarint()), bootID: r.Uvarint(), syncSeq: r.Uvarint()}
 }
 
 func appendEntries(b []byte, entries []*pb.Entry) []byte {

@@ -75,7 +75,7 @@ func (n *Node) replay(segment wal.Offset, ref wal.Ref, record []byte) error {
 			n.syncSeq = p.syncSeq
 		} else {
 			peer := n.peer(p.node)
-			peer.incarnation = p.incarnation
+			peer.bootID = p.bootID
 			peer.syncSeq = p.syncSeq
 			peer.savedSyncSeq = p.syncSeq
 		}

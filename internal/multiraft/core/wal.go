@@ -129,7 +129,7 @@ func (w *walWriter) bytes() int64    { return int64(w.end() - w.segments[0].star
 func (w *walWriter) unsynced() int64 { return int64(w.end() - w.synced) }
 
 func (n *Node) saveSyncSeq(peer *peerState) {
-	n.wal.filling.batch.Add(syncSeqRecord{peer.id, peer.incarnation, peer.syncSeq}.append)
+	n.wal.filling.batch.Add(syncSeqRecord{peer.id, peer.bootID, peer.syncSeq}.append)
 	peer.savedSyncSeq = peer.syncSeq
 }
 

@@ -45,8 +45,8 @@ type Encoder struct {
 }
 
 // Append encodes some of the normalized points p[from:], at least one, and returns
-// where the next chunk should begin. Times are stored relative to epoch.
-func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []byte, next int) {
+// where the next chunk should begin. Times are stored relative to baseTime.
+func (e *Encoder) Append(dst []byte, p *Points, from int, baseTime int64) (out []byte, next int) {
 	to := cut(p, from)
 	ts := p.T[from:to]
 	vs := p.V[from:to]
@@ -56,7 +56,7 @@ func (e *Encoder) Append(dst []byte, p *Points, from int, epoch int64) (out []by
 		k, scale = e.toIntegers(vs)
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(ts)-1)<<2|uint64(k))
-	dst = binary.AppendVarint(dst, ts[0]-epoch)
+	dst = binary.AppendVarint(dst, ts[0]-baseTime)
 	dst = binary.AppendUvarint(dst, uint64(ts[len(ts)-1]-ts[0]))
 	dst = e.column.append(dst, ts)
 	if k == histograms {
@@ -150,14 +150,14 @@ type Summary struct {
 }
 
 // Summarize reads a chunk's header.
-func Summarize(data []byte, epoch int64) Summary {
+func Summarize(data []byte, baseTime int64) Summary {
 	c := cursor{data: data}
 	header := c.uvarint()
-	minT := epoch + c.varint()
+	minT := baseTime + c.varint()
 	return Summary{Points: int(header>>2) + 1, MinT: minT, MaxT: minT + int64(c.uvarint())}
 }
 
-// Rebase appends a copy of a chunk whose times are relative to another epoch.
+// Rebase appends a copy of a chunk whose times are relative to another base time.
 func Rebase(dst, data []byte, from, to int64) []byte {
 	r := codec.NewReader(data)
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, r.Uvarint()), r.Varint()+from-to)
@@ -165,10 +165,10 @@ func Rebase(dst, data []byte, from, to int64) []byte {
 }
 
 // Decode appends a chunk's points to p. After an error p must be Reset.
-func Decode(p *Points, data []byte, epoch int64) error {
+func Decode(p *Points, data []byte, baseTime int64) error {
 	r := &cursor{data: data}
 	header := r.uvarint()
-	first := epoch + r.varint()
+	first := baseTime + r.varint()
 	span := int64(r.uvarint())
 	if header>>2 >= MaxPoints {
 		return fmt.Errorf("%w: chunk of %d points", codec.ErrMalformed, header>>2+1)

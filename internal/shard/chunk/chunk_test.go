@@ -14,12 +14,12 @@ import (
 	"github.com/harborlight/tidemark/lab/fleet"
 )
 
-const epoch = 1_800_000_000_000
+const baseTime = 1_800_000_000_000
 
 func encode(e *Encoder, p *Points) (chunks [][]byte, size int) {
 	for from := 0; from < p.Len(); {
 		var data []byte
-		data, from = e.Append(nil, p, from, epoch)
+		data, from = e.Append(nil, p, from, baseTime)
 		chunks, size = append(chunks, data), size+len(data)
 	}
 	return chunks, size
@@ -30,8 +30,8 @@ func requireRoundTrip(t *testing.T, p *Points) (size int) {
 	var got Points
 	for _, data := range chunks {
 		at := got.Len()
-		require.NoError(t, Decode(&got, data, epoch))
-		require.Equal(t, Summary{Points: got.Len() - at, MinT: got.T[at], MaxT: got.T[got.Len()-1]}, Summarize(data, epoch))
+		require.NoError(t, Decode(&got, data, baseTime))
+		require.Equal(t, Summary{Points: got.Len() - at, MinT: got.T[at], MaxT: got.T[got.Len()-1]}, Summarize(data, baseTime))
 	}
 	require.Equal(t, p.T, got.T)
 	require.True(t, slices.EqualFunc(p.V, got.V, func(a, b float64) bool { return math.Float64bits(a) == math.Float64bits(b) }), "%v\n%v", p.V, got.V)
@@ -69,7 +69,7 @@ func TestShapesSurviveAndCompress(t *testing.T) {
 		t.Run(shape.name, func(t *testing.T) {
 			var p Points
 			for i := range MaxPoints {
-				p.AddFloat(epoch+15_000*int64(i), shape.value(i))
+				p.AddFloat(baseTime+15_000*int64(i), shape.value(i))
 			}
 			require.LessOrEqual(t, 8*float64(requireRoundTrip(t, &p))/MaxPoints, shape.bits)
 		})
@@ -80,7 +80,7 @@ func TestJitterCostsOnlyItsOwnBits(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	var p Points
 	for i := range int64(MaxPoints) {
-		p.AddFloat(epoch+15_000*i+rng.Int64N(32), 1)
+		p.AddFloat(baseTime+15_000*i+rng.Int64N(32), 1)
 	}
 	require.LessOrEqual(t, 8*float64(requireRoundTrip(t, &p))/MaxPoints, 5.5)
 }
@@ -147,11 +147,11 @@ func TestSettleAgreesWithAMap(t *testing.T) {
 	}
 }
 
-func TestRebaseChangesOnlyTheEpoch(t *testing.T) {
+func TestRebaseChangesOnlyTheBaseTime(t *testing.T) {
 	p := fleetSeries(1, 50)[7]
 	chunks, _ := encode(&Encoder{}, &p)
 	var got Points
-	require.NoError(t, Decode(&got, Rebase(nil, chunks[0], epoch, -5), -5))
+	require.NoError(t, Decode(&got, Rebase(nil, chunks[0], baseTime, -5), -5))
 	require.Equal(t, p, got)
 }
 
@@ -163,10 +163,10 @@ func FuzzDecode(f *testing.F) {
 	chunks, _ := encode(&Encoder{}, &Points{T: []int64{1, 2}, V: []float64{0, 0}, H: [][]byte{make([]byte, 50), make([]byte, 60)}})
 	f.Add(chunks[0])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		Summarize(data, epoch)
-		Rebase(nil, data, epoch, 0)
+		Summarize(data, baseTime)
+		Rebase(nil, data, baseTime, 0)
 		var p Points
-		if Decode(&p, data, epoch) == nil {
+		if Decode(&p, data, baseTime) == nil {
 			require.Len(t, p.V, p.Len())
 			require.Contains(t, []int{0, p.Len()}, len(p.H))
 		}
@@ -181,7 +181,7 @@ func FuzzRoundTrip(f *testing.F) {
 		for ; scale == 0 && len(data) >= 16; data = data[16:] {
 			p.AddFloat(int64(binary.BigEndian.Uint64(data)), math.Float64frombits(binary.BigEndian.Uint64(data[8:])))
 		}
-		for at := int64(epoch); len(data) >= 2; data = data[2:] {
+		for at := int64(baseTime); len(data) >= 2; data = data[2:] {
 			at += int64(data[0])
 			p.AddFloat(at, float64(int8(data[1]))/math.Pow10(int(scale%32)-8))
 		}
@@ -195,7 +195,7 @@ func fleetSeries(hosts, n int) []Points {
 	var all []Points
 	for _, h := range fleet.New(fleet.Config{Seed: 1, Hosts: hosts}).Hosts {
 		own := make([]Points, fleet.SeriesPerHost)
-		for s := range h.Scrapes(epoch, epoch+int64(n)*h.Interval) {
+		for s := range h.Scrapes(baseTime, baseTime+int64(n)*h.Interval) {
 			for slot := range own {
 				own[slot].AddFloat(s.T, s.Value(fleet.Slot(slot)))
 			}
@@ -223,7 +223,7 @@ func BenchmarkChunks(b *testing.B) {
 			var buf []byte
 			for b.Loop() {
 				for i := range all {
-					buf, _ = e.Append(buf[:0], &all[i], 0, epoch)
+					buf, _ = e.Append(buf[:0], &all[i], 0, baseTime)
 				}
 			}
 			report(b)
@@ -233,7 +233,7 @@ func BenchmarkChunks(b *testing.B) {
 			for b.Loop() {
 				for _, data := range chunks {
 					p.Reset()
-					_ = Decode(&p, data, epoch)
+					_ = Decode(&p, data, baseTime)
 				}
 			}
 			report(b)

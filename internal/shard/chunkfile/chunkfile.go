@@ -29,11 +29,11 @@ func KeyOf(tenant uint32, series seriestable.Key) (k Key) {
 
 // A Writer fills a table with chunks.
 type Writer struct {
-	table   *table.Writer
-	encoder chunk.Encoder
-	buf     []byte
-	epoch   int64
-	begun   bool
+	table    *table.Writer
+	encoder  chunk.Encoder
+	buf      []byte
+	baseTime int64
+	begun    bool
 }
 
 // NewWriter writes to an empty table.
@@ -42,27 +42,27 @@ func NewWriter(t *table.Writer) *Writer { return &Writer{table: t} }
 // Add appends normalized points. They follow, by key and then by time, all that were added before.
 func (w *Writer) Add(key []byte, p *chunk.Points) {
 	for from, to := 0, 0; from < p.Len(); from = to {
-		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.epochFor(p.T[from]))
+		w.buf, to = w.encoder.Append(w.buf[:0], p, from, w.baseTimeFor(p.T[from]))
 		w.table.Add(key, w.buf)
 		w.table.Extend(uint64(to-from), p.T[from], p.T[to-1])
 	}
 }
 
 // addChunk is Add for a chunk of another chunk file.
-func (w *Writer) addChunk(key, data []byte, epoch int64) {
-	s := chunk.Summarize(data, epoch)
-	w.buf = chunk.Rebase(w.buf[:0], data, epoch, w.epochFor(s.MinT))
+func (w *Writer) addChunk(key, data []byte, baseTime int64) {
+	s := chunk.Summarize(data, baseTime)
+	w.buf = chunk.Rebase(w.buf[:0], data, baseTime, w.baseTimeFor(s.MinT))
 	w.table.Add(key, w.buf)
 	w.table.Extend(uint64(s.Points), s.MinT, s.MaxT)
 }
 
-// epochFor makes the chunk file's first timestamp its epoch.
-func (w *Writer) epochFor(t int64) int64 {
+// baseTimeFor makes the chunk file's first timestamp its base time.
+func (w *Writer) baseTimeFor(t int64) int64 {
 	if !w.begun {
-		w.epoch, w.begun = t, true
-		w.table.SetEpoch(t)
+		w.baseTime, w.begun = t, true
+		w.table.SetBaseTime(t)
 	}
-	return w.epoch
+	return w.baseTime
 }
 
 // Read appends to p those chunks of a series that have points in [minT, maxT].
@@ -70,10 +70,10 @@ func (w *Writer) epochFor(t int64) int64 {
 func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT, maxT int64) error {
 	c.Use(file)
 	for ok := c.Seek(key); ok && bytes.Equal(c.Key(), key); ok = c.Next() {
-		s := chunk.Summarize(c.Value(), file.Epoch())
+		s := chunk.Summarize(c.Value(), file.BaseTime())
 		if s.MinT <= maxT && s.MaxT >= minT {
 			known := len(p.H)
-			if err := chunk.Decode(p, c.Value(), file.Epoch()); err != nil {
+			if err := chunk.Decode(p, c.Value(), file.BaseTime()); err != nil {
 				c.Fail(err)
 			}
 			histogramBytes := 0

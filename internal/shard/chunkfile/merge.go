@@ -16,7 +16,7 @@ func Merge(ctx context.Context, to *table.Writer, files []*table.Table, cutoff f
 	m := merger{out: NewWriter(to), sources: make([]source, len(files))}
 	for i, b := range files {
 		s := &m.sources[i]
-		s.epoch = b.Epoch()
+		s.baseTime = b.BaseTime()
 		s.Use(b)
 		s.Seek(nil)
 	}
@@ -49,8 +49,8 @@ type merger struct {
 
 type source struct {
 	table.Cursor
-	epoch  int64
-	points chunk.Points // what is left of the last chunk decoded
+	baseTime int64
+	points   chunk.Points // what is left of the last chunk decoded
 }
 
 // peek summarizes the source's next chunk of a series.
@@ -58,7 +58,7 @@ func (s *source) peek(key []byte) (chunk.Summary, bool) {
 	if !s.Valid() || !bytes.Equal(s.Key(), key) {
 		return chunk.Summary{}, false
 	}
-	return chunk.Summarize(s.Value(), s.epoch), true
+	return chunk.Summarize(s.Value(), s.baseTime), true
 }
 
 // series merges the chunks under m.key.
@@ -95,7 +95,7 @@ func (m *merger) copyChunk(cutoff int64) bool {
 	}
 	m.out.Add(m.key, &m.pending)
 	m.pending.Reset()
-	m.out.addChunk(m.key, earliest.Value(), earliest.epoch)
+	m.out.addChunk(m.key, earliest.Value(), earliest.baseTime)
 	earliest.Next()
 	return true
 }
@@ -122,7 +122,7 @@ func (m *merger) mergeSome(cutoff int64) bool {
 	for i := range m.sources {
 		s := &m.sources[i]
 		if next, ok := s.peek(m.key); ok && s.points.Len() == 0 && min(next.MinT, next.MaxT) <= until {
-			if err := chunk.Decode(&s.points, s.Value(), s.epoch); err != nil {
+			if err := chunk.Decode(&s.points, s.Value(), s.baseTime); err != nil {
 				s.points.Reset()
 				s.Fail(err)
 			}

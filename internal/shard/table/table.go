@@ -108,7 +108,7 @@ type Table struct {
 	closer   io.Closer // nil if the caller owns the file
 	size     int64
 	sum      uint32
-	epoch    int64
+	baseTime int64
 	extents  []Extent
 	root     directory
 	twoLevel bool // the root lists pages of the directory, not of rows
@@ -191,12 +191,12 @@ func (t *Table) readFooter() error {
 func (t *Table) decodeFooter(footer []byte) error {
 	r := codec.NewReader(footer)
 	r.Version(version)
-	t.epoch, t.twoLevel = r.Varint(), r.Bool()
+	t.baseTime, t.twoLevel = r.Varint(), r.Bool()
 	t.extents = make([]Extent, r.Count(5))
 	for i := range t.extents {
 		t.extents[i] = Extent{
-			Tenant: uint32(r.Uvarint()), Bytes: uint32(r.Uvarint()), Items: r.Uvarint(), MinT: t.epoch + r.Varint(),
-			MaxT: t.epoch + r.Varint(),
+			Tenant: uint32(r.Uvarint()), Bytes: uint32(r.Uvarint()), Items: r.Uvarint(), MinT: t.baseTime + r.Varint(),
+			MaxT: t.baseTime + r.Varint(),
 		}
 	}
 	n := r.Count(3)
@@ -225,8 +225,8 @@ func (t *Table) Size() int64 { return t.size }
 // Sum tells this file from any other.
 func (t *Table) Sum() uint32 { return t.sum }
 
-// Epoch is the time that the rows' times are relative to.
-func (t *Table) Epoch() int64 { return t.epoch }
+// BaseTime is the time that the rows' times are relative to.
+func (t *Table) BaseTime() int64 { return t.baseTime }
 
 // Extents lists the tenants that have rows, in order. The caller must not change it.
 func (t *Table) Extents() []Extent { return t.extents }

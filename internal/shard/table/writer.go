@@ -40,7 +40,7 @@ type Writer struct {
 	err      error
 	offset   int64
 	synced   int64
-	epoch    int64
+	baseTime int64
 	page     []byte
 	packed   []byte
 	lastKey  []byte
@@ -82,8 +82,8 @@ func (w *Writer) SetFormat(format Format) {
 // Offset is the size of the pages that have been ended.
 func (w *Writer) Offset() int64 { return w.offset }
 
-// SetEpoch sets what Table.Epoch will return.
-func (w *Writer) SetEpoch(t int64) { w.epoch = t }
+// SetBaseTime sets what Table.BaseTime will return.
+func (w *Writer) SetBaseTime(t int64) { w.baseTime = t }
 
 // Add appends a row. Keys begin with AppendTenant and never go down.
 func (w *Writer) Add(key, value []byte) {
@@ -218,12 +218,12 @@ func (w *Writer) footer(twoLevel bool) []byte {
 	for _, n := range w.rowBytes {
 		total += n
 	}
-	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.epoch), twoLevel)
+	b := codec.AppendBool(binary.AppendVarint([]byte{version}, w.baseTime), twoLevel)
 	b = codec.AppendCount(b, len(w.extents))
 	for i, e := range w.extents {
 		share := min(float64(w.rowBytes[i])/float64(total)*float64(w.offset), math.MaxUint32)
 		b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, uint64(e.Tenant)), uint64(share)), e.Items)
-		b = binary.AppendVarint(binary.AppendVarint(b, e.MinT-w.epoch), e.MaxT-w.epoch)
+		b = binary.AppendVarint(binary.AppendVarint(b, e.MinT-w.baseTime), e.MaxT-w.baseTime)
 	}
 	b = codec.AppendCount(b, len(w.pages.entries))
 	for i := range w.pages.entries {
