@@ -12,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -21,10 +22,15 @@ import (
 
 const minMemory = 128 << 20
 
+// serveOptions are the flags of serve. Those that need no parsing go straight into cfg.
+type serveOptions struct {
+	cfg                  server.Config
+	roles                []string
+	memory, cache, level string
+}
+
 func serveCommand() *cobra.Command {
-	var cfg server.Config
-	var roles []string
-	var memory, cache, level string
+	var o serveOptions
 	cmd := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
@@ -35,30 +41,38 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
   tidemark serve --listen :9400 --peer-listen :9500 --join a:9500,b:9500,c:9500 --expect 3 --insecure`,
 		Args:    cobra.NoArgs,
 		PreRunE: readEnvironment,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			for _, role := range roles {
-				cfg.Roles = append(cfg.Roles, catalog.Role(role))
-			}
-			cfg.MemoryBytes, err = memoryLimit(memory)
-			if err != nil {
-				return err
-			}
-			cfg.CacheBytes, err = cacheLimit(cache)
-			if err != nil {
-				return err
-			}
-			var threshold slog.Level
-			if threshold.UnmarshalText([]byte(level)) != nil {
-				return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", level)
-			}
-			cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
-			hangups := make(chan os.Signal, 1)
-			signal.Notify(hangups, syscall.SIGHUP)
-			cfg.Hangups = hangups
-			return server.Run(cmd.Context(), cfg)
-		},
+		RunE:    o.run,
 	}
-	f := cmd.Flags()
+	o.addFlags(cmd.Flags())
+	return cmd
+}
+
+func (o *serveOptions) run(cmd *cobra.Command, _ []string) (err error) {
+	cfg := o.cfg
+	for _, role := range o.roles {
+		cfg.Roles = append(cfg.Roles, catalog.Role(role))
+	}
+	cfg.MemoryBytes, err = memoryLimit(o.memory)
+	if err != nil {
+		return err
+	}
+	cfg.CacheBytes, err = cacheLimit(o.cache)
+	if err != nil {
+		return err
+	}
+	var threshold slog.Level
+	if threshold.UnmarshalText([]byte(o.level)) != nil {
+		return fmt.Errorf("--log-level must be debug, info, warn or error, not %q", o.level)
+	}
+	cfg.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	cfg.Hangups = hangups
+	return server.Run(cmd.Context(), cfg)
+}
+
+func (o *serveOptions) addFlags(f *pflag.FlagSet) {
+	cfg := &o.cfg
 	f.SortFlags = false
 	f.StringVar(&cfg.Data, "data", "./data", "the `folder` for this node's data")
 	f.StringVar(&cfg.Listen, "listen", "127.0.0.1:9400", "the `address` for HTTP clients")
@@ -70,10 +84,10 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition of a new cluster, once it has that many nodes")
 	f.StringVar(&cfg.Zone, "zone", "", "this node's failure zone; a partition's replicas are kept in different ones")
-	f.StringSliceVar(&roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
-	f.StringVar(&memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
+	f.StringSliceVar(&o.roles, "roles", []string{"intake", "storage", "query"}, "the work that this node does")
+	f.StringVar(&o.memory, "memory", "", "the most memory to use, a `size` such as 8GiB (default: 80% of what there is)")
 	f.StringVar(&cfg.Bucket, "bucket", "", bucketUsage)
-	f.StringVar(&cache, "cache-size", "", "the most disk for blocks read from the bucket, a `size` (default: a tenth of what is free)")
+	f.StringVar(&o.cache, "cache-size", "", "the most disk for blocks read from the bucket, a `size` (default: a tenth of what is free)")
 	f.DurationVar(&cfg.BlockDuration, "block-duration", block.DefaultDuration,
 		"how often points are sealed into blocks; shorten it only to test")
 	f.StringSliceVar(&cfg.Alertmanagers, "alertmanager", nil, "an Alertmanager's `URL`; may be given more than once")
@@ -88,8 +102,7 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 	f.StringVar(&cfg.ClusterSecretFile, "cluster-secret-file", "",
 		"a `file` of such secrets, which may change while the node runs; it uses the first, and accepts any")
 	f.BoolVar(&cfg.Insecure, "insecure", false, "listen beyond loopback without credentials")
-	f.StringVar(&level, "log-level", "info", "debug, info, warn or error")
-	return cmd
+	f.StringVar(&o.level, "log-level", "info", "debug, info, warn or error")
 }
 
 func memoryLimit(flag string) (int64, error) {

@@ -130,6 +130,11 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	catalogReplica.Serve(n.network, n.host)
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
+	n.assembleCompactorAndBackups(blocks)
+	return store, nil
+}
+
+func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store) {
 	var claim *blockstore.Claim
 	if n.bucket != nil {
 		claim = blocks.NewClaim(n.self.ID, n.place())
@@ -142,7 +147,6 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 		Replicas: n.replicas, Claim: claim, Generations: n.appliedGenerations, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	}).Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks)...)
-	return store, nil
 }
 
 // place is where the node runs, as far as that tells it from a copy of itself. The machine's name

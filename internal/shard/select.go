@@ -103,21 +103,8 @@ func (f *finder) collect(ctx context.Context, part int) error {
 		return err
 	}
 	err = f.searchDisk(ctx, part, func(s diskindex.Series) error {
-		l := incarnation{id: s.ID, key: s.Key, lifetime: s.Lifetime, part: int32(part), earlier: -1}
-		if other, ok := f.latestByID[s.ID]; ok {
-			l.at = f.incarnations[other].at
-			l.size = f.incarnations[other].size
-		} else {
-			if err := f.sel.reserve(len(s.Labels)); err != nil {
-				return err
-			}
-			l.at = len(f.labels)
-			l.size = uint32(len(s.Labels))
-			f.labels = append(f.labels, s.Labels...)
-		}
-		f.incarnations = append(f.incarnations, l)
-		if last := len(f.incarnations) - 1; !f.link(int32(last)) {
-			f.incarnations = f.incarnations[:last]
+		if err := f.addFromDisk(s, part); err != nil {
+			return err
 		}
 		if !withinLimit() {
 			return ErrTooManySeries
@@ -132,6 +119,27 @@ func (f *finder) collect(ctx context.Context, part int) error {
 		return ErrTooManySeries
 	}
 	f.sortByKey(f.series[start:])
+	return nil
+}
+
+// addFromDisk adds an incarnation that has left memory. It shares the labels of another of its series, if one has been found.
+func (f *finder) addFromDisk(s diskindex.Series, part int) error {
+	l := incarnation{id: s.ID, key: s.Key, lifetime: s.Lifetime, part: int32(part), earlier: -1}
+	if other, ok := f.latestByID[s.ID]; ok {
+		l.at = f.incarnations[other].at
+		l.size = f.incarnations[other].size
+	} else {
+		if err := f.sel.reserve(len(s.Labels)); err != nil {
+			return err
+		}
+		l.at = len(f.labels)
+		l.size = uint32(len(s.Labels))
+		f.labels = append(f.labels, s.Labels...)
+	}
+	f.incarnations = append(f.incarnations, l)
+	if last := len(f.incarnations) - 1; !f.link(int32(last)) {
+		f.incarnations = f.incarnations[:last]
+	}
 	return nil
 }
 

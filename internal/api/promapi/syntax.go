@@ -85,15 +85,7 @@ func tree(expr parser.Expr) object {
 			"func": object{"name": f.Name, "argTypes": f.ArgTypes, "variadic": f.Variadic, "returnType": f.ReturnType},
 		}
 	case *parser.VectorSelector:
-		matchers := make([]object, len(n.LabelMatchers))
-		for i, m := range n.LabelMatchers {
-			matchers[i] = object{"type": m.Type.String(), "name": m.Name, "value": m.Value}
-		}
-		return object{
-			"type": "vectorSelector", "name": n.Name, "matchers": matchers, "anchored": n.Anchored, "smoothed": n.Smoothed,
-			"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr),
-			"timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
-		}
+		return selector(n)
 	case *parser.MatrixSelector:
 		o := tree(n.VectorSelector)
 		o["type"] = "matrixSelector"
@@ -110,6 +102,18 @@ func tree(expr parser.Expr) object {
 		}
 	}
 	return nil
+}
+
+func selector(n *parser.VectorSelector) object {
+	matchers := make([]object, len(n.LabelMatchers))
+	for i, m := range n.LabelMatchers {
+		matchers[i] = object{"type": m.Type.String(), "name": m.Name, "value": m.Value}
+	}
+	return object{
+		"type": "vectorSelector", "name": n.Name, "matchers": matchers, "anchored": n.Anchored, "smoothed": n.Smoothed,
+		"offset": n.OriginalOffset.Milliseconds(), "offsetExpr": arithmetic(n.OriginalOffsetExpr),
+		"timestamp": n.Timestamp, "startOrEnd": anchor(n.StartOrEnd),
+	}
 }
 
 // arithmetic is tree for durations, such as the range of rate(x[2 * 5m]).

@@ -16,15 +16,7 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 	if s.window.Func == "rate" {
 		per = (time.Duration(width) * time.Millisecond).Seconds()
 	}
-	// Resets are found once for the series, not once for each window that has them.
-	resets := s.indexes[:0]
-	for i := max(1, s.rising); counter && i < len(v); i++ {
-		if v[i] < v[i-1] {
-			resets = append(resets, int32(i))
-		}
-	}
-	resets = append(resets, math.MaxInt32)
-	s.indexes = resets
+	resets := s.findResets(counter)
 	if len(resets) > maxEffort/len(row) {
 		s.findBounds()
 		if err := s.spend(1); err != nil {
@@ -64,6 +56,21 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / per)
 	}
 	return nil
+}
+
+// findResets returns the indexes at which a counter fell, and then one beyond any point. That is done once for
+// the series, and not once for each window.
+func (s *WindowEvaluator) findResets(counter bool) []int32 {
+	v := s.v
+	resets := s.indexes[:0]
+	for i := max(1, s.rising); counter && i < len(v); i++ {
+		if v[i] < v[i-1] {
+			resets = append(resets, int32(i))
+		}
+	}
+	resets = append(resets, math.MaxInt32)
+	s.indexes = resets
+	return resets
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
