@@ -553,3 +553,12 @@ The node that takes `stall_partition` now tells each replica when the stall is o
 One that is reached later stalls for what is left, and by then the node has waited the 2 s, so the checker's record of the fault lasts at least as long. No check, limit or seed changed, and `stall-partition` may be mixed with splits again.
 
 The end is read on the machines' own clocks, which the fault `clock_step_seconds` does not touch. A machine whose real clock is over 2 s ahead would stall for less. `TestALateOrderStallsOnlyUntilItsEnd` has the cases.
+The cure is to give the order a time at which it ends.
+
+## The engine's batches
+
+None of these failed. They changed because the engine's `View` no longer reads ahead, and `EvaluateBatch` does. **They await a second reader.**
+
+- **The alert simulation** had no reading ahead at all. Its engine now answers a batch by making the old queries one after another. A range query without an outlook is new. It must pass the check for an early window at its last step, and may be as slow as an instant query. A run must reach that case. No limit or seed was changed.
+- **The ruler's scenarios** have such an engine too. It leaves out the costly and the slow queries, so that they are made one at a time as before. No expected output was changed.
+- **`TestAViewPrefetchesForTheQueriesThatItCan`** is now `TestABatchAnswersTheQueriesThatItCan`, with the same queries, faults and answers.

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/promengine"
 	"github.com/harborlight/tidemark/internal/query/resultcache"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -53,7 +54,7 @@ type Log interface {
 // Replica is this node's copy of a partition.
 type Replica = scan.Replica
 
-// Config configures an Engine. Clock, Logger, Metrics and AccountChildren are optional.
+// Config configures an Engine. Clock, Logger, Metrics, ClusterVersion and AccountChildren are optional.
 type Config struct {
 	Clock   clock.Clock
 	Logger  *slog.Logger
@@ -67,6 +68,8 @@ type Config struct {
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
 	// Exemplars is needed only by the method of that name.
 	Exemplars ExemplarStore
+	// ClusterVersion says which formats the other nodes can read.
+	ClusterVersion func() release.Version
 	// Scheduler and Memory are the node's.
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Budget
@@ -101,6 +104,9 @@ func New(cfg Config) *Engine {
 	}
 	if cfg.AccountChildren == nil {
 		cfg.AccountChildren = func(int64) {}
+	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{cfg: cfg, queues: newQueues(cfg.Scheduler), memory: cfg.Memory.Queries, worthCaching: worthCaching}

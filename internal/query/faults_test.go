@@ -342,7 +342,7 @@ func TestQueriesShareOnlyProbesNotYetSent(t *testing.T) {
 	})
 }
 
-func TestAViewPrefetchesForTheQueriesThatItCan(t *testing.T) {
+func TestABatchAnswersTheQueriesThatItCan(t *testing.T) {
 	simulate(t, func(w world) {
 		native := model.AppendHistogram(nil, &histogram.FloatHistogram{})
 		w.Write("t", model.Series{Labels: model.FromStrings("__name__", "native"), Histograms: []model.Histogram{{T: epoch, Data: native}}})
@@ -353,33 +353,45 @@ func TestAViewPrefetchesForTheQueriesThatItCan(t *testing.T) {
 			require.NoError(w, err)
 			group = append(group, p)
 		}
-		evaluate := func(at int64) (sums []float64, called []bool) {
-			view, err := w.Nodes[0].View(w.Context(), "t", time.UnixMilli(epoch), group)
+		evaluate := func(at int64) (answers []*query.Answer, alone []bool) {
+			view, err := w.Nodes[0].View(w.Context(), "t")
 			require.NoError(w, err)
+			o := query.Options{View: view, Background: true}
+			var requests []query.Request
 			for _, p := range group {
-				a, err := w.Nodes[0].Evaluate(w.Context(), "t", p, time.UnixMilli(at), query.Options{View: view, Background: true})
-				require.NoError(w, err)
-				require.Equal(w, query.Coverage{Complete: true, Watermark: 1000}, a.Coverage)
-				sums, called = append(sums, sumOf(a)), append(called, len(a.Stats.Calls) > 0)
+				requests = append(requests, query.Request{Expr: p, Start: time.UnixMilli(at), End: time.UnixMilli(at)})
 			}
-			return sums, called
+			answers = w.Nodes[0].EvaluateBatch(w.Context(), "t", requests, o)
+			for i, p := range group {
+				alone = append(alone, answers[i] == nil)
+				if answers[i] == nil {
+					answers[i], err = w.Nodes[0].Evaluate(w.Context(), "t", p, time.UnixMilli(at), o)
+					require.NoError(w, err)
+				}
+			}
+			return answers, alone
 		}
-		// The histogram spoils the first reading ahead, and is left out of the next.
+		sums := func(answers []*query.Answer) (sums []float64) {
+			for _, a := range answers {
+				require.Equal(w, query.Coverage{Complete: true, Watermark: 1000}, a.Coverage)
+				sums = append(sums, sumOf(a))
+			}
+			return sums
+		}
+		// The histogram spoils the first batch, and is left out of the next.
 		for _, want := range [][]bool{{true, true, true, true, true}, {false, true, false, true, false}} {
-			sums, called := evaluate(epoch)
-			require.Equal(w, []float64{hosts, 1, 2, 2 * hosts, 1}, sums)
-			require.Equal(w, want, called)
+			answers, alone := evaluate(epoch)
+			require.Equal(w, []float64{hosts, 1, 2, 2 * hosts, 1}, sums(answers))
+			require.Equal(w, want, alone)
 		}
-		sums, _ := evaluate(epoch - 1)
-		require.Equal(w, []float64{0, 0, 0, 0, 1}, sums, "what was read for one time says nothing of another")
+		answers, _ := evaluate(epoch - 1)
+		require.Equal(w, []float64{0, 0, 0, 0, 1}, sums(answers))
 
 		w.Nodes[1].Set(querytest.Killed)
 		w.Nodes[2].Set(querytest.Killed)
-		view, err := w.Nodes[0].View(w.Context(), "t", time.UnixMilli(epoch), group)
-		require.NoError(w, err)
-		a, err := w.Nodes[0].Evaluate(w.Context(), "t", group[0], time.UnixMilli(epoch), query.Options{View: view})
-		require.NoError(w, err)
-		require.False(w, a.Complete)
+		answers, alone := evaluate(epoch)
+		require.NotContains(w, alone, false, "a batch gives no incomplete answer")
+		require.False(w, answers[0].Complete)
 	})
 }
 

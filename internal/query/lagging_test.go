@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -29,22 +30,43 @@ func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 		outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: limit}}}}
 
 		late := map[string]int64{"late": held + 23*second - 1}
+		hostsOf := func(a *query.Answer) map[string]int64 {
+			hosts := map[string]int64{}
+			for _, d := range a.Lagging {
+				hosts[string(d.Labels.Get("host"))] = d.Watermark
+			}
+			return hosts
+		}
+		var batch []query.Request
+		var alone []*query.Answer
 		for expr, want := range map[string]map[string]int64{
-			`sum(load)`:                      late,
-			`sum(load) or vector(0)`:         late,
-			`sum({__name__=~"lo.+"})`:        late,
-			`load{host!~"l.*"} or vector(0)`: {},
-			`load{host="whole"}`:             {},
-			`sum(count_over_time(load[2h]))`: {"late": late["late"], "gone": held},
+			`max(load)`:                            late,
+			`sum(load) / 2`:                        late,
+			`load{host!~"l.*"}`:                    {},
+			`sum(load{host="whole"}) / sum(other)`: late,
+			`sum(load)`:                            late,
+			`sum(load) or vector(0)`:               late,
+			`sum({__name__=~"lo.+"})`:              late,
+			`load{host!~"l.*"} or vector(0)`:       {},
+			`load{host="whole"}`:                   {},
+			`sum(count_over_time(load[2h]))`:       {"late": late["late"], "gone": held},
 		} {
 			a, err := w.Nodes[0].Range(w.Context(), "t", expr, time.UnixMilli(held), time.UnixMilli(limit), 30*time.Second, query.Options{Outlook: &outlook})
 			require.NoError(w, err)
 			require.True(w, a.Complete, expr)
-			got := map[string]int64{}
-			for _, d := range a.Lagging {
-				got[string(d.Labels.Get("host"))] = d.Watermark
+			require.Equal(w, want, hostsOf(a), expr)
+			if !strings.Contains(expr, "vector") {
+				p, err := query.Prepare(expr)
+				require.NoError(w, err)
+				batch = append(batch, query.Request{Expr: p, Start: time.UnixMilli(held), End: time.UnixMilli(limit), Step: 30 * time.Second})
+				alone = append(alone, a)
 			}
-			require.Equal(w, want, got, expr)
+		}
+
+		for i, a := range w.Nodes[0].EvaluateBatch(w.Context(), "t", batch, query.Options{Outlook: &outlook, Background: true}) {
+			require.NotNil(w, a, batch[i].Expr)
+			require.Equal(w, alone[i].Value, a.Value, batch[i].Expr)
+			require.Equal(w, hostsOf(alone[i]), hostsOf(a), "%s has its own lagging series in a batch, and no others", batch[i].Expr)
 		}
 	})
 }

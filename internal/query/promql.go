@@ -84,9 +84,6 @@ func (e *Engine) evaluate(ctx context.Context, tenant string, p *Prepared, s spa
 	}
 	s.start, s.end = time.UnixMilli(s.start.UnixMilli()), time.UnixMilli(s.end.UnixMilli())
 	s.lookback = cmp.Or(max(0, o.Lookback), defaultLookback)
-	if a := o.View.take(tenant, p, s); a != nil && o.Outlook == nil {
-		return a, nil
-	}
 	a, err := e.evaluateOnce(ctx, tenant, p, s, o)
 	if err != nil || o.Background || o.Outlook != nil {
 		return a, err

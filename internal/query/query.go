@@ -64,7 +64,7 @@ type Options struct {
 	// queries, so its caller must bound it. It fails on a limit only if it would do so on an idle cluster too, so
 	// time spent waiting does not count against it.
 	Background bool
-	// View, if set, saves the query its own probe, and perhaps its calls. The answer then holds
+	// View, if set, saves the query its own probe. The answer then holds
 	// everything acknowledged before Engine.View was called.
 	View *View
 	// Timeout, if set, shortens the tenant's limit on a dashboard's time.

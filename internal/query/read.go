@@ -67,6 +67,8 @@ type read struct {
 	split       bool // whether points were fetched for steps that span a resharding
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
+	// laggingByTask has the nodes keep the lagging series of each task apart.
+	laggingByTask bool
 	// changes is what the nodes have said of the time since changesSince, unless that is 0.
 	changes      shard.Changes
 	changesSince int64
@@ -172,14 +174,23 @@ func (r *read) probe(ctx context.Context) (err error) {
 }
 
 // fetch runs the tasks on all of the tenant's partitions. For each task it
-// returns the results of the nodes.
+// returns the results of the nodes. It adds their lagging series to the coverage.
 func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
+	results, lagging, err := r.fetchWithLagging(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
+	return results, r.noteLagging(lagging)
+}
+
+// fetchWithLagging also returns the nodes' lagging series, still encoded. With laggingByTask, there are some for each task.
+func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagging [][][]byte, _ error) {
 	r.fetched = true
 	for i := range tasks {
 		r.selectors = append(r.selectors, tasks[i].Matchers)
 	}
 	if r.tenant == nil {
-		return make([][][]byte, len(tasks)), nil
+		return make([][][]byte, len(tasks)), make([][][]byte, len(tasks)), nil
 	}
 	// The result is a copy, which matters: calls that lost a race on an earlier attempt may still be reading the tasks.
 	all, places := scan.Distinct(tasks)
@@ -193,25 +204,45 @@ func (r *read) fetch(ctx context.Context, tasks []scan.Task) ([][][]byte, error)
 	}
 	results, err := r.scan(ctx, all)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for n, i := range split {
 		joined, err := r.server.EvaluateSplit(ctx, r.request(nil), r.lease, &all[i], results[distinct+n])
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		results[i] = append(results[i], joined)
 		r.split = true
 	}
-	byTask := make([][][]byte, len(tasks))
-	for i, place := range places {
-		byTask[i] = results[place]
+	lagging = results[len(all):]
+	if r.laggingByTask {
+		lagging = pick(lagging, places)
 	}
-	return byTask, nil
+	return pick(results, places), lagging, nil
 }
 
+func pick(results [][][]byte, places []int) [][][]byte {
+	picked := make([][][]byte, len(places))
+	for i, place := range places {
+		picked[i] = results[place]
+	}
+	return picked
+}
+
+func (r *read) noteLagging(lagging [][][]byte) (err error) {
+	for _, result := range slices.Concat(lagging...) {
+		r.coverage.Lagging, err = scan.AppendLagging(r.coverage.Lagging, result)
+		if err != nil {
+			return failure{ErrUnavailable, err}
+		}
+	}
+	return nil
+}
+
+// scan returns what the nodes gave for each result of a request.
 func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
-	results := make([][][]byte, len(tasks))
+	request := r.request(tasks)
+	results := make([][][]byte, request.Results())
 	var replies []*scan.Reply
 	for partitions := range slices.Chunk(r.tenant.Layout.Partitions(), r.partitionsPerRead) {
 		more, err := r.gather(ctx, tasks, partitions)
@@ -231,8 +262,8 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.stats.Points += reply.Work.Points
 		resharded = resharded || reply.Resharded
 		cost += reply.Work.Busy
-		if err := r.takeResults(results, reply); err != nil {
-			return nil, err
+		for i, result := range reply.Results {
+			results[i] = append(results[i], result)
 		}
 	}
 	r.costs.record(shapeOf(r.id, tasks), cost)
@@ -250,22 +281,6 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.coverage.Complete = false
 	}
 	return results, nil
-}
-
-// takeResults adds one node's results to those of each task, and its lagging series to the coverage.
-func (r *read) takeResults(results [][][]byte, reply *scan.Reply) error {
-	for i, result := range reply.Results {
-		if i < len(results) {
-			results[i] = append(results[i], result)
-			continue
-		}
-		lagging, err := scan.AppendLagging(r.coverage.Lagging, result)
-		if err != nil {
-			return failure{ErrUnavailable, err}
-		}
-		r.coverage.Lagging = lagging
-	}
-	return nil
 }
 
 // gather returns replies that cover each partition at most once, and marks as missing every partition that they do
@@ -379,8 +394,9 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	return scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
-		WasQuick:     r.options.wasQuick,
-		ChangesSince: r.changesSince,
+		WasQuick:      r.options.wasQuick,
+		ChangesSince:  r.changesSince,
+		LaggingByTask: r.laggingByTask,
 	}
 }
 

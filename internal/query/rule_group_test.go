@@ -3,6 +3,7 @@ package query_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +30,8 @@ func BenchmarkRuleGroup(b *testing.B) {
 			cluster.Write("t", s)
 		}
 	}
-	var group []*query.Prepared
+	at := time.UnixMilli(epoch)
+	var group []query.Request
 	for i := range 20 {
 		p, err := query.Prepare(fmt.Sprintf([]string{
 			`absent_over_time(up{host="h%d"}[1m])`,
@@ -39,20 +41,17 @@ func BenchmarkRuleGroup(b *testing.B) {
 			`sum(rate(requests_total{service="s%d",code="500"}[5m])) / sum(rate(requests_total{service="s%[1]d"}[5m])) > 0.5`,
 		}[i%5], rand.IntN(services)))
 		require.NoError(b, err)
-		group = append(group, p)
+		group = append(group, query.Request{Expr: p, Start: at, End: at})
 	}
 	node := cluster.Nodes[0]
-	at := time.UnixMilli(epoch)
 	_, err := node.Instant(b.Context(), "t", "up", at, query.Options{})
 	require.NoError(b, err)
 	defer reportProcessorTime(b)()
 	for b.Loop() {
-		view, err := node.View(b.Context(), "t", at, group)
+		view, err := node.View(b.Context(), "t")
 		require.NoError(b, err)
-		for _, p := range group {
-			if _, err := node.Evaluate(b.Context(), "t", p, at, query.Options{View: view, Background: true}); err != nil {
-				b.Fatal(err)
-			}
+		if slices.Contains(node.EvaluateBatch(b.Context(), "t", group, query.Options{View: view, Background: true}), nil) {
+			b.Fatal("a rule was left out of the batch")
 		}
 	}
 }

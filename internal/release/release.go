@@ -47,6 +47,8 @@ const (
 	BucketOrigins Version = 2
 	// SerialBatches lets a log entry name series by their serial numbers.
 	SerialBatches Version = 2
+	// LaggingByTask lets a scan ask for the lagging series of each of its tasks apart, so that rules can be evaluated early together.
+	LaggingByTask Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

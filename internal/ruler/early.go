@@ -100,9 +100,12 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, costly.err
 	}
+	options, err := s.options(ctx, o)
+	if err != nil {
+		return nil, nil, err
+	}
 	s.metrics.earlyEvaluations.Inc()
-	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, expr, time.UnixMilli(first), time.UnixMilli(last),
-		time.Duration(step)*time.Millisecond, query.Options{Background: true, Outlook: o})
+	answer, err := s.cfg.Engine.EvaluateRange(ctx, s.tenantID, expr, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond, options)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -81,41 +81,58 @@ func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 	return found
 }
 
-func (w *world) View(context.Context, string, time.Time, []*query.Prepared) (*query.View, error) {
-	return nil, nil
-}
+func (w *world) View(context.Context, string) (*query.View, error) { return nil, nil }
 
 func (w *world) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
 
-func (w *world) Evaluate(ctx context.Context, _ string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error) {
-	return w.answer(ctx, p, o, func(source storage.Queryable) (promql.Query, error) {
-		return w.engine.NewInstantQuery(ctx, source, nil, p.String(), at)
-	})
+// EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.
+func (w *world) EvaluateBatch(ctx context.Context, _ string, requests []query.Request, o query.Options) []*query.Answer {
+	w.queries.Add(1)
+	answers := make([]*query.Answer, len(requests))
+	for i, r := range requests {
+		if strings.Contains(r.Expr.String(), "costly") || w.fails("speed") {
+			continue
+		}
+		if a, err := w.answer(ctx, r, o); err == nil && a.Complete {
+			answers[i] = a
+		}
+	}
+	return answers
+}
+
+func (w *world) Evaluate(ctx context.Context, id string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error) {
+	return w.EvaluateRange(ctx, id, p, at, at, 0, o)
 }
 
 func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
-	return w.answer(ctx, p, o, func(source storage.Queryable) (promql.Query, error) {
-		return w.engine.NewRangeQuery(ctx, source, nil, p.String(), start, end, step)
-	})
+	w.queries.Add(1)
+	return w.answer(ctx, query.Request{Expr: p, Start: start, End: end, Step: step}, o)
 }
 
-func (w *world) answer(ctx context.Context, p *query.Prepared, o query.Options, prepare func(storage.Queryable) (promql.Query, error)) (*query.Answer, error) {
+func (w *world) prepare(ctx context.Context, r query.Request, source storage.Queryable) (promql.Query, error) {
+	if r.Step == 0 {
+		return w.engine.NewInstantQuery(ctx, source, nil, r.Expr.String(), r.Start)
+	}
+	return w.engine.NewRangeQuery(ctx, source, nil, r.Expr.String(), r.Start, r.End, r.Step)
+}
+
+func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*query.Answer, error) {
 	if w.fails("speed") && o.Outlook == nil {
 		time.Sleep(2 * time.Second)
 	}
 	switch {
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
-	case w.fails("sandbox") && strings.Contains(p.String(), "costly"):
+	case w.fails("sandbox") && strings.Contains(r.Expr.String(), "costly"):
 		time.Sleep(20 * time.Second)
 		return nil, query.ErrTooCostly
-	case w.fails("kernels") && strings.Contains(p.String(), "costly"):
+	case w.fails("kernels") && strings.Contains(r.Expr.String(), "costly"):
 		return nil, budget.Exceeded("max_query_seconds", "too long")
 	case w.fails("answers"):
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
 	}
 	coverage := query.Coverage{Complete: true}
-	q, err := prepare(querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
+	q, err := w.prepare(ctx, r, querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
 		coverage.Lagging = append(coverage.Lagging, querytest.Lagging(o.Outlook, found, w.isRecorded)...)
 		return found

@@ -12,7 +12,8 @@
 //
 // Until then it waits, for as long as it takes, and says why. While it waits for the watermark, an early
 // pass (early.go) pages for those of the group's alerts whose own series are complete. Any replica of the
-// owner partition raises TidemarkAlertsDelayed when a wait grows long.
+// owner partition raises TidemarkAlertsDelayed when a wait grows long. Afterwards the group reads the windows
+// that it has missed in one query, and commits them one by one.
 package ruler
 
 import (
@@ -76,7 +77,8 @@ type Watermarks interface {
 // Engine answers PromQL.
 type Engine interface {
 	AdmitRules(ctx context.Context, tenant string) (leave func(), err error)
-	View(ctx context.Context, tenant string, at time.Time, coming []*query.Prepared) (*query.View, error)
+	View(ctx context.Context, tenant string) (*query.View, error)
+	EvaluateBatch(ctx context.Context, tenant string, requests []query.Request, o query.Options) []*query.Answer
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
 	EvaluateRange(ctx context.Context, tenant string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
 }

@@ -39,6 +39,7 @@ import (
 //	date by=S          does so for every node, and for the partitions' clocks
 //	restart            restarts every node
 //	status             prints what the last node reports of each group
+//	queries            prints how many queries the rules have made since it last did, where a batch is one
 //	points             prints the stored points of the selector that follows
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -68,6 +69,8 @@ func (w *world) command(t *testing.T, d *datadriven.TestData) string {
 		for _, arg := range d.CmdArgs {
 			w.fail(arg.Key, d.Cmd == "fail")
 		}
+	case "queries":
+		return fmt.Sprintln(w.queries.Swap(0))
 	case "arrive":
 		w.arrive()
 	case "elect":

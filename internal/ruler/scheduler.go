@@ -313,13 +313,14 @@ func (s *Scheduler) dispatch(ctx context.Context) {
 		s.runnable = s.runnable[1:]
 		l.runnable = false
 		if l.ready() {
-			s.start(ctx, l.earliest())
+			s.start(ctx, l.earliest(), nil)
 			s.markRunnable(l)
 		}
 	}
 }
 
-func (s *Scheduler) start(ctx context.Context, j *job) {
+// start runs a job's next step. It goes on with the previous step's streak, if there is one and the tenant's groups are the same.
+func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l := j.queue
 	l.remove(j)
 	l.running++
@@ -327,6 +328,9 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 	st := &step{
 		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, source: j.source, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.parser),
+	}
+	if previous != nil && previous.tenantGroups == st.tenantGroups {
+		st.streak = previous.streak
 	}
 	var pause time.Duration
 	pause, st.onTime = l.startDelay(j, s.cfg.Clock.Mono())
@@ -336,11 +340,11 @@ func (s *Scheduler) start(ctx context.Context, j *job) {
 	s.background(ctx, func() func() {
 		time.Sleep(pause)
 		due, err := st.run(j.owner.ctx)
-		return func() { s.finish(j, st, due, err) }
+		return func() { s.finish(ctx, j, st, due, err) }
 	})
 }
 
-func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
+func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err error) {
 	l := j.queue
 	l.running--
 	s.running--
@@ -360,6 +364,9 @@ func (s *Scheduler) finish(j *job, st *step, due int64, err error) {
 		l.enqueue(j, due)
 		if due < l.outlook.Tenant && j.work.early.outruns(due) {
 			l.outrun = j
+		}
+		if st.streak.batch != nil {
+			s.start(ctx, j, st)
 		}
 	}
 	s.markRunnable(l)

@@ -56,7 +56,11 @@ func (s *step) evaluateUnlessSetAside(ctx context.Context, expr *query.Prepared,
 	if costly != nil && s.cfg.Clock.Mono() < costly.until {
 		return nil, costly.err
 	}
-	answer, err := s.cfg.Engine.Evaluate(ctx, s.tenantID, expr, time.UnixMilli(at), query.Options{Background: true, View: s.view})
+	options, err := s.options(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := s.cfg.Engine.Evaluate(ctx, s.tenantID, expr, time.UnixMilli(at), options)
 	if err == nil {
 		delete(s.work.costly, expr.String())
 		return answer, nil

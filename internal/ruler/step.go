@@ -25,6 +25,21 @@ const maxFirstWindowDelay = 10 * time.Minute
 // farAhead is how far in the future a rule must have been added for the date to have been wrong.
 const farAhead = time.Minute
 
+const (
+	// maxBatchWindows bounds the windows that a group reads at once when it is behind.
+	maxBatchWindows = 20
+	// longestStreak is how long the queries that did not fit in such a batch may take before the group lets another have its place.
+	longestStreak = time.Second
+)
+
+// A streak is the windows that a group has read at once. Their steps follow each other without
+// a return to the queue, so that only the groups that are under way hold results.
+type streak struct {
+	batch *rules.Batch
+	// alone is the time that the other queries have taken.
+	alone time.Duration
+}
+
 // work is what a job keeps from one step to the next. All of it could be made again.
 type work struct {
 	group    *rules.Group
@@ -50,10 +65,11 @@ type step struct {
 	clockResets  int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
+	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
+	streak streak
 
 	tenant *tenant.Tenant
 	view   *query.View
-	wrote  bool
 }
 
 // run returns the time that the watermark must pass before the next step, or why this one must be tried again.
@@ -85,6 +101,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
 		if err == nil {
 			s.work.early = earlyWork{}
+			s.streak = streak{}
 			return immediately, nil
 		}
 	case state == nil || state.Revision < s.source.Revision:
@@ -102,6 +119,9 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	state := s.state()
 	if state == nil || state.Revision != s.source.Revision {
 		return 0, waitf(WaitCatalog, "this node's copy of the catalog is behind")
+	}
+	if !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
+		s.streak = streak{}
 	}
 	return s.due(state), nil
 }
@@ -193,12 +213,15 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
+	if s.streak.batch == nil {
+		s.streak.batch = rules.NewBatch(s.lastReady(state))
+	}
 	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)
 	if err != nil {
 		return err
 	}
 	began := s.cfg.Clock.Mono()
-	op, err := s.work.window.Run(ctx, s)
+	op, err := s.work.window.Run(ctx, s, s.streak.batch)
 	leave()
 	if err != nil {
 		return err
@@ -232,27 +255,17 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (skip bool, err error) {
 	graph := s.tenantGroups.graph()
 	window := state.Next
-	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
-	owing := func() (sources []*catalog.RuleGroup) {
-		for _, f := range graph.Dependencies(s.id) {
-			e := s.tenantGroups.entries[f.ID]
-			if _, next := e.progress(); graph.Waits(s.id, window, horizon, f.ID, next) {
-				sources = append(sources, e.source)
-			}
-		}
-		return sources
-	}
-	for _, source := range owing() {
+	for _, source := range s.owing(window) {
 		if p, ok := s.localProgress(source.Owner, source.Created); ok {
 			s.tenantGroups.entries[p.ID].noteProgress(p)
 		}
 	}
-	if sources := owing(); len(sources) > 0 {
+	if sources := s.owing(window); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
 			s.tenantGroups.entries[id].noteProgress(p)
 		}
 	}
-	if sources := owing(); len(sources) > 0 {
+	if sources := s.owing(window); len(sources) > 0 {
 		return false, waitf(WaitDependency, "group %s/%s has yet to write what this one reads", sources[0].Namespace, sources[0].Name)
 	}
 
@@ -267,21 +280,72 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 	return false, nil
 }
 
-// Query implements rules.Store. A group's rules share one probe, and one call to each node, until one of them writes.
-func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ parser.Value, err error) {
-	if s.view == nil && len(s.work.group.Rules) > 1 {
-		var coming []*query.Prepared
-		if !s.wrote { // Else a chain of rules that feed each other would be read ahead once for each link.
-			for _, r := range s.work.group.Rules {
-				coming = append(coming, r.Expr)
-			}
-		}
-		s.view, err = s.cfg.Engine.View(ctx, s.tenantID, time.UnixMilli(at), coming)
-		if err != nil {
-			return nil, waitf(WaitQuery, "%v", err)
+// owing returns the groups that are not known to have written all that a window may read.
+func (s *step) owing(window int64) (sources []*catalog.RuleGroup) {
+	graph := s.tenantGroups.graph()
+	horizon := max(s.work.group.Pinned, window+s.work.group.Ahead.Milliseconds())
+	for _, f := range graph.Dependencies(s.id) {
+		e := s.tenantGroups.entries[f.ID]
+		if _, next := e.progress(); graph.Waits(s.id, window, horizon, f.ID, next) {
+			sources = append(sources, e.source)
 		}
 	}
+	return sources
+}
+
+// lastReady returns the latest window that waits for nothing but the group's earlier ones. The next must be such a window.
+func (s *step) lastReady(state *rulestate.Group) int64 {
+	last := state.Next
+	for range maxBatchWindows - 1 {
+		window := last + s.work.group.Interval.Milliseconds()
+		if window+s.wait() >= s.outlook.Tenant || len(s.owing(window)) > 0 {
+			break
+		}
+		last = window
+	}
+	return last
+}
+
+// options returns those for one of the step's queries. A group's rules share one probe, until one of them writes.
+func (s *step) options(ctx context.Context, o *watermark.Outlook) (_ query.Options, err error) {
+	if s.view == nil && len(s.work.group.Rules) > 1 {
+		s.view, err = s.cfg.Engine.View(ctx, s.tenantID)
+		if err != nil {
+			return query.Options{}, waitf(WaitQuery, "%v", err)
+		}
+	}
+	return query.Options{Background: true, View: s.view, Outlook: o}, nil
+}
+
+// QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.
+func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
+	options, err := s.options(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	var cheap []query.Request
+	var places []int
+	for i, r := range requests {
+		if s.work.costly[r.Expr.String()] == nil {
+			cheap = append(cheap, r)
+			places = append(places, i)
+		}
+	}
+	answers := make([]*query.Answer, len(requests))
+	for i, a := range s.cfg.Engine.EvaluateBatch(ctx, s.tenantID, cheap, options) {
+		answers[places[i]] = a
+		if a != nil && o != nil {
+			s.metrics.earlyEvaluations.Inc()
+		}
+	}
+	return answers, nil
+}
+
+// Query implements rules.Store.
+func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error) {
+	began := s.cfg.Clock.Mono()
 	answer, err := s.evaluateUnlessSetAside(ctx, expr, at)
+	s.streak.alone += s.cfg.Clock.Mono() - began
 	if err != nil {
 		return nil, err
 	}
@@ -293,7 +357,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (_ par
 
 // Write implements rules.Store.
 func (s *step) Write(ctx context.Context, batch []model.Series, priority func(model.Labels) rules.Priority) ([]model.Labels, error) {
-	s.view, s.wrote = nil, true
+	s.view = nil
 	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls model.Labels) int {
 		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
 	})

@@ -55,7 +55,8 @@ type world struct {
 	// refused is when the senders of the series with the label late="yes" were first turned away, or 0. The clock goes on.
 	refused int64
 	// ahead is how far the partitions' clocks are ahead of the truth.
-	ahead atomic.Int64
+	ahead   atomic.Int64
+	queries atomic.Int64
 
 	database
 	alertmanagers

@@ -282,6 +282,7 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		AccountChildren: n.memory.AccountChildren,
 		Outlooks:        watermarks.Outlooks,
 		Exemplars:       n.exemplars,
+		ClusterVersion:  func() release.Version { return n.catalog.Versions().Current },
 	})
 	n.tasks = append(n.tasks, engine.Run)
 	deleter := deletion.New(deletion.Config{

@@ -92,7 +92,9 @@ type ScanRequest struct {
 	// Forbids reading downsampled points.
 	Raw bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Whether the rule took under a second the last time, which puts it ahead of others that wait for memory.
-	WasQuick      bool `protobuf:"varint,14,opt,name=was_quick,json=wasQuick,proto3" json:"was_quick,omitempty"`
+	WasQuick bool `protobuf:"varint,14,opt,name=was_quick,json=wasQuick,proto3" json:"was_quick,omitempty"`
+	// Asks for each task's lagging series in a result of their own. It may be set from cluster version 2 on.
+	LaggingByTask bool `protobuf:"varint,20,opt,name=lagging_by_task,json=laggingByTask,proto3" json:"lagging_by_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,13 @@ func (x *ScanRequest) GetRaw() bool {
 func (x *ScanRequest) GetWasQuick() bool {
 	if x != nil {
 		return x.WasQuick
+	}
+	return false
+}
+
+func (x *ScanRequest) GetLaggingByTask() bool {
+	if x != nil {
+		return x.LaggingByTask
 	}
 	return false
 }
@@ -398,7 +407,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xae\x03\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xd6\x03\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -421,7 +430,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x05tasks\x18\v \x01(\fR\x05tasks\x12#\n" +
 	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
-	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\"\xb5\x03\n" +
+	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +
+	"\x0flagging_by_task\x18\x14 \x01(\bR\rlaggingByTask\"\xb5\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +

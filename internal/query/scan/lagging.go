@@ -22,74 +22,70 @@ type LaggingSeries struct {
 	Awaited bool
 }
 
-// runWithLagging runs the tasks, and adds one more result: the lagging series among those that they select.
+// runWithLagging runs the tasks, and adds to their results the lagging series among those that they select.
 //
 // Those are found first, on the replicas that the tasks then read, so a series that had no gap
 // has none in the results. If series were created meanwhile, those have to be checked as well.
 func (x *execution) runWithLagging(ctx context.Context) ([]pieces, error) {
-	tasks, err := x.widenedTasks(ctx)
-	if err != nil {
-		return nil, err
-	}
-	lagging, checked, err := x.findLagging(ctx, tasks)
-	if err != nil {
-		return nil, err
+	checks := make([]check, len(x.Tasks))
+	for i, t := range x.Tasks {
+		c := &checks[i]
+		c.task = Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
+		if err := x.compile(ctx, &c.task); err != nil {
+			return nil, err
+		}
+		if err := x.checkAll(ctx, c); err != nil {
+			return nil, err
+		}
 	}
 	results, err := x.run(ctx)
 	if err != nil {
 		return nil, err
 	}
-	selected, err := x.countSeries(ctx, tasks)
-	if err != nil {
-		return nil, err
-	}
-	if selected != checked {
-		more, _, err := x.findLagging(ctx, tasks)
-		if err != nil {
+	lagging := make([]pieces, len(checks))
+	for i := range checks {
+		if err := x.checkAgain(ctx, &checks[i]); err != nil {
 			return nil, err
 		}
-		lagging = append(lagging, more...)
+		lagging[i] = checks[i].lagging
 	}
-	return append(results, lagging), nil
+	if x.LaggingByTask {
+		return append(results, lagging...), nil
+	}
+	return append(results, slices.Concat(lagging...)), nil
 }
 
-// widenedTasks widens each task to every series that it could come to select when more points arrive.
-func (x *execution) widenedTasks(ctx context.Context) ([]*Task, error) {
-	tasks := make([]*Task, len(x.Tasks))
-	for i, t := range x.Tasks {
-		tasks[i] = &Task{Kind: Points, Matchers: t.Matchers, MinT: min(t.MinT, x.Outlook.Tenant-watermark.History), MaxT: math.MaxInt64}
-		if err := x.compile(ctx, tasks[i]); err != nil {
-			return nil, err
-		}
-	}
-	return tasks, nil
+// A check finds which of one task's series are lagging.
+type check struct {
+	// task selects every series that the original could come to select when more points arrive.
+	task    Task
+	lagging pieces
+	series  int64
 }
 
-// findLagging also returns how many series it checked. They do not count against the request's limit a second time.
-func (x *execution) findLagging(ctx context.Context, tasks []*Task) (lagging pieces, checked int64, err error) {
+// checkAll looks at every series. They do not count against the request's limit a second time.
+func (x *execution) checkAll(ctx context.Context, c *check) error {
 	counted := x.series
 	defer func() { x.series = counted }()
 	x.series = 0
-	for _, t := range tasks {
-		found, err := x.collect(ctx, t, x.appendIfLagging)
-		if err != nil {
-			return nil, 0, err
-		}
-		lagging = append(lagging, found...)
-	}
-	return lagging, x.series, nil
+	found, err := x.collect(ctx, &c.task, x.appendIfLagging)
+	c.lagging = append(c.lagging, found...)
+	c.series = x.series
+	return err
 }
 
-func (x *execution) countSeries(ctx context.Context, tasks []*Task) (selected int64, err error) {
-	for _, t := range tasks {
-		set, err := x.cfg.Store.Select(ctx, x.selection(t))
-		if err != nil {
-			return 0, err
-		}
-		selected += int64(set.Len())
-		set.Close()
+// checkAgain looks at the series again if they are no longer the same in number.
+func (x *execution) checkAgain(ctx context.Context, c *check) error {
+	set, err := x.cfg.Store.Select(ctx, x.selection(&c.task))
+	if err != nil {
+		return err
 	}
-	return selected, nil
+	selected := int64(set.Len())
+	set.Close()
+	if selected == c.series {
+		return nil
+	}
+	return x.checkAll(ctx, c)
 }
 
 func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
@@ -162,7 +158,7 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	return e, nil
 }
 
-// AppendLagging decodes the last result of a request that had an outlook. The labels are parts of it.
+// AppendLagging decodes one of the results that an outlook adds to a request. The labels are parts of it.
 func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, error) {
 	r := codec.NewReader(result)
 	for r.Err() == nil && r.Len() > 0 {

@@ -52,6 +52,8 @@ type Request struct {
 	Tasks        []Task
 	// Outlook, if set, asks for one more result after those of the tasks: see AppendLagging.
 	Outlook *watermark.Outlook
+	// LaggingByTask asks for one such result for each task instead. See release.LaggingByTask.
+	LaggingByTask bool
 
 	// bytes is the memory that a decoded request holds. It can be large if the partners of a join are in it.
 	bytes int
@@ -94,18 +96,22 @@ type Task struct {
 
 // Results is the number of results that a reply must have.
 func (q *Request) Results() int {
-	if q.Outlook != nil {
+	switch {
+	case q.Outlook == nil:
+		return len(q.Tasks)
+	case q.LaggingByTask:
+		return 2 * len(q.Tasks)
+	default:
 		return len(q.Tasks) + 1
 	}
-	return len(q.Tasks)
 }
 
 // Encode returns the body of a call. It fails only if the tenant's ID is not UTF-8.
 func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
-		ChangesSince: q.ChangesSince,
-		MaxSeries:    q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
+		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask,
+		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -130,8 +136,8 @@ func DecodeRequest(body []byte) (*Request, error) {
 	}
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
-		ChangesSince: m.ChangesSince,
-		MaxSeries:    m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
+		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask,
+		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
 	for i, p := range m.Partitions {

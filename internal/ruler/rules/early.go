@@ -23,7 +23,7 @@ type EarlyStore interface {
 
 // An EarlyPass evaluates a group's rules beyond its tenant's watermark, for the outputs whose own series are complete.
 //
-// Each run replays the windows that the group has yet to evaluate, with one range query for each rule. So it needs no
+// Each run replays the windows that the group has yet to evaluate, with a range query for each rule, in one Batch. So it needs no
 // memory of what it could not decide before, and a new leader simply runs it. See replay.go.
 type EarlyPass struct {
 	Group    *Group
@@ -88,6 +88,25 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	if progress.rules == nil {
 		progress.rules = map[rulestate.RuleKey]*ruleProgress{}
 	}
+	replays := e.plan(store, progress)
+	for i, r := range replays {
+		err := r.fillBatch(ctx, replays[i:])
+		if err == nil {
+			err = r.run(ctx)
+		}
+		if isFault(err) {
+			*r.progress = ruleProgress{faulted: r.progress.last}
+		} else if err != nil {
+			r.progress.waiting = true
+		}
+		failure = cmp.Or(err, failure)
+	}
+	return failure
+}
+
+// plan returns a replay for each rule that is due one, in the group's order.
+func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*replay) {
+	batch := &Batch{}
 	readFirst := map[string]bool{}
 	twins := map[string]int{}
 	for _, r := range e.Group.Rules {
@@ -110,18 +129,13 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 			p = &ruleProgress{}
 			progress.rules[r.Key] = p
 		}
-		if p.faulted >= e.State.Next {
-			continue
+		if last, due := e.moveOn(r, &outlook, p); due {
+			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last}
+			run.chooseBase()
+			replays = append(replays, run)
 		}
-		err := e.runRule(ctx, store, r, &outlook, p)
-		if isFault(err) {
-			*p = ruleProgress{faulted: p.last}
-		} else if err != nil {
-			p.waiting = true
-		}
-		failure = cmp.Or(err, failure)
 	}
-	return failure
+	return replays
 }
 
 // outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
@@ -152,21 +166,23 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.ID), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.ID, f.ID) })
 }
 
-func (e *EarlyPass) runRule(ctx context.Context, store EarlyStore, r *Rule, o *watermark.Outlook, p *ruleProgress) error {
-	last := e.lastBehind(r.analysis.reach(o))
+// moveOn brings a rule's progress up to the outlook, if a replay could decide more than the one before. It returns the last window of that replay.
+func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last int64, due bool) {
+	if p.faulted >= e.State.Next {
+		return 0, false
+	}
+	last = e.lastBehind(r.analysis.reach(o))
 	lastUnseen := min(e.lastBehind(o.Unseen), last)
 	if last < e.State.Next {
 		*p = ruleProgress{}
-		return nil
+		return 0, false
 	}
 	if last <= p.last && lastUnseen <= max(p.lastUnseen, e.State.Next-1) && !(p.waiting && e.Retry) {
-		return nil
+		return 0, false
 	}
 	p.last = last
 	p.lastUnseen = lastUnseen
-
-	run := replay{EarlyPass: e, store: store, rule: r, progress: p, outlook: o}
-	return run.upTo(ctx, last)
+	return last, true
 }
 
 // seesRecorded reports whether a selector could read what some rule records. One that names no metric is taken to.

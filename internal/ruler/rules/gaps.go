@@ -112,6 +112,7 @@ func (w *Window) checkInputs(r *Rule) error {
 
 // flush stores the output so far, and gives a gap to each rule of which series were left out.
 func (w *Window) flush(ctx context.Context, store Store) error {
+	w.batch.forget(w.out.names.visibleTo)
 	if err := w.out.flush(ctx, store); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 func TestParse(t *testing.T) {
@@ -154,6 +155,10 @@ func (s *cannedStore) Query(context.Context, *query.Prepared, int64) (parser.Val
 	return s.vector, nil
 }
 
+func (s *cannedStore) QueryBatch(_ context.Context, requests []query.Request, _ *watermark.Outlook) ([]*query.Answer, error) {
+	return make([]*query.Answer, len(requests)), nil
+}
+
 func (s *cannedStore) Write(_ context.Context, batch []model.Series, _ func(model.Labels) Priority) ([]model.Labels, error) {
 	s.written = append(s.written, batch...)
 	return nil, nil
@@ -175,10 +180,10 @@ func firstWindow(g *Group) *Window {
 func TestAWindowGoesOnWhereItHadToWait(t *testing.T) {
 	w := firstWindow(mustParse(t, `{alert: A, expr: load}, {alert: B, expr: load, annotations: {n: '{{ query "load" | len }}'}}`))
 	store := &cannedStore{vector: hosts(1), errs: []error{nil, nil, query.ErrUnavailable}}
-	_, err := w.Run(t.Context(), store)
+	_, err := w.Run(t.Context(), store, NewBatch(1000))
 	require.ErrorIs(t, err, query.ErrUnavailable, "a template's query is waited for like the rule's")
 
-	op, err := w.Run(t.Context(), store)
+	op, err := w.Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	require.Equal(t, 5, store.queries)
 	require.Len(t, op.Changes, 2)
@@ -192,7 +197,7 @@ func TestASeriesThatAnotherRuleTakesOverDoesNotEnd(t *testing.T) {
 	ended := model.FromStrings("__name__", "b", "host", "gone")
 	retired := rulestate.Rule{Key: 1, Retired: true, Outputs: map[string]struct{}{string(kept): {}, string(ended): {}}}
 	store := &cannedStore{vector: hosts(1)}
-	_, err := NewWindow(g, &rulestate.Group{Next: 1000, Rules: []rulestate.Rule{retired}}, NewGraph(nil), External{}).Run(t.Context(), store)
+	_, err := NewWindow(g, &rulestate.Group{Next: 1000, Rules: []rulestate.Rule{retired}}, NewGraph(nil), External{}).Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	first := func(ls model.Labels) int {
 		return slices.IndexFunc(store.written, func(s model.Series) bool { return bytes.Equal(s.Labels, ls) })
@@ -209,9 +214,9 @@ func TestALimitIsTheRulesFaultOnlyIfItLasts(t *testing.T) {
 		for range failures {
 			store.errs = append(store.errs, query.ErrLimit)
 		}
-		op, err := w.Run(t.Context(), store)
+		op, err := w.Run(t.Context(), store, NewBatch(1000))
 		for err != nil {
-			op, err = w.Run(t.Context(), store)
+			op, err = w.Run(t.Context(), store, NewBatch(1000))
 		}
 		require.Equal(t, want, op.Changes[0].Error)
 	}
@@ -226,7 +231,7 @@ func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
 		"{record: a, expr: load, labels: {s: " + long + "}}":     "aggregate it",
 	} {
 		store := &cannedStore{vector: hosts(1000)}
-		op, err := firstWindow(mustParse(t, rules)).Run(t.Context(), store)
+		op, err := firstWindow(mustParse(t, rules)).Run(t.Context(), store, NewBatch(1000))
 		require.NoError(t, err)
 		require.Contains(t, op.Changes[0].Error, want)
 		require.Empty(t, store.written)
@@ -236,7 +241,7 @@ func TestAResultThatCannotBeKeptFailsItsRule(t *testing.T) {
 func TestHistogramsAreRecorded(t *testing.T) {
 	h := &histogram.FloatHistogram{Count: 2, Sum: 3, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{2}}
 	store := &cannedStore{vector: promql.Vector{{Metric: labels.EmptyLabels(), H: h}}}
-	_, err := firstWindow(mustParse(t, "{record: a, expr: load}")).Run(t.Context(), store)
+	_, err := firstWindow(mustParse(t, "{record: a, expr: load}")).Run(t.Context(), store, NewBatch(1000))
 	require.NoError(t, err)
 	require.Equal(t, []model.Histogram{{T: 1000, Data: model.AppendHistogram(nil, h)}}, store.written[0].Histograms)
 }
@@ -250,7 +255,7 @@ func BenchmarkWindow(b *testing.B) {
 			g, vector := mustParse(b, "{alert: A, expr: load, annotations: {summary: '"+c.summary+"'}}"), hosts(c.alerts)
 			b.ReportAllocs()
 			for b.Loop() {
-				_, _ = firstWindow(g).Run(b.Context(), &cannedStore{vector: vector})
+				_, _ = firstWindow(g).Run(b.Context(), &cannedStore{vector: vector}, NewBatch(1000))
 			}
 		})
 	}

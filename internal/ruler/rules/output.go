@@ -20,7 +20,7 @@ type output struct {
 	at      int64
 	points  []model.Series
 	markers []model.Labels
-	names   map[string]struct{}
+	names   metricNames
 	// bytes is roughly the size of the points and markers.
 	bytes int
 	// writers has the rule of each point that was merged in, and graph tells whether others read its series.
@@ -35,7 +35,7 @@ func (o *output) note(ls model.Labels) {
 	name := ls.Get(prommodel.MetricNameLabel)
 	if _, ok := o.names[string(name)]; !ok {
 		if o.names == nil {
-			o.names = map[string]struct{}{}
+			o.names = metricNames{}
 		}
 		o.names[string(name)] = struct{}{}
 	}
@@ -78,11 +78,13 @@ func (o *output) merge(r *Rule, other output) {
 	}
 }
 
-func (o *output) visibleTo(s selector) bool {
+type metricNames map[string]struct{}
+
+func (n metricNames) visibleTo(s selector) bool {
 	if s.name == "" {
-		return len(o.names) > 0
+		return len(n) > 0
 	}
-	_, ok := o.names[s.name]
+	_, ok := n[s.name]
 	return ok
 }
 

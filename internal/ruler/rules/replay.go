@@ -46,31 +46,95 @@ type base struct {
 type replay struct {
 	*EarlyPass
 	store    EarlyStore
+	batch    *Batch
 	rule     *Rule
 	progress *ruleProgress
 	outlook  *watermark.Outlook
-	// first is the first window to evaluate.
-	first int64
+	// base is where the replay starts, and last is the latest window that it should evaluate.
+	base *base
+	last int64
+	// fallback, if it is set, is a later base, for when the replay is over a query limit.
+	fallback *base
+	// batched says that the rule has had its chance of a place in the batch.
+	batched bool
+
 	marks outputWatermarks
 	// lingering has the window of each alert's first end that is not certain.
 	lingering map[string]int64
 }
 
-// upTo evaluates the windows up to and including the last, from the latest base that there is.
-func (e *replay) upTo(ctx context.Context, last int64) error {
+// chooseBase takes the latest base that will do.
+func (e *replay) chooseBase() {
 	b := e.progress.base
-	// A base cannot serve a rule that reads recorded series, since nothing shows when one of those has gained a past.
-	if b == nil || b.next <= e.State.Next || e.outlook.Recorded != 0 {
-		return e.from(ctx, e.committedBase(), last)
-	}
-	if e.refreshDue(b) {
+	switch {
+	case b == nil, b.next <= e.State.Next:
+		e.base = e.committedBase()
+	case e.outlook.Recorded != 0:
+		// A base cannot serve a rule that reads recorded series, since nothing shows when one of those has gained a past.
+		e.base = e.committedBase()
+	case e.refreshDue(b):
 		// A replay from the start may be over a query limit by now. Then only the outputs of lagging series have to wait.
 		b.replayedAt = e.outlook.Limit
-		if err := e.from(ctx, e.committedBase(), last); !isFault(err) {
-			return err
+		e.base = e.committedBase()
+		e.fallback = b
+	default:
+		e.base = b
+	}
+}
+
+// span returns the windows to evaluate. There are none if the last is before the first.
+func (e *replay) span() span {
+	return span{rule: e.rule, first: e.base.next, last: min(e.last, e.base.next+maxEarlyWindows*e.Group.Interval.Milliseconds())}
+}
+
+// sinceBase returns the outlook for the query. The base knows which series are
+// incomplete before its next window, so they need not be read that far back.
+func (e *replay) sinceBase() *watermark.Outlook {
+	o := *e.outlook
+	if e.base.next > e.State.Next {
+		o.Tenant = max(o.Tenant, e.base.next-e.Group.Interval.Milliseconds()+e.Wait+1)
+		o.Unseen = max(o.Unseen, o.Tenant)
+	}
+	return &o
+}
+
+// fillBatch queries together those of the replays that have the same outlook as this one, which is usually all.
+func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
+	if e.batched {
+		return nil
+	}
+	own := e.sinceBase()
+	var spans []span
+	for _, r := range replays {
+		s := r.span()
+		o := r.sinceBase()
+		if !r.batched && s.first <= s.last && o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded {
+			r.batched = true
+			spans = append(spans, s)
 		}
 	}
-	return e.from(ctx, b, last)
+	return e.batch.fill(ctx, e.store, e.Group, spans, own)
+}
+
+func (e *replay) query(ctx context.Context, s span) (*result, error) {
+	if found := e.batch.take(e.rule); found != nil {
+		return found, nil
+	}
+	interval := e.Group.Interval.Milliseconds()
+	matrix, lagging, err := e.store.QueryRange(ctx, e.rule.Expr, s.first, s.last, interval, e.sinceBase())
+	if err != nil {
+		return nil, err
+	}
+	return &result{first: s.first, windows: byWindow(matrix, s.first, s.last, interval), lagging: lagging}, nil
+}
+
+func (e *replay) run(ctx context.Context) error {
+	err := e.fromBase(ctx)
+	if isFault(err) && e.fallback != nil {
+		e.base = e.fallback
+		return e.fromBase(ctx)
+	}
+	return err
 }
 
 func (e *replay) committedBase() *base {
@@ -84,27 +148,21 @@ func (e *replay) refreshDue(b *base) bool {
 	return len(b.lagging)+len(b.refused) > 0 && e.outlook.Limit-b.replayedAt >= pause && e.Outlook.Unseen >= b.next
 }
 
-// from evaluates the windows from a base on, and leaves a later base if all went well.
-func (e *replay) from(ctx context.Context, b *base, last int64) error {
-	interval := e.Group.Interval.Milliseconds()
-	e.first = b.next
-	last = min(last, e.first+maxEarlyWindows*interval)
-	if last < e.first {
+// fromBase evaluates the windows from the base on, and leaves a later base if all went well.
+func (e *replay) fromBase(ctx context.Context) error {
+	s := e.span()
+	if s.last < s.first {
 		return nil
 	}
-	// The base knows which series are incomplete before its next window, so they need not be read that far back.
-	sinceBase := *e.outlook
-	if b.next > e.State.Next {
-		sinceBase.Tenant = max(sinceBase.Tenant, b.next-interval+e.Wait+1)
-		sinceBase.Unseen = max(sinceBase.Unseen, sinceBase.Tenant)
-	}
-	matrix, lagging, err := e.store.QueryRange(ctx, e.rule.Expr, e.first, last, interval, &sinceBase)
+	found, err := e.query(ctx, s)
 	if err != nil {
 		return err
 	}
+	b := e.base
+	lagging := found.lagging
 	settled := e.outlook.Limit - settleAfter
 	e.progress.waiting = slices.ContainsFunc(lagging, func(d query.LaggingSeries) bool {
-		return d.Awaited && settled < d.Watermark && d.Watermark <= last+e.Wait
+		return d.Awaited && settled < d.Watermark && d.Watermark <= s.last+e.Wait
 	})
 
 	outlook := e.outlook.WithRefused(b.refused)
@@ -112,16 +170,15 @@ func (e *replay) from(ctx context.Context, b *base, last int64) error {
 		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: mark})
 	}
 	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
-	next := e.baseAt(min(e.lastBehind(min(e.Outlook.Unseen, settled)), last)+interval, b, lagging)
+	next := e.baseAt(min(e.lastBehind(min(e.Outlook.Unseen, settled)), s.last)+e.Group.Interval.Milliseconds(), b, lagging)
 
-	windows := byWindow(matrix, e.first, last, interval)
 	if e.rule.Recording {
-		err = e.record(ctx, windows, b, next)
+		err = e.record(ctx, found.windows, b, next)
 	} else {
-		err = e.alert(ctx, windows, b, next)
+		err = e.alert(ctx, found.windows, b, next)
 	}
 	if err == nil {
-		e.progress.status = earlyStatusOf(last, e.Wait, lagging)
+		e.progress.status = earlyStatusOf(s.last, e.Wait, lagging)
 	}
 	if err == nil && len(next.lagging) <= maxEarlyItems {
 		e.progress.base = next
@@ -142,23 +199,7 @@ func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries)
 	return b
 }
 
-func (e *replay) window(i int) int64 { return e.first + int64(i)*e.Group.Interval.Milliseconds() }
-
-// byWindow turns the answer to a range query into one for each step.
-func byWindow(matrix promql.Matrix, first, last, interval int64) []promql.Vector {
-	windows := make([]promql.Vector, (last-first)/interval+1)
-	for _, s := range matrix {
-		for _, p := range s.Floats {
-			i := (p.T - first) / interval
-			windows[i] = append(windows[i], promql.Sample{Metric: s.Metric, T: p.T, F: p.F})
-		}
-		for _, p := range s.Histograms {
-			i := (p.T - first) / interval
-			windows[i] = append(windows[i], promql.Sample{Metric: s.Metric, T: p.T, H: p.H})
-		}
-	}
-	return windows
-}
+func (e *replay) window(i int) int64 { return e.base.next + int64(i)*e.Group.Interval.Milliseconds() }
 
 // decided reports whether an output is what it would be with all the data, in this window and in all before it.
 func (e *replay) decided(output model.Labels, window int64) bool {
@@ -331,6 +372,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		next.outputs = outputs
 	}
 	if len(batch) > 0 {
+		e.batch.forget(metricNames{e.rule.Name: {}}.visibleTo)
 		priority := e.rule.priority(e.Graph)
 		if _, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority }); err != nil {
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -36,6 +37,9 @@ type Store interface {
 	// error. Errors of package query that blame the expression fail the rule;
 	// any other makes the window wait.
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
+	// QueryBatch returns such an answer or nil for each request. With an outlook, an
+	// answer lists the selected series that the outlook does not show to be complete.
+	QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error)
 	// Write returns once the points are acknowledged, but for those of the new
 	// series that the tenant has no room for.
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
@@ -68,6 +72,10 @@ type Window struct {
 	group    *Group
 	state    *rulestate.Group
 	external External
+
+	// batch is the one that Run was given, and filled says that it has filled that.
+	batch  *Batch
+	filled bool
 
 	done    int
 	strikes int
@@ -128,13 +136,15 @@ func (w *Window) Follows(state *rulestate.Group) bool { return w != nil && w.sta
 
 // Run evaluates the rules in order and stores their output. An error means that
 // the window must wait; a rule's own failure is part of the result instead.
-func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error) {
+//
+// The batch is new, or is the one that the window before was given. Results for later windows may be left in it.
+func (w *Window) Run(ctx context.Context, store Store, batch *Batch) (rulestate.Advance, error) {
+	w.batch = batch
+	w.filled = false
 	for ; w.done < len(w.group.Rules); w.done++ {
 		r := w.group.Rules[w.done]
-		// An alerting rule judges no time before it was added. A recording rule
-		// starts at once, so that one that replaces another leaves no gap.
-		if before := w.state.Rule(r.Key); r.Recording || before.Since <= w.state.Next {
-			if err := w.evaluate(ctx, store, r, before); err != nil {
+		if w.includes(r) {
+			if err := w.evaluate(ctx, store, r, w.state.Rule(r.Key)); err != nil {
 				return rulestate.Advance{}, err
 			}
 		}
@@ -154,8 +164,14 @@ func (w *Window) Run(ctx context.Context, store Store) (rulestate.Advance, error
 	}, nil
 }
 
+// includes reports whether a rule is evaluated in this window. An alerting rule judges no time before it
+// was added. A recording rule starts at once, so that one that replaces another leaves no gap.
+func (w *Window) includes(r *Rule) bool {
+	return r.Recording || w.state.Rule(r.Key).Since <= w.state.Next
+}
+
 func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rulestate.Rule) error {
-	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.visibleTo) {
+	if w.out.bytes > maxResultBytes || slices.ContainsFunc(r.reads, w.out.names.visibleTo) {
 		if err := w.flush(ctx, store); err != nil {
 			return err
 		}
@@ -241,7 +257,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if shortInput != nil && !r.Recording {
 		return rulestate.Change{}, shortInput
 	}
-	vector, err := instant(ctx, store, r.Expr, out.at)
+	vector, err := w.query(ctx, store, r)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -268,6 +284,42 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	change := r.transition(breaches, before, out)
 	change.Error = r.stateError(leftOut)
 	return change, nil
+}
+
+// query returns a rule's result. The first rule that has none in the batch fills that for the rest of the group. It
+// is filled only once, or a chain of rules that feed each other would be read once for each link.
+func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
+	if !w.filled && w.batch.results[r] == nil {
+		w.filled = true
+		if err := w.batch.fill(ctx, store, w.group, w.missingSpans(), nil); err != nil {
+			return nil, err
+		}
+	}
+	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
+		return vector, nil
+	}
+	return instant(ctx, store, r.Expr, w.state.Next)
+}
+
+// missingSpans returns a span for each rule that is still to come and has no result. It reaches to the batch's last
+// window, unless the rule means something else in a range query, or reads what the windows between will write.
+func (w *Window) missingSpans() []span {
+	var written metricNames
+	if w.batch.last > w.state.Next {
+		written = w.group.writtenMetrics()
+	}
+	spans := make([]span, 0, len(w.group.Rules)-w.done)
+	for _, r := range w.group.Rules[w.done:] {
+		if w.batch.results[r] != nil || !w.includes(r) {
+			continue
+		}
+		s := span{rule: r, first: w.state.Next, last: w.batch.last}
+		if r.analysis.opaque || slices.ContainsFunc(r.reads, written.visibleTo) {
+			s.last = s.first
+		}
+		spans = append(spans, s)
+	}
+	return spans
 }
 
 func instant(ctx context.Context, store Store, expr *query.Prepared, at int64) (promql.Vector, error) {

@@ -17,28 +17,41 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/watermark"
+	"github.com/harborlight/tidemark/test/sim"
 )
 
 // EvaluateRange serves early passes. They may read past points that have yet to be delivered, so only their pages are judged.
+// Without an outlook it serves a group that is catching up, and is judged and delayed as Evaluate is.
 func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
 	key := fmt.Sprint("early ", id, expr, start.UnixMilli(), end.UnixMilli())
 	return await(ctx, l, key, func(answer func(*query.Answer, error)) {
 		w, t := l.w, l.w.team(id)
-		w.Reached["window_evaluated_early"]++
+		if o.Outlook == nil {
+			w.Reached["windows_read_together"]++
+			t.judgeQuery(key, end.UnixMilli())
+		} else {
+			w.Reached["window_evaluated_early"]++
+		}
 		sources, coverage, err := l.sources(t, end)
 		if err != nil {
 			answer(nil, err)
 			return
 		}
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
-			coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook)...)
+			if o.Outlook != nil {
+				coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook)...)
+			}
 			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
 		})
 		q, err := t.engine.NewRangeQuery(ctx, source, nil, expr.String(), start, end, step)
 		w.Require(err == nil, "query: %v", err)
 		result := q.Exec(context.Background())
 		w.Require(result.Err == nil, "query: %v", result.Err)
-		l.after(w.UpTo(5*ms), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
+		longest := 5 * ms
+		if o.Outlook == nil {
+			longest = sim.Pick(w, 5*ms, 5*ms, w.slowQuery)
+		}
+		l.after(w.UpTo(longest), func() { answer(&query.Answer{Value: result.Value, Coverage: coverage}, nil) })
 	})
 }
 

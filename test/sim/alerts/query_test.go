@@ -18,8 +18,23 @@ import (
 	"github.com/harborlight/tidemark/test/sim"
 )
 
-func (l *life) View(context.Context, string, time.Time, []*query.Prepared) (*query.View, error) {
-	return nil, nil
+func (l *life) View(context.Context, string) (*query.View, error) { return nil, nil }
+
+// EvaluateBatch reads for one request after another, so that faults can strike between them. As in the real engine, one failure spoils all.
+func (l *life) EvaluateBatch(ctx context.Context, id string, requests []query.Request, o query.Options) []*query.Answer {
+	answers := make([]*query.Answer, len(requests))
+	for i, r := range requests {
+		var err error
+		if r.Step == 0 {
+			answers[i], err = l.Evaluate(ctx, id, r.Expr, r.Start, o)
+		} else {
+			answers[i], err = l.EvaluateRange(ctx, id, r.Expr, r.Start, r.End, r.Step, o)
+		}
+		if err != nil || !answers[i].Complete {
+			return make([]*query.Answer, len(requests))
+		}
+	}
+	return answers
 }
 
 func (l *life) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }

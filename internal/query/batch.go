@@ -1,0 +1,120 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model/regex"
+	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/release"
+)
+
+// maxBatchPoints bounds what a batch reads, and so what is wasted if it fails.
+const maxBatchPoints = 1_000_000
+
+// A Request is one query of a batch. Without a Step it is an instant query, whose Start and End are the same.
+type Request struct {
+	Expr       *Prepared
+	Start, End time.Time
+	Step       time.Duration
+}
+
+// batched is a request that a batch has taken on.
+type batched struct {
+	expr *Prepared
+	span span
+	// place is that of the request, and of its answer.
+	place int
+}
+
+// EvaluateBatch evaluates the small ones among some queries as if they were one. A typical rule reads a few series,
+// which costs far less than the calls, timers and turns that a query of its own would need.
+//
+// It returns a complete answer or nil for each request. Whatever went wrong, a query that is then evaluated
+// by itself will find out whether it is to blame.
+func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Request, o Options) []*Answer {
+	none := make([]*Answer, len(requests))
+	if o.Outlook != nil && e.cfg.ClusterVersion() < release.LaggingByTask {
+		return none
+	}
+	queries, tasks := chooseBatch(requests)
+	if len(queries) == 0 {
+		return none
+	}
+	var answers []*Answer
+	coverage, _, err := e.run(ctx, tenant, o, func(ctx context.Context, r *read) error {
+		r.maxPoints = min(maxBatchPoints, cmp.Or(r.maxPoints, maxBatchPoints))
+		r.laggingByTask = o.Outlook != nil
+		results, lagging, err := r.fetchWithLagging(ctx, tasks)
+		if err != nil {
+			return err
+		}
+		answers = make([]*Answer, len(requests))
+		return r.onCore(ctx, 0, func(ctx context.Context) error { return r.finishBatch(ctx, queries, results, lagging, answers) })
+	})
+	if err != nil || !coverage.Complete {
+		return none
+	}
+	for _, a := range answers {
+		if a != nil {
+			coverage.Lagging = a.Lagging
+			a.Coverage = coverage
+		}
+	}
+	return answers
+}
+
+// chooseBatch returns the requests that are expected to fit in a batch, and all their scans in order.
+func chooseBatch(requests []Request) (queries []batched, tasks []scan.Task) {
+	room := int64(maxBatchPoints / 2)
+	for i, q := range requests {
+		s := span{start: time.UnixMilli(q.Start.UnixMilli()), end: time.UnixMilli(q.End.UnixMilli()), step: q.Step, lookback: defaultLookback}
+		grid := s.grid()
+		steps := int64(grid.Count)
+		if points := q.Expr.points.Load(); q.Expr.isSmall(grid) && points < room/steps {
+			room -= points * steps
+			queries = append(queries, batched{expr: q.Expr, span: s, place: i})
+			tasks = append(tasks, tasksOf(q.Expr.plan, grid, s.lookback)...)
+		}
+	}
+	return queries, tasks
+}
+
+// isSmall reports whether the coordinator's part of the query can share a turn with others.
+func (p *Prepared) isSmall(g kernel.Grid) bool {
+	return p.plan != nil && p.plan.Fits(g) && p.plan.RegexSize() <= regex.Small
+}
+
+// finishBatch evaluates the queries' plans, given what the nodes said of all their scans. One that fails gets no answer.
+func (r *read) finishBatch(ctx context.Context, queries []batched, results, lagging [][][]byte, answers []*Answer) error {
+	from := 0
+	for _, q := range queries {
+		to := from + q.expr.plan.Leaves()
+		// A join may call the nodes again, which adds to the lagging series.
+		r.coverage.Lagging = nil
+		if r.laggingByTask {
+			if err := r.noteLagging(lagging[from:to]); err != nil {
+				return err
+			}
+		}
+		a := &Answer{}
+		out, err := r.finishPlan(ctx, q.expr.plan, q.span.grid(), q.span.lookback, results[from:to])
+		if err == nil {
+			err = r.setAnswer(ctx, q.span, out, a)
+		}
+		if err != nil {
+			q.expr.points.Store(math.MaxInt64)
+		} else {
+			a.Lagging = r.coverage.Lagging
+			answers[q.place] = a
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		from = to
+	}
+	return nil
+}
