@@ -562,3 +562,13 @@ None of these failed. They changed because the engine's `View` no longer reads a
 - **The alert simulation** had no reading ahead at all. Its engine now answers a batch by making the old queries one after another. A range query without an outlook is new. It must pass the check for an early window at its last step, and may be as slow as an instant query. A run must reach that case. No limit or seed was changed.
 - **The ruler's scenarios** have such an engine too. It leaves out the costly and the slow queries, so that they are made one at a time as before. No expected output was changed.
 - **`TestAViewPrefetchesForTheQueriesThatItCan`** is now `TestABatchAnswersTheQueriesThatItCan`, with the same queries, faults and answers.
+
+## A lone node that is removed
+
+**This one did fail, and awaits a second reader.** Batches changed the simulation's random draws, and seed 26 of `mixed` became a new story that failed `alerts stalled`. The cluster is one node. A second joins, and within 30 s the first is drained and stopped,
+while three pods end. Their series are 2 of the 13 that a partition last had through that node. The roll call waits ten minutes for them, and the test allowed two. Every group had done all that its watermark allowed.
+
+**The test was wrong.** Those series had had no chance to show a second address, so their record is that of a sender which knows only that node, and [such a sender is promised ten minutes](../docs/guarantees.md). No system can keep both.
+
+The wait is now excused if a pod ended before the cluster had had a second node for a minute, a node was removed, and it is the watermark that waits. That must end within the promised time, and the groups then have their usual 120 s. All of that is taken from the simulation's own record.
+Clusters that begin with more nodes are judged as before. No seed, load or timing was changed. The delay is in [the known limits](../docs/known-limits.md).

@@ -178,6 +178,9 @@ func (t *team) replacePod() {
 	}
 	w.Reached["pod_replaced"]++
 	old.ended, old.marksStale = true, w.OneIn(2)
+	if len(w.nodes) == 1 || (w.aloneUntil != 0 && w.Now < w.aloneUntil+time.Minute) {
+		t.endedWithOneAddress = w.Now
+	}
 	pod := t.addPod(old.service)
 	if w.OneIn(4) {
 		pod.busyUntil = w.Now + 25*sec

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -91,13 +92,26 @@ func (w *world) awaitsRollCall() (excused bool) {
 			if t.late(g) <= onTime {
 				continue
 			}
-			excused = g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime
+			excused = (g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime) || t.awaitsPodWithOneAddress()
 			if !excused {
 				return false
 			}
 		}
 	}
 	return excused
+}
+
+// awaitsPodWithOneAddress is for a cluster that began as one node, and has removed a node soon after it grew. A pod that ended
+// about then has left the same record as a sender that knows only the removed node, and such a sender is promised ten minutes.
+// The wait must be the watermark's, and the groups have their usual time to catch up from its end.
+func (t *team) awaitsPodWithOneAddress() bool {
+	const promised = 10 * time.Minute
+	w := t.w
+	if time.Duration(w.clock()-t.watermark())*ms > t.widest.Settings.Lateness()+onTime {
+		t.lastSeenHeld = w.Now
+	}
+	return w.removedNode && t.endedWithOneAddress != 0 && w.Now < t.lastSeenHeld+catchUpTime &&
+		w.Now < t.endedWithOneAddress+watermark.Recent*ms+promised+catchUpTime
 }
 
 func incident(w *world) {
@@ -289,6 +303,9 @@ func join(w *world) {
 	if len(w.nodes) >= 6 {
 		return
 	}
+	if len(w.nodes) == 1 {
+		w.aloneUntil = w.Now
+	}
 	n := w.addNode()
 	n.start()
 	w.Reached["joined"]++
@@ -309,6 +326,7 @@ func (w *world) retire(how string, end func(*life)) {
 		}
 		w.Reached[how]++
 		l.retired = true
+		w.removedNode = true
 		for _, g := range w.logs {
 			for _, n := range others {
 				g.move(l.node, n)

@@ -52,6 +52,9 @@ type team struct {
 	// abandonNext has the next request of any agent abandoned. Until fullUntil, new pods are over the series limit.
 	abandonNext bool
 	fullUntil   time.Duration
+	// endedWithOneAddress is when a pod last ended before its cluster had had a second node for a minute, or 0.
+	endedWithOneAddress time.Duration
+	lastSeenHeld        time.Duration
 
 	limitedUntil time.Duration
 	retriedAt    time.Duration // when a request that had failed last got through

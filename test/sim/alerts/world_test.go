@@ -83,6 +83,9 @@ type world struct {
 	pager   pager
 	// pinned says that each agent knows one address, and not a load balancer's.
 	pinned bool
+	// aloneUntil is when a cluster of one node got its second, or 0.
+	aloneUntil  time.Duration
+	removedNode bool
 	// bodiesLost says that nothing of an abandoned upload's body arrives, and bodiesOpaque that half does, but can't be decoded.
 	bodiesLost, bodiesOpaque bool
 	// forwardedFor says that the load balancer gives each agent's address.
