@@ -193,7 +193,12 @@ func Prepare(expr string) (*Prepared, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Prepared{text: expr, plan: plan.New(parsed)}, nil
+	return PrepareParsed(expr, parsed), nil
+}
+
+// PrepareParsed is Prepare for a caller that has what Parse gave for the text. It does not change that.
+func PrepareParsed(text string, parsed parser.Expr) *Prepared {
+	return &Prepared{text: text, plan: plan.New(parsed)}
 }
 
 // String returns the expression as it was given.

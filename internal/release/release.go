@@ -49,6 +49,8 @@ const (
 	SerialBatches Version = 2
 	// LaggingByTask lets a scan ask for the lagging series of each of its tasks apart, so that rules can be evaluated early together.
 	LaggingByTask Version = 2
+	// RuleFlows has the catalog say what each rule group reads and writes, so that only its leader need parse it.
+	RuleFlows Version = 2
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -34,13 +34,13 @@ type earlyWork struct {
 	restedAt time.Duration
 }
 
-// outruns reports whether the early passes are far ahead of a group whose next window is due at the given time.
-func (w *earlyWork) outruns(due int64) bool { return due < w.limitDue-longCatchUp.Milliseconds() }
+// farBehind reports whether a group whose next window is due at the given time is far behind its early passes.
+func (w *earlyWork) farBehind(due int64) bool { return due < w.limitDue-longCatchUp.Milliseconds() }
 
-// overtakes reports whether a new window should go before the old ones that a long hold has left. They may
-// take minutes to evaluate, and the alerts that were on time throughout the hold would be late only now.
-func (w *earlyWork) overtakes(due int64, o *watermark.Outlook, now time.Duration) bool {
-	return w.outruns(due) && o.Limit > w.limitDue && now >= w.restedAt
+// goesFirst reports whether an early pass for a new window should go before the old ones that a long hold has left. They
+// may take minutes to evaluate, and the alerts that were on time throughout the hold would be late only now.
+func (w *earlyWork) goesFirst(due int64, o *watermark.Outlook, now time.Duration) bool {
+	return w.farBehind(due) && o.Limit > w.limitDue && now >= w.restedAt
 }
 
 func (w *earlyWork) wanted(o *watermark.Outlook, now time.Duration) bool {

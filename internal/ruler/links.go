@@ -35,7 +35,7 @@ func (s *Scheduler) rulesOf(h *ownerPartition, group uint64) []*rules.Rule {
 		if source.Created != group {
 			continue
 		}
-		if g, err := s.parser.parse(source); err == nil {
+		if g, err := parse(s.cfg.Processors, source); err == nil {
 			h.parsed.LoadOrStore(group, g)
 			return g.Rules
 		}

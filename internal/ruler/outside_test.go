@@ -83,6 +83,11 @@ func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 
 func (w *world) View(context.Context, string) (*query.View, error) { return nil, nil }
 
+func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
+	work()
+	return nil
+}
+
 func (w *world) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
 
 // EvaluateBatch leaves out the queries that are costly. While speed is out of order, all are.

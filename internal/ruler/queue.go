@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/scheduler/indexheap"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -27,8 +28,8 @@ type job struct {
 	dropped  bool
 
 	// due is the time that the tenant's watermark must pass.
-	due     int64
-	queued  bool
+	due int64
+	// index is the job's position in its tenant's queue, or -1.
 	index   int
 	backoff time.Duration
 
@@ -36,12 +37,15 @@ type job struct {
 	work work
 }
 
+func (j *job) Before(other *job) bool { return j.due < other.due }
+func (j *job) MoveTo(index int)       { j.index = index }
+
 // A tenantQueue is one tenant's jobs on this node, earliest first. They share a
 // watermark, so a tick has to look only at the first.
 type tenantQueue struct {
 	tenant     string
 	known      *tenant.Tenant
-	due        jobQueue
+	due        indexheap.Heap[*job]
 	backingOff map[*job]time.Duration
 	groups     *tenantGroups
 
@@ -50,8 +54,8 @@ type tenantQueue struct {
 	outlook watermark.Outlook
 	// askedAt is the owner partition's clock when it was last asked for.
 	askedAt int64
-	// outrun is a job that has just taken a step in catching up with its early passes, which need a fresh outlook.
-	outrun                        *job
+	// catchingUp is a job that has just taken a step and is still far behind its early passes, which need a fresh outlook.
+	catchingUp                    *job
 	advancedAt                    time.Duration
 	asking, unreachable, runnable bool
 }
@@ -98,14 +102,13 @@ func untilBatch(wall time.Time, phase time.Duration) time.Duration {
 }
 
 func (l *tenantQueue) enqueue(j *job, due int64) {
-	j.due, j.queued = due, true
+	j.due = due
 	heap.Push(&l.due, j)
 }
 
 // remove takes a job out of the queue. It reports false for one that is under way.
 func (l *tenantQueue) remove(j *job) bool {
-	if j.queued {
-		j.queued = false
+	if j.index >= 0 {
 		heap.Remove(&l.due, j.index)
 		return true
 	}
@@ -128,27 +131,4 @@ func (l *tenantQueue) endBackoffs(now time.Duration) {
 			l.enqueue(j, j.due)
 		}
 	}
-}
-
-type jobQueue []*job
-
-func (q jobQueue) Len() int           { return len(q) }
-func (q jobQueue) Less(i, j int) bool { return q[i].due < q[j].due }
-
-func (q jobQueue) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
-}
-
-func (q *jobQueue) Push(x any) {
-	j := x.(*job)
-	j.index = len(*q)
-	*q = append(*q, j)
-}
-
-func (q *jobQueue) Pop() any {
-	last := len(*q) - 1
-	j := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return j
 }

@@ -43,12 +43,13 @@ import (
 type Config struct {
 	Catalog Catalog
 	// Replicas lists this node's replicas. See ReplicasOf.
-	Replicas func() []Replica
-	Marks    Watermarks
-	Engine   Engine
-	Writer   Writer
-	Network  rpc.Caller
-	Notifier *notify.Client
+	Replicas   func() []Replica
+	Marks      Watermarks
+	Engine     Engine
+	Processors Processors
+	Writer     Writer
+	Network    rpc.Caller
+	Notifier   *notify.Client
 	// ExternalURL is what templates know as $externalURL.
 	ExternalURL url.URL
 	// StateBytes bounds the alerts and recorded series of all tenants in this node's replicas. 0 is no limit.
@@ -81,6 +82,11 @@ type Engine interface {
 	EvaluateBatch(ctx context.Context, tenant string, requests []query.Request, o query.Options) []*query.Answer
 	Evaluate(ctx context.Context, tenant string, p *query.Prepared, at time.Time, o query.Options) (*query.Answer, error)
 	EvaluateRange(ctx context.Context, tenant string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error)
+}
+
+// Processors are the node's. See scheduler.Scheduler.RunWhole.
+type Processors interface {
+	RunWhole(ctx context.Context, tenant string, work func()) error
 }
 
 // Writer stores the output of rules. It leaves out, and returns, each new series that would take

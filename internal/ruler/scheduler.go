@@ -33,7 +33,6 @@ const (
 type Scheduler struct {
 	cfg     Config
 	metrics *metrics
-	parser  groupParser
 	tasks   sync.WaitGroup
 	// events run on the loop, which alone uses the fields after it.
 	events   chan func()
@@ -55,7 +54,7 @@ type Scheduler struct {
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
 func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
-		cfg: cfg, metrics: newMetrics(cfg.Metrics), parser: newGroupParser(), events: make(chan func(), maxRunning),
+		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, time: clusterTime{clock: cfg.Clock},
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
@@ -243,10 +242,10 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		}
 		l.endBackoffs(now)
 		s.markRunnable(l)
-		outrun := l.outrun
-		l.outrun = nil
-		j := cmp.Or(outrun, l.earliest())
-		if j == nil || l.asking || (j.due < l.outlook.Tenant && outrun == nil) {
+		catchingUp := l.catchingUp
+		l.catchingUp = nil
+		j := cmp.Or(catchingUp, l.earliest())
+		if j == nil || l.asking || (j.due < l.outlook.Tenant && catchingUp == nil) {
 			continue
 		}
 		t, ok := s.cfg.Catalog.Tenant(id)
@@ -256,7 +255,7 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		// A tenant that is held, or catching up from a long hold, is asked about each time that the clock moves, for its early passes.
 		clock := j.owner.Clock()
 		held := clock != l.askedAt && clock-t.Settings.Lateness().Milliseconds() > j.due
-		if !held && (outrun != nil || j.owner.Mark(t) <= j.due) {
+		if !held && (catchingUp != nil || j.owner.Mark(t) <= j.due) {
 			continue
 		}
 		l.askedAt = clock
@@ -327,7 +326,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	s.running++
 	st := &step{
 		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, source: j.source, tenantID: l.tenant,
-		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.parser),
+		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
 		st.streak = previous.streak
@@ -362,8 +361,8 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})
 		j.backoff = 0
 		l.enqueue(j, due)
-		if due < l.outlook.Tenant && j.work.early.outruns(due) {
-			l.outrun = j
+		if due < l.outlook.Tenant && j.work.early.farBehind(due) {
+			l.catchingUp = j
 		}
 		if st.streak.batch != nil {
 			s.start(ctx, j, st)

@@ -86,7 +86,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		return 0, s.remove(ctx)
 	}
 	if s.work.revision != s.source.Revision {
-		g, err := s.parser.parse(s.source)
+		g, err := parse(s.cfg.Processors, s.source)
 		if err != nil {
 			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
 		}
@@ -106,7 +106,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
-	case state.Revision == s.source.Revision && s.work.early.overtakes(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
+	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)

@@ -1,7 +1,8 @@
 package ruler
 
 import (
-	"runtime"
+	"cmp"
+	"context"
 	"slices"
 	"sync"
 
@@ -11,7 +12,7 @@ import (
 )
 
 // A tenantGroups is all of a tenant's groups, wherever they are evaluated, at one version
-// of the catalog. Nothing is parsed until the graph is asked for.
+// of the catalog. Nothing is decoded until the graph is asked for.
 type tenantGroups struct {
 	rulesVersion uint64
 	sources      []*catalog.RuleGroup
@@ -35,19 +36,19 @@ type groupEntry struct {
 }
 
 // groupsAt returns the tenant's groups as the catalog has them now.
-func (l *tenantQueue) groupsAt(c Catalog, r groupParser) *tenantGroups {
+func (l *tenantQueue) groupsAt(c Catalog, p Processors) *tenantGroups {
 	version := c.RulesVersion()
 	if l.groups != nil && l.groups.rulesVersion == version {
 		return l.groups
 	}
 	if sources := c.RuleGroups(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
-		l.groups = newTenantGroups(sources, l.groups, r)
+		l.groups = newTenantGroups(sources, l.groups, p)
 	}
 	l.groups.rulesVersion = version
 	return l.groups
 }
 
-func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, r groupParser) *tenantGroups {
+func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Processors) *tenantGroups {
 	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources))}
 	for _, source := range sources {
 		var e *groupEntry
@@ -62,7 +63,7 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, r gro
 	b.graph = sync.OnceValue(func() *rules.Graph {
 		flows := make(map[uint64]rules.Flow, len(b.entries))
 		for id, e := range b.entries {
-			e.flowKnown.Do(func() { e.flow = r.flowOf(e.source) })
+			e.flowKnown.Do(func() { e.flow = flowOf(p, e.source) })
 			flows[id] = e.flow
 		}
 		return rules.NewGraph(flows)
@@ -70,30 +71,26 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, r gro
 	return b
 }
 
-// shareParsed spares the graph the parsing of a group that its own job has parsed.
+// shareParsed spares the graph its work on a group that its own job has parsed.
 func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
 	if e := b.entries[source.Created]; e != nil && e.source.Revision == source.Revision {
 		e.flowKnown.Do(func() { e.flow = g.Flow() })
 	}
 }
 
-// A groupParser parses groups, on half the processors at most. A node that comes to lead thousands
-// of groups at once would otherwise leave none for its logs.
-type groupParser chan struct{}
-
-func newGroupParser() groupParser { return make(groupParser, max(1, runtime.GOMAXPROCS(0)/2)) }
-
-func (r groupParser) parse(source *catalog.RuleGroup) (*rules.Group, error) {
-	r <- struct{}{}
-	defer func() { <-r }()
-	// Without this the turn would pass from one parse to the next, ahead of all other work.
-	defer runtime.Gosched()
-	return rules.Parse(source.YAML)
+// parse parses a group in its tenant's turn. A node that comes to lead thousands of groups at once would otherwise
+// leave no processor for its logs and dashboards. Nothing cancels the wait, since other groups may need the result.
+func parse(p Processors, source *catalog.RuleGroup) (g *rules.Group, err error) {
+	failure := p.RunWhole(context.Background(), source.Tenant, func() { g, err = rules.Parse(source.YAML) })
+	return g, cmp.Or(failure, err)
 }
 
 // flowOf is empty for a group that can't be parsed. That group itself waits, and says why.
-func (r groupParser) flowOf(source *catalog.RuleGroup) rules.Flow {
-	g, err := r.parse(source)
+func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
+	if flow, err := rules.DecodeFlow(source.Flow); err == nil {
+		return flow
+	}
+	g, err := parse(p, source)
 	if err != nil {
 		return rules.Flow{}
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -106,7 +107,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
-		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
+		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w}),
 		Replicas: func() []Replica {
 			w.mu.Lock()
@@ -233,6 +234,10 @@ func (w *world) put(name, text string, owner model.Partition) {
 	g := &catalog.RuleGroup{
 		Tenant: w.tenant.ID, Namespace: "ns", Name: name, YAML: []byte(text), Owner: owner,
 		Created: w.version, Revision: w.version, CreatedAt: now, UpdatedAt: now,
+	}
+	// Groups from before cluster version 2 have no flow.
+	if parsed, err := rules.Parse(g.YAML); err == nil && w.version%3 != 0 {
+		g.Flow = parsed.Flow().Encode()
 	}
 	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
 		g.Owner = w.groups[i].Owner

@@ -1,8 +1,10 @@
 package scheduler
 
+import "github.com/harborlight/tidemark/internal/scheduler/indexheap"
+
 type (
-	flowHeap   = indexedHeap[*flow]
-	waiterHeap = indexedHeap[*waiter]
+	flowHeap   = indexheap.Heap[*flow]
+	waiterHeap = indexheap.Heap[*waiter]
 )
 
 func (f *flow) Before(other *flow) bool { return f.priority < other.priority }
@@ -13,33 +15,3 @@ func (w *waiter) Before(other *waiter) bool {
 }
 
 func (w *waiter) MoveTo(position int) { w.position = position }
-
-// An indexedHeap implements heap.Interface for items that know their position in it, which is -1 once they have left.
-type indexedHeap[T interface {
-	Before(T) bool
-	MoveTo(position int)
-}] []T
-
-func (h indexedHeap[T]) Len() int           { return len(h) }
-func (h indexedHeap[T]) Less(i, j int) bool { return h[i].Before(h[j]) }
-
-func (h indexedHeap[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].MoveTo(i)
-	h[j].MoveTo(j)
-}
-
-func (h *indexedHeap[T]) Push(x any) {
-	item := x.(T)
-	item.MoveTo(len(*h))
-	*h = append(*h, item)
-}
-
-func (h *indexedHeap[T]) Pop() any {
-	last := len(*h) - 1
-	item := (*h)[last]
-	clear((*h)[last:])
-	*h = (*h)[:last]
-	item.MoveTo(-1)
-	return item
-}

@@ -330,7 +330,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	})
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
-		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Writer: writer,
+		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Processors: n.scheduler, Writer: writer,
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(n.cfg.MemoryBytes / 8),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
@@ -338,7 +338,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: steadyClock{n.env.clock, n.sender},
 	})
 	n.tasks = append(n.tasks, scheduler.Run, announcer.Run)
-	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.cfg.MemoryBytes)...)
+	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)...)
 }
 
 // A steadyClock uses the heartbeat sender's time if the node has one, because that does not jump when the wall

@@ -20,12 +20,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 // A fake is one tenant's catalog. The first rule of each group fires and the
@@ -80,7 +82,8 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 // handlerOf serves the tenant that X-Scope-OrgID names.
 func handlerOf(f *fake) http.Handler {
 	mux := http.NewServeMux()
-	for _, route := range Routes(f, f, func(context.Context, string) int64 { return 75_250 }, 1<<30) {
+	s := scheduler.New(clock.System(), scheduler.Idle(4), func() int64 { return 1 << 30 })
+	for _, route := range Routes(f, f, func(context.Context, string) int64 { return 75_250 }, s, 1<<30) {
 		mux.HandleFunc(route.Pattern, func(w http.ResponseWriter, r *http.Request) { route.Serve(w, r, r.Header.Get("X-Scope-OrgID")) })
 	}
 	return mux

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 const (
@@ -52,8 +53,8 @@ type api struct {
 }
 
 // Routes returns the endpoints for rules and alerts. watermark gives a tenant's, or 0. memory is the node's, in bytes.
-func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64, memory int64) []rest.Route {
-	a := api{c, r, watermark, newAdmission(memory)}
+func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant string) int64, s *scheduler.Scheduler, memory int64) []rest.Route {
+	a := api{c, r, watermark, newAdmission(s, memory)}
 	limit := a.admission.limit
 	const root = "/prometheus/config/v1/rules"
 	return []rest.Route{
@@ -112,7 +113,7 @@ func (a api) list(w http.ResponseWriter, r *http.Request, tenant string) {
 		var text []byte
 		var err error
 		first := i == 0 || groups[i-1].Namespace != g.Namespace
-		a.admission.withParser(r.Context(), func() { text, err = listEntry(g, first) })
+		a.admission.withParser(r, tenant, func() { text, err = listEntry(g, first) })
 		if err != nil {
 			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
 		}
@@ -168,7 +169,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text}
-	a.admission.withParser(r.Context(), func() { err = a.check(&group) })
+	a.admission.withParser(r, tenant, func() { err = a.check(&group) })
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)
 		return
@@ -189,6 +190,10 @@ func (a api) check(group *catalog.RuleGroup) error {
 	group.Name = g.Name
 	group.Rules = max(len(g.Rules), 1) // An empty group is scheduled too, so max_rules must bound those.
 	group.Bytes = g.Bytes
+	// YAML's aliases can make the flow far longer than the text, and every node would have to keep it.
+	if flow := g.Flow().Encode(); len(flow) <= len(group.YAML) {
+		group.Flow = flow
+	}
 	group.UpdatedAt = a.reporter.Now()
 	return g.CheckPinned(group.UpdatedAt)
 }

@@ -2,7 +2,6 @@ package rulesapi
 
 import (
 	"cmp"
-	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -121,13 +120,13 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 	var f filter
 	var err error
 	// The filter's regular expressions can cost as much as a group's.
-	a.admission.withParser(r.Context(), func() { f, err = parseFilter(r.URL.Query()) })
+	a.admission.withParser(r, tenant, func() { f, err = parseFilter(r.URL.Query()) })
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
 	all, current := a.groups(r, tenant)
-	sources, next, err := a.page(r.Context(), all, f)
+	sources, next, err := a.page(r, tenant, all, f)
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
@@ -141,7 +140,7 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		fmt.Fprint(w, `"groups":[`)
 		for _, status := range statuses {
 			var described groupJSON
-			a.admission.withParser(r.Context(), func() {
+			a.admission.withParser(r, tenant, func() {
 				g, _, _ := f.parse(status.Source) // It has passed the filter once.
 				described = describe(g, status, f.excludeAlerts)
 			})
@@ -152,11 +151,11 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 }
 
 // page returns the groups that pass the filter up to its limit, and the first one beyond that, if any.
-func (a api) page(ctx context.Context, all []*catalog.RuleGroup, f filter) (page []*catalog.RuleGroup, next *catalog.RuleGroup, err error) {
+func (a api) page(r *http.Request, tenant string, all []*catalog.RuleGroup, f filter) (page []*catalog.RuleGroup, next *catalog.RuleGroup, err error) {
 	for _, source := range all {
 		wanted := !f.skipsGroup(source)
 		if wanted && !f.keepsAllRules() {
-			a.admission.withParser(ctx, func() { _, wanted, err = f.parse(source) })
+			a.admission.withParser(r, tenant, func() { _, wanted, err = f.parse(source) })
 		}
 		if err != nil {
 			return nil, nil, err

@@ -122,6 +122,8 @@ type RuleGroup struct {
 	Rules     int    `json:"rules"`
 	// Bytes is the memory that the group takes once it is parsed, as the node that took it estimated.
 	Bytes int `json:"bytes"`
+	// Flow sums up what the group reads and writes, as package rules encodes it. Without it, the YAML has to be parsed for that.
+	Flow []byte `json:"flow,omitempty"`
 	// Owner is the partition whose leader evaluates the group and whose log keeps its state.
 	Owner model.Partition `json:"owner"`
 	// Created and Revision are the catalog's versions at the group's first and last change.

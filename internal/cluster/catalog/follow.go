@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -156,10 +157,13 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 	return t, nil
 }
 
-// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes and UpdatedAt.
+// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
+	}
+	if c.Versions().Current < release.RuleFlows {
+		g.Flow = nil
 	}
 	return c.Apply(ctx, Change{PutGroup: &g})
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/model/regex"
-	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const (
@@ -120,41 +119,6 @@ func pinned(expr parser.Expr) (latest int64) {
 		return nil
 	})
 	return latest
-}
-
-// A Flow is what a group reads and writes: all that other groups need to know of it.
-type Flow struct {
-	Interval        time.Duration
-	records, alerts []string
-	// keys are those of the rules in records, and then in alerts.
-	keys  []rulestate.RuleKey
-	reads []selector
-}
-
-// Flow sums up the group.
-func (g *Group) Flow() Flow {
-	f := Flow{Interval: g.Interval}
-	named := map[string]bool{}
-	var alertKeys []rulestate.RuleKey
-	for _, r := range g.Rules {
-		if r.Recording {
-			f.records = append(f.records, r.Name)
-			f.keys = append(f.keys, r.Key)
-		} else {
-			f.alerts = append(f.alerts, r.Name)
-			alertKeys = append(alertKeys, r.Key)
-		}
-		for _, s := range r.reads {
-			if len(s.matchers) > 0 {
-				f.reads = append(f.reads, s)
-			} else if !named[s.name] {
-				f.reads = append(f.reads, s)
-				named[s.name] = true
-			}
-		}
-	}
-	f.keys = append(f.keys, alertKeys...)
-	return f
 }
 
 // A Dependency is a group whose output another may read.

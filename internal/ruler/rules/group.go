@@ -200,10 +200,7 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	if err := r.validate(written, places, compiled); err != nil {
 		return fail(0, err)
 	}
-	r.Expr, err = query.Prepare(written.Expr)
-	if err != nil {
-		return fail(places.Expr.Line, err)
-	}
+	r.Expr = query.PrepareParsed(written.Expr, expr)
 	r.analysis = analyse(r, expr)
 	patternBytes := patternCharge(expr)
 	resolveDurations(expr)

@@ -102,7 +102,7 @@ func (n *node) start() {
 	})
 	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
 	scheduler := ruler.NewScheduler(ruler.Config{
-		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
+		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Processors: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
 		Marks: l.marks,
 		Notifier: notify.NewClient(notify.Config{
 			TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l,

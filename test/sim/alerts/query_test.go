@@ -37,6 +37,11 @@ func (l *life) EvaluateBatch(ctx context.Context, id string, requests []query.Re
 	return answers
 }
 
+func (l *life) RunWhole(_ context.Context, _ string, work func()) error {
+	work()
+	return nil
+}
+
 func (l *life) AdmitRules(context.Context, string) (func(), error) { return func() {}, nil }
 
 // Evaluate has Prometheus's engine read one replica of each partition, which has all that was committed.
