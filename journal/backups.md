@@ -83,3 +83,12 @@ That replaced each leader's memory of what it had seen.
 **Newer settings and rules were overwritten.** Merging two catalogs has no right answer, since a rule that the recovered one lacks may be lost or deleted. So the earlier one is kept beside it if they differ, and the operator chooses.
 
 **Not mended:** a replica that was behind may have missed a tenant's deletion, and then serves those points to a later tenant itself. Sending every deletion again after a recovery would close that, but in a partition that was once reset it would delete the living tenant's points.
+
+## Damage on the way into a backup, and in the bucket
+
+A backup's checksums were taken of what the node sent, so a flipped bit on its disk went into a backup that looked good. A test showed that backup succeeding and its restore failing.
+The snapshot's manifest already has a checksum of each file, so the node now compares that as it sends, and hangs up if it differs. Checking first would give the client a better message, but would read everything twice.
+The price is that a partition whose only replica is damaged cannot be backed up at all.
+
+A block that the bucket has lost is put back from any replica's copy or cache. The monthly reading of the bucket would seldom find one in time, since replicas keep a block for three hours.
+But the leader lists the partition's objects after each seal, to find garbage, and so sees a missing one within the hour at no cost. The trap was a node with the wrong `--bucket`: it would have filled that with its recent blocks, and then taken it for the right one.

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"archive/tar"
-	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -20,49 +19,24 @@ const (
 	filePrefix = "files/"
 )
 
-// WriteArchive writes a snapshot and its files as a tar archive, and with them the blocks that are only in the bucket.
-func WriteArchive(w io.Writer, snapshot multiraft.Snapshot, dir vfs.FS, blocks ...RemoteBlock) error {
+// WriteArchive writes a snapshot's state and files as a tar archive.
+func WriteArchive(w io.Writer, state []byte, files []multiraft.ExportedFile) error {
 	archive := tar.NewWriter(w)
-	add := func(name string, r io.ReaderAt, size int64) error {
-		if err := archive.WriteHeader(&tar.Header{Name: name, Mode: 0o644, Size: size}); err != nil {
-			return err
-		}
-		_, err := io.Copy(archive, io.NewSectionReader(r, 0, size))
+	if err := archive.WriteHeader(&tar.Header{Name: stateName, Mode: 0o644, Size: int64(len(state))}); err != nil {
 		return err
 	}
-	if err := add(stateName, bytes.NewReader(snapshot.State), int64(len(snapshot.State))); err != nil {
+	if _, err := archive.Write(state); err != nil {
 		return err
 	}
-	for _, name := range snapshot.Files {
-		f, err := dir.Open(name)
-		if err != nil {
+	for _, f := range files {
+		if err := archive.WriteHeader(&tar.Header{Name: filePrefix + f.Name, Mode: 0o644, Size: f.Size}); err != nil {
 			return err
 		}
-		size, err := f.Size()
-		if err == nil {
-			err = add(filePrefix+name, f, size)
-		}
-		if err := errors.Join(err, f.Close()); err != nil {
-			return err
-		}
-	}
-	for _, b := range blocks {
-		err := archive.WriteHeader(&tar.Header{Name: filePrefix + b.Name, Mode: 0o644, Size: b.Size})
-		if err == nil {
-			err = b.Copy(archive)
-		}
-		if err != nil {
-			return err
+		if err := f.Copy(archive); err != nil {
+			return fmt.Errorf("%s: %w", f.Name, err)
 		}
 	}
 	return archive.Close()
-}
-
-// A RemoteBlock is a block that a snapshot needs and that is not among its files.
-type RemoteBlock struct {
-	Name string
-	Size int64
-	Copy func(io.Writer) error
 }
 
 // readChecked is readArchive, and reads to the end to compare the checksum, unless that is nil.

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,9 +29,11 @@ func TestAnArchiveCannotWriteOutsideItsFolder(t *testing.T) {
 
 func FuzzArchive(f *testing.F) {
 	var b bytes.Buffer
-	dir := vfstest.NewMemory()
-	require.NoError(f, vfs.WriteFile(dir, "block", []byte("points")))
-	require.NoError(f, WriteArchive(&b, multiraft.Snapshot{State: []byte("state"), Files: []string{"block"}}, dir))
+	block := multiraft.ExportedFile{Name: "block", Size: 6, Copy: func(w io.Writer) error {
+		_, err := io.WriteString(w, "points")
+		return err
+	}}
+	require.NoError(f, WriteArchive(&b, []byte("state"), []multiraft.ExportedFile{block}))
 	f.Add(b.Bytes())
 	f.Fuzz(func(_ *testing.T, b []byte) { _, _ = readArchive(bytes.NewReader(b), vfstest.NewMemory(), anyFile) })
 }

@@ -9,6 +9,7 @@
 //
 // Invariants:
 //   - A backup holds everything that was acknowledged before it began.
+//   - No archive has a file that failed its checksum on the node that sent it.
 //   - The manifest is written last, so a backup without one is not a backup.
 //   - No archive is read before its checksum has been compared with the manifest's.
 //   - A restore can be run again, because points are stored once.
@@ -181,8 +182,10 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
 					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]
 				}
-				m.Archives[p], err = copyOne(copying, node, model.Partition(p))
-				return err
+				if m.Archives[p], err = copyOne(copying, node, model.Partition(p)); err != nil {
+					return fmt.Errorf("partition %d from %s, whose log may say more: %w", p, node.URL, err)
+				}
+				return nil
 			})
 		})
 	}

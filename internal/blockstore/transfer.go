@@ -81,7 +81,7 @@ func (b *Block) peer(id rpc.NodeID) source {
 	}
 }
 
-func (s *Store) serveRead(_ context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {
+func (s *Store) serveRead(ctx context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {
 	r := codec.NewReader(request)
 	partition := model.Partition(r.Uvarint())
 	name := r.Text()
@@ -91,9 +91,14 @@ func (s *Store) serveRead(_ context.Context, _ rpc.NodeID, request []byte) ([]by
 		return nil, errors.New("malformed request for a block")
 	}
 	b := s.find(partition, name)
-	if b == nil || !b.IsLocal() {
+	if b == nil {
 		return nil, errors.New("it has no copy")
 	}
+	return b.readHere(ctx, offset, length)
+}
+
+// readHere is the source that reads the local copy, or the cache.
+func (b *Block) readHere(_ context.Context, offset, length int64) ([]byte, error) {
 	data := make([]byte, length)
 	if n, err := b.ReadAt(data, offset); n < len(data) {
 		return nil, err
@@ -138,8 +143,27 @@ func (b *Block) Download(ctx context.Context) error {
 	if b.IsLocal() {
 		return nil
 	}
+	sources := b.peers()
+	if b.store.HasBucket() {
+		sources = append(sources, b.readBucket)
+	}
+	return b.download(ctx, sources)
+}
+
+// Mend uploads the block again, if this replica or another has a good copy, whole or in its cache.
+func (b *Block) Mend(ctx context.Context) error {
+	// Only a copy whose hash has been checked may replace the object, of which most pages may still be good.
+	checked := &Block{Ref: b.Ref, store: b.store, partition: b.partition}
+	defer checked.DropLocal()
+	if err := checked.download(ctx, append([]source{b.readHere}, b.peers()...)); err != nil {
+		return err
+	}
+	return checked.Upload(ctx)
+}
+
+func (b *Block) download(ctx context.Context, sources []source) error {
 	var failures []error
-	for _, from := range b.sources() {
+	for _, from := range sources {
 		w, err := b.partition.Create(b.Name)
 		if err != nil {
 			return err
@@ -169,7 +193,7 @@ func (w syncingWriter) Write(p []byte) (int, error) {
 	return n, err
 }
 
-func (b *Block) sources() []source {
+func (b *Block) peers() []source {
 	var sources []source
 	if cfg := &b.store.cfg; cfg.Network != nil {
 		for _, id := range cfg.Replicas(b.partition.id) {
@@ -179,9 +203,6 @@ func (b *Block) sources() []source {
 		}
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
-	if b.store.HasBucket() {
-		sources = append(sources, b.readBucket)
-	}
 	return sources
 }
 

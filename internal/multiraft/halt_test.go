@@ -29,7 +29,7 @@ func TestReplicasHaltAtAnEntryThatTheyCannotApplyAndKeepTheirLog(t *testing.T) {
 			require.Equal(t, status.Applied+1, status.HaltedAt)
 			require.Zero(t, c.nodes[id].Positions([]multiraft.Group{0})[0].Applied)
 			require.ErrorIs(t, c.nodes[id].WaitApplied(t.Context(), 0, quorum.ReadIndex{Index: 1}), multiraft.ErrNoReplica)
-			require.Error(t, c.nodes[id].Export(t.Context(), 0, func(multiraft.Snapshot, vfs.FS) error { return nil }))
+			require.Error(t, c.nodes[id].Export(t.Context(), 0, func([]byte, []multiraft.ExportedFile) error { return nil }))
 		}
 		c.write(1, "other groups go on")
 
@@ -58,7 +58,7 @@ func TestAHaltedReplicaServesAgainFromTheSnapshotOfOneThatIsNot(t *testing.T) {
 func TestASnapshotOfAnotherReleaseIsNotTakenForADamagedOne(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.bootstrapped(1, 1).write(0, novelFile)
-		require.NoError(t, c.nodes[1].Export(t.Context(), 0, func(multiraft.Snapshot, vfs.FS) error { return nil }))
+		require.NoError(t, c.nodes[1].Export(t.Context(), 0, func([]byte, []multiraft.ExportedFile) error { return nil }))
 		memory := c.crash(1)
 		n := c.start(1, memory)
 		time.Sleep(10 * time.Second)

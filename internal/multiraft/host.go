@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/multiraft/core"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -190,21 +192,39 @@ func await[T any](ctx context.Context, h *Host, start func(done func(T, error)))
 	}
 }
 
-// Export takes a snapshot of all that is applied here, and keeps its files in
-// dir until read returns. After a Barrier, that is all that was acknowledged before.
-func (h *Host) Export(ctx context.Context, g Group, read func(cp Snapshot, dir vfs.FS) error) error {
+// An ExportedFile is one of the files that go with a snapshot's state.
+type ExportedFile struct {
+	Name string
+	Size int64
+	// Copy writes the file, and fails at the end if its checksum was wrong.
+	Copy func(io.Writer) error
+}
+
+// Export takes a snapshot of all that is applied here, and keeps its files until read returns. After a Barrier, that
+// is all that was acknowledged before. If a file turns out to be damaged, the replica is repaired.
+func (h *Host) Export(ctx context.Context, g Group, read func(state []byte, files []ExportedFile) error) error {
 	type export struct {
-		Snapshot
+		snapshot.Manifest
 		dir vfs.FS
 	}
 	defer h.inbox.post(func() { h.node.Release(g) })
 	e, err := await(ctx, h, func(done func(export, error)) {
-		h.node.Export(g, func(cp Snapshot, dir vfs.FS, err error) { done(export{cp, dir}, err) })
+		h.node.Export(g, func(m snapshot.Manifest, dir vfs.FS, err error) { done(export{m, dir}, err) })
 	})
 	if err != nil {
 		return err
 	}
-	return read(e.Snapshot, e.dir)
+	var files []ExportedFile
+	for _, f := range e.Files {
+		files = append(files, ExportedFile{Name: f.Name, Size: f.Size, Copy: func(w io.Writer) error {
+			err := f.Copy(w, e.dir)
+			if errors.Is(err, snapshot.ErrDamaged) {
+				h.Repair(g)
+			}
+			return err
+		}})
+	}
+	return read(e.State, files)
 }
 
 // Resign transfers every leadership that another voter can take, before a shutdown. It gives up after a

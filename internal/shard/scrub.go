@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
 
@@ -95,12 +96,36 @@ func (sh *Shard) ScrubBucket(ctx context.Context, from, to int64) error {
 		if err != nil {
 			return err
 		}
-		// A replica that is behind may name a block that has rightly been deleted.
-		if logged, _ := sh.lists(); lost && logged.Version == served.Version {
-			sh.store.metrics.damage.Inc()
+		if !lost || sh.isBehind(served) {
+			continue
+		}
+		objects, err := sh.blocks.Objects(ctx)
+		if err != nil {
+			return err
+		}
+		sh.store.metrics.damage.Inc()
+		if !sh.mend(ctx, served, b, objects) {
 			sh.store.cfg.Logger.Error("a block in the bucket is missing or damaged; put it back from an earlier version of the object, or from a backup",
 				"partition", sh.partition, "block", b.Name, "from", time.UnixMilli(b.MinT).UTC(), "to", time.UnixMilli(b.MaxT).UTC())
 		}
 	}
 	return nil
+}
+
+// isBehind reports whether the log has a later list, so that one of the served blocks may rightly have been deleted.
+func (sh *Shard) isBehind(served *history) bool {
+	logged, _ := sh.lists()
+	return logged.Version != served.Version
+}
+
+// mend puts back a block that the bucket has lost, and reports whether it could. A bucket whose objects include none of
+// the served blocks may be the wrong one. That is left as it is, or checkBucket would take it for the right one.
+func (sh *Shard) mend(ctx context.Context, served *history, b *sealedBlock, objects []string) bool {
+	listed := func(m *block.Meta) bool { return slices.Contains(objects, m.Name) }
+	if sh.isBehind(served) || !slices.ContainsFunc(served.Blocks, listed) || b.bytes.Mend(ctx) != nil {
+		return false
+	}
+	sh.store.cfg.Logger.Warn("the bucket had lost a block, which has been put back from a replica's copy; "+
+		"check that the bucket has no rule that expires objects", "partition", sh.partition, "block", b.Name)
+	return true
 }

@@ -8,8 +8,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -40,4 +45,52 @@ func TestEachBlockInTheBucketIsVerifiedOnceInACycle(t *testing.T) {
 	require.NoError(t, objects.Delete(t.Context(), folder+missing.Name))
 	require.NoError(t, objects.Put(t.Context(), folder+spoilt.Name, bytes.NewReader(make([]byte, spoilt.Size)), spoilt.Size))
 	require.EqualValues(t, 2, damageInACycle())
+	require.Zero(t, damageInACycle(), "both were put back from this replica's copies")
+
+	missing = sh.served.Blocks[2]
+	sh.served.blocks[2].bytes.DropLocal()
+	require.NoError(t, objects.Delete(t.Context(), folder+missing.Name))
+	for range 2 {
+		require.EqualValues(t, 1, damageInACycle(), "nobody has a copy")
+	}
+}
+
+func TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica(t *testing.T) {
+	objects := bucket.InFolder(vfstest.NewMemory())
+	networks := rpctest.New(t, 2)
+	open := func(i int, state []byte) (*Store, *Shard) {
+		disk := vfstest.NewMemory()
+		blocks, err := blockstore.New(blockstore.Config{
+			FS: vfs.Sub(disk, "cache"), Bucket: objects, Network: networks[i],
+			Replicas: func(model.Partition) []rpc.NodeID { return []rpc.NodeID{networks[0].Self(), networks[1].Self()} },
+		})
+		require.NoError(t, err)
+		t.Cleanup(blocks.Close)
+		store := New(Config{Blocks: blocks})
+		return store, openShard(t, store, 0, disk, state)
+	}
+	_, leader := open(0, nil)
+	for i := range int64(2) {
+		sealPoint(t, leader, start+i)
+	}
+	const folder = "0000000000000000/0000/"
+	state, err := bucket.ReadRecord(t.Context(), objects, folder+leader.served.ObjectName())
+	require.NoError(t, err)
+	follower, _ := open(1, state)
+	_, err = query(t, follower, everything("red"))
+	require.NoError(t, err, "this caches both blocks")
+
+	lost := leader.served.blocks[0]
+	lost.bytes.DropLocal()
+	require.NoError(t, objects.Delete(t.Context(), folder+lost.Name))
+	_, err = leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.True(t, lost.bytes.IsUploaded(t.Context()))
+
+	for _, b := range leader.served.Blocks {
+		require.NoError(t, objects.Delete(t.Context(), folder+b.Name))
+	}
+	_, err = leader.Garbage(t.Context())
+	require.Error(t, err)
+	require.False(t, lost.bytes.IsUploaded(t.Context()), "a bucket without any of the blocks may be the wrong one")
 }

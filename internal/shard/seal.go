@@ -228,7 +228,10 @@ func (c *compaction) publish(built *history) error {
 }
 
 // Garbage lists the partition's objects in the bucket that neither the served list nor any later one names.
+// It first puts back any of the list's blocks that are missing, since a replica is most likely to have them while they are new.
 func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
+	ctx, end := sh.beginCompaction(ctx)
+	defer end()
 	_, served := sh.lists()
 	if !served.InBucket {
 		return nil, nil
@@ -236,6 +239,11 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	objects, err := sh.blocks.Objects(ctx)
 	if err != nil {
 		return nil, err
+	}
+	for _, b := range served.blocks {
+		if !slices.Contains(objects, b.Name) && sh.mend(ctx, served, b, objects) {
+			objects = append(objects, b.Name)
+		}
 	}
 	return served.Garbage(objects)
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -417,4 +418,30 @@ func TestARecoveryFromAReplicaThatWasBehindOverwritesNothingNewerInTheBucket(t *
 	shell{node: behind}.run(t, restore+" --cluster-id "+filepath.Base(kept[0]), 0)
 	require.Contains(t, call("GET", behind.URL+"/admin/tenants/a", "").body, "4321")
 	require.Contains(t, a.call("GET", dashboardPath, "").body, "newer")
+}
+
+func TestABackupTakesNothingFromADamagedFile(t *testing.T) {
+	t.Parallel()
+	blocks := func(int) []string { return []string{"--block-duration", "2s"} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: blocks})
+	f := &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	awaitSealed(t, c.Nodes...)
+	// The backup asks the partition's first replica first.
+	first := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas[0]
+	n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return n.ID() == first })]
+	require.Equal(t, http.StatusOK, call("GET", n.URL+"/admin/backup/partitions/0", "").status, "this moves the block into a snapshot")
+	files, _ := filepath.Glob(n.Data + "/node/log/groups/0/*/*.block")
+	require.NotEmpty(t, files)
+	data, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	data[10] ^= 1
+	require.NoError(t, os.WriteFile(files[0], data, 0o644))
+
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 0)
+	f.check(t, fresh)
+	awaitLog(t, n, "a replica is damaged")
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const (
@@ -74,34 +73,33 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 	if _, err := s.host.Barrier(ctx, g); err != nil {
 		return err
 	}
-	return s.host.Export(r.Context(), g, func(cp multiraft.Snapshot, dir vfs.FS) error {
-		remote, err := s.remoteBlocks(r.Context(), model.Partition(g), cp)
+	return s.host.Export(r.Context(), g, func(state []byte, files []multiraft.ExportedFile) error {
+		files, err := s.addRemoteBlocks(r.Context(), model.Partition(g), state, files)
 		if err != nil {
 			return err
 		}
-		remote = slices.DeleteFunc(remote, func(b backup.RemoteBlock) bool { return slices.Contains(omit, b.Name) })
-		cp.Files = slices.DeleteFunc(slices.Clone(cp.Files), func(name string) bool { return slices.Contains(omit, name) })
+		files = slices.DeleteFunc(files, func(f multiraft.ExportedFile) bool { return slices.Contains(omit, f.Name) })
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
 		w.Header().Set("Content-Type", "application/x-tar")
-		if backup.WriteArchive(w, cp, dir, remote...) != nil {
+		if backup.WriteArchive(w, state, files) != nil {
 			panic(http.ErrAbortHandler) // It is too late for a status, and the client must not take this for the end.
 		}
 		return nil
 	})
 }
 
-func (s server) remoteBlocks(ctx context.Context, p model.Partition, snapshot multiraft.Snapshot) ([]backup.RemoteBlock, error) {
-	list, err := partition.SnapshotBlocks(snapshot.State)
+// addRemoteBlocks adds to a snapshot's files the blocks that are only in the bucket.
+func (s server) addRemoteBlocks(ctx context.Context, p model.Partition, state []byte, files []multiraft.ExportedFile) ([]multiraft.ExportedFile, error) {
+	list, err := partition.SnapshotBlocks(state)
 	if err != nil {
 		return nil, err
 	}
-	var remote []backup.RemoteBlock
 	for _, m := range list.Blocks {
-		if !slices.Contains(snapshot.Files, m.Name) {
-			remote = append(remote, backup.RemoteBlock{Name: m.Name, Size: m.Size, Copy: func(w io.Writer) error {
+		if !slices.ContainsFunc(files, func(f multiraft.ExportedFile) bool { return f.Name == m.Name }) {
+			files = append(files, multiraft.ExportedFile{Name: m.Name, Size: m.Size, Copy: func(w io.Writer) error {
 				return s.blocks.CopyFromBucket(ctx, p, m.Ref, w)
 			}})
 		}
 	}
-	return remote, nil
+	return files, nil
 }

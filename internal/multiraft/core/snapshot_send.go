@@ -185,11 +185,11 @@ func (n *Node) tickSenders() {
 
 // Export takes a snapshot and calls done with it. Whatever the outcome, no
 // file is deleted until Release is called.
-func (n *Node) Export(g Group, done func(cp Snapshot, dir vfs.FS, err error)) {
+func (n *Node) Export(g Group, done func(m snapshot.Manifest, dir vfs.FS, err error)) {
 	r := n.replica(g)
 	r.machine.pins++
 	r.afterSnapshot(func(manifest snapshot.Manifest, err error) {
-		done(Snapshot{State: manifest.State, Files: manifest.Names()}, r.folder.Dir(manifest.Generation), err)
+		done(manifest, r.folder.Dir(manifest.Generation), err)
 	})
 }
 

@@ -94,6 +94,16 @@ func describe(dir vfs.FS, name string) (File, error) {
 	return File{Name: name, Size: size, Sum: sum.Sum128()}, err
 }
 
+// Copy writes one of a snapshot's files to dst. It then fails with ErrDamaged if that was not what the manifest describes.
+func (f File) Copy(dst io.Writer, dir vfs.FS) error {
+	sum := xxh3.New()
+	size, err := copyFile(io.MultiWriter(sum, dst), dir, f.Name)
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && (size != f.Size || sum.Sum128() != f.Sum)) {
+		return fmt.Errorf("%w: %s is missing or has a bad checksum", ErrDamaged, f.Name)
+	}
+	return err
+}
+
 func copyFile(dst io.Writer, dir vfs.FS, name string) (int64, error) {
 	src, err := dir.Open(name)
 	if err != nil {
@@ -131,10 +141,8 @@ func (f Folder) Sweep(m Manifest) error {
 // Verify reads all of m's files, and fails with ErrDamaged if one has changed.
 func (f Folder) Verify(m Manifest) error {
 	for _, want := range m.Files {
-		if got, err := describe(f.Dir(m.Generation), want.Name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := want.Copy(io.Discard, f.Dir(m.Generation)); err != nil {
 			return err
-		} else if got != want {
-			return fmt.Errorf("%w: %s has a bad checksum", ErrDamaged, want.Name)
 		}
 	}
 	return nil
