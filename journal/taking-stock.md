@@ -145,7 +145,7 @@ Another reader took import and export, remote read, the commands, and the fan-ou
 - **`delete --start "$UNSET" --yes` deleted from the beginning of time.** **Fixed:** an empty bound is refused.
 - **The preview of a deletion dropped the `incomplete:` warning**, and could say that no series matches. **Fixed:** it asks for a whole answer.
 - **A copy that carried on could leave a gap.** A part was noted as done although its span had not ended, so the points that came later in it were never copied. **Fixed:** such a part is not noted.
-- **A `--progress-file` does not say whose it is.** A different copy that is given the same file passes over the first one's parts. Mending that changes the file, so it is a [known limit](../docs/known-limits.md#running-it-as-a-service).
+- **A `--progress-file` does not say whose it is.** A different copy that is given the same file passes over the first one's parts. **Fixed** later: each line begins with a hash of what is copied and where to. A header would have needed a refusal, and a rule for files without one.
 
 A reading of the shard, its file formats, the bucket and the cache of blocks found one more:
 

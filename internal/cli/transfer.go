@@ -36,7 +36,7 @@ func (r *transferRun) addFlags(cmd *cobra.Command) {
 	f.StringVar(&r.match, "match", "", "a selector of the series to copy (default all)")
 	f.StringVar(&r.start, "start", "", "the first time to copy, in RFC 3339 or Unix seconds (default as far back as the tenant's retention)")
 	f.StringVar(&r.end, "end", "", "the last time to copy (default the latest)")
-	f.StringVar(&r.progressFile, "progress-file", "", "where to note what is done, until all is; never share one between copies (default in your cache folder)")
+	f.StringVar(&r.progressFile, "progress-file", "", "where to note what is done, until all is (default in your cache folder)")
 }
 
 func importCommand(c *invocation) *cobra.Command {
@@ -92,7 +92,7 @@ func (r *transferRun) importFrom(source string) error {
 			transfer.Span{MinT: oldest, MaxT: sel.MinT - 1})
 		fmt.Fprintln(r.log, tooOld)
 	}
-	absolute, _ := filepath.Abs(source) // It only names the file of progress.
+	absolute, _ := filepath.Abs(source) // It only tells this copy from others.
 	return cmp.Or(r.copy(transfer.FolderParts(folder, sel), to, absolute), tooOld)
 }
 
@@ -106,9 +106,11 @@ func (r *transferRun) exportTo(folder string) error {
 		return err
 	}
 	r.cluster.Identify(from.Header)
+	to := transfer.Blocks(folder)
+	absolute, _ := filepath.Abs(folder) // It only tells this copy from others.
 	// The progress is kept with the blocks, so that it cannot outlive them.
-	r.progressFile = cmp.Or(r.progressFile, filepath.Join(folder, r.progressName("")))
-	return r.copy(from.Parts(sel), transfer.Blocks(folder), "")
+	r.progressFile = cmp.Or(r.progressFile, filepath.Join(folder, r.identity(to, absolute)+progressSuffix))
+	return r.copy(from.Parts(sel), to, absolute)
 }
 
 func (r *transferRun) remote(address string, sel transfer.Selection) (transfer.Remote, error) {
@@ -185,16 +187,19 @@ func (r *transferRun) retainedFrom(importing bool) (int64, error) {
 
 func (r *transferRun) waiting(reason error) { fmt.Fprintf(r.log, "trying again: %v\n", reason) }
 
-// progressName is the same only for runs that copy the same points to the same place.
-func (r *transferRun) progressName(source string) string {
-	return fmt.Sprintf("%.8x.progress", sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %q", source, r.sourceHeaders, r.cluster, r.match, r.labels)))
+const progressSuffix = ".progress"
+
+// identity is the same only for runs that copy the same points to the same place. place is the end that is not the cluster.
+func (r *transferRun) identity(to transfer.Sink, place string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Appendf(nil, "%T %q %q %q %q %q", to, place, r.sourceHeaders, r.cluster, r.match, r.labels)))
 }
 
-func (r *transferRun) copy(parts []transfer.Part, to transfer.Sink, source string) error {
+func (r *transferRun) copy(parts []transfer.Part, to transfer.Sink, place string) error {
 	cache, _ := os.UserCacheDir() // Without one, the working directory will do.
-	path := cmp.Or(r.progressFile, filepath.Join(cache, "tidemark", r.progressName(source)))
+	owner := r.identity(to, place)
+	path := cmp.Or(r.progressFile, filepath.Join(cache, "tidemark", owner+progressSuffix))
 	var reported transfer.Progress
-	progress, err := transfer.Copy(r.ctx, parts, to, path, func(p transfer.Part, now transfer.Progress) {
+	progress, err := transfer.Copy(r.ctx, parts, to, transfer.ProgressFile{Path: path, Owner: owner}, func(p transfer.Part, now transfer.Progress) {
 		if now.Resumed > reported.Resumed {
 			fmt.Fprintf(r.log, "passing over %s that %s lists as done\n", plural(now.Resumed-reported.Resumed, "part"), path)
 		}

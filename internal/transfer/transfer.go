@@ -91,17 +91,27 @@ type Progress struct {
 	Rejections []string `json:"rejections,omitempty"`
 }
 
+// A ProgressFile is where a copy notes the parts that are done.
+type ProgressFile struct {
+	Path string
+	// Owner is the same only for runs that copy the same points to the same place. It begins each
+	// line, so that a copy which is given another's file passes over nothing.
+	Owner string
+}
+
+func (f ProgressFile) line(p Part) string { return f.Owner + " " + p.String() }
+
 // Copy copies the parts that a file of progress does not list, and calls report after each. A part that had points
 // rejected is not added to the file, nor is one whose span was not over. The file is deleted once the last part has been tried.
-func Copy(ctx context.Context, parts []Part, to Sink, progressFile string, report func(Part, Progress)) (Progress, error) {
+func Copy(ctx context.Context, parts []Part, to Sink, file ProgressFile, report func(Part, Progress)) (Progress, error) {
 	progress := Progress{Parts: len(parts)}
-	done, log, err := openProgress(progressFile)
+	done, log, err := openProgress(file.Path)
 	if err != nil {
 		return progress, fmt.Errorf("the file of progress: %w", err)
 	}
 	defer log.Close()
 	for _, p := range parts {
-		if done[p.String()] {
+		if done[file.line(p)] {
 			progress.Done++
 			progress.Resumed++
 			continue
@@ -112,14 +122,14 @@ func Copy(ctx context.Context, parts []Part, to Sink, progressFile string, repor
 			return progress, fmt.Errorf("%v: %w", p, err)
 		}
 		if over && len(progress.Rejections) == rejections {
-			if _, err := fmt.Fprintln(log, p); err != nil {
+			if _, err := fmt.Fprintln(log, file.line(p)); err != nil {
 				return progress, err
 			}
 		}
 		progress.Done++
 		report(p, progress)
 	}
-	return progress, os.Remove(progressFile)
+	return progress, os.Remove(file.Path)
 }
 
 func openProgress(path string) (done map[string]bool, log *os.File, _ error) {

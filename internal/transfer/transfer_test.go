@@ -119,7 +119,7 @@ func running(t *testing.T, c compression.Type) *tsdb.DB {
 }
 
 func copyAll(t *testing.T, parts []Part, to Sink) error {
-	_, err := Copy(t.Context(), parts, to, filepath.Join(t.TempDir(), "progress"), func(Part, Progress) {})
+	_, err := Copy(t.Context(), parts, to, ProgressFile{Path: filepath.Join(t.TempDir(), "progress")}, func(Part, Progress) {})
 	return err
 }
 
@@ -198,7 +198,7 @@ func TestAnExportThatWasInterruptedCarriesOnAndPrometheusReadsIt(t *testing.T) {
 	for _, streamed := range []bool{true, false} {
 		folder := t.TempDir()
 		export := func(allow func(remoteread.Query) bool) (Progress, error) {
-			return Copy(t.Context(), serve(t, db, streamed, allow).Parts(allTime), Blocks(folder), filepath.Join(folder, "progress"), func(Part, Progress) {})
+			return Copy(t.Context(), serve(t, db, streamed, allow).Parts(allTime), Blocks(folder), ProgressFile{Path: filepath.Join(folder, "progress")}, func(Part, Progress) {})
 		}
 		_, err := export(func(q remoteread.Query) bool { return q.MinT < 5*hour })
 		require.ErrorContains(t, err, "HTTP 403")
@@ -225,12 +225,29 @@ func TestAPartThatWasNotOverYetIsCopiedAgain(t *testing.T) {
 	}
 	got := points{}
 	progressFile := filepath.Join(t.TempDir(), "progress")
-	_, err := Copy(t.Context(), parts, got, progressFile, func(Part, Progress) {})
+	_, err := Copy(t.Context(), parts, got, ProgressFile{Path: progressFile}, func(Part, Progress) {})
 	require.ErrorIs(t, err, interruption)
 
 	source.Floats = append(source.Floats, promql.FPoint{T: now + minute})
 	interruption = nil
-	_, err = Copy(t.Context(), parts, got, progressFile, func(Part, Progress) {})
+	_, err = Copy(t.Context(), parts, got, ProgressFile{Path: progressFile}, func(Part, Progress) {})
 	require.NoError(t, err)
 	require.Len(t, got, 2)
+}
+
+func TestACopyPassesOverNothingThatAnotherHasNotedInItsFile(t *testing.T) {
+	db := running(t, compression.Snappy)
+	path := filepath.Join(t.TempDir(), "progress")
+	export := func(owner string, until int64) (Progress, error) {
+		parts := serve(t, db, true, func(q remoteread.Query) bool { return q.MinT < until }).Parts(allTime)
+		return Copy(t.Context(), parts, Blocks(t.TempDir()), ProgressFile{Path: path, Owner: owner}, func(Part, Progress) {})
+	}
+	for _, run := range []struct {
+		owner   string
+		resumed int
+	}{{"first", 0}, {"second", 0}, {"first", 2}} {
+		progress, err := export(run.owner, 5*hour)
+		require.ErrorContains(t, err, "HTTP 403")
+		require.Equal(t, run.resumed, progress.Resumed, run.owner)
+	}
 }
