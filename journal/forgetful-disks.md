@@ -69,6 +69,18 @@ Without those calls, a node wiped 20 s after its replicas had moved gave an empt
 if its seeds refused the connection. It now waits, unless `--expect 1` says that the node may be alone. Without the flag, a node that no member can reach is the same in every respect as a node that really is alone, and no protocol can tell them apart.
 [The guarantees](../docs/guarantees.md#a-node-that-began-alone) list what follows from that.
 
+**A second look** asked what else outlives a disk, and what an old one still knows.
+
+| The node returns with | It now | Why |
+|---|---|---|
+| A disk that lists a member which is dead, or has no storage | Waits for one of them | It used to wait only for those that were to get replicas. But others may have joined since. |
+| An empty disk, or one from when it was alone, and a bucket | Waits for the members that the bucket's catalog lists | The bucket is the one witness that is not a peer. It is ten seconds behind, and a node must start while it is down, so it is no proof. |
+| A disk whose other members were all being drained or had left | Serves it | The operator meant it to be alone, and would otherwise need `recover` at its next restart. |
+| An empty disk, or one from when it was alone, and no bucket | Serves it | It cannot be closed, as follows. |
+
+Take a node that really is alone, and one whose cluster grew after the copy was made and is now out of reach. Both have the same flags, the same bytes on disk and a silent network, so any program does the same in both.
+If it waits, no single node ever starts. The only way out is to change something outside the disk when the cluster grows, and the node cannot change its own flags. So it now asks the operator to, in its log, at each start and when the first peer joins.
+
 ## Checkpoints are pulled
 
 Raft's own way is for the leader to push a snapshot. Here a follower is only told where the leader's log begins, and fetches for itself. It can then throttle what it takes in, keep the files it already has

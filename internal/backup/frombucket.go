@@ -130,30 +130,41 @@ func restoredParts(s catalog.Snapshot) []any {
 	return []any{s.Template, s.Tenants, s.RuleGroups, s.Pagers}
 }
 
-// findCatalog returns that of the cluster with the given ID or, with none, of the only cluster that has tenants.
-func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manifest, error) {
+// EachCatalog calls visit for the bucket's catalog of the cluster with the given ID or, with none, for each that it has.
+func EachCatalog(ctx context.Context, from bucket.Bucket, cluster string, visit func(name string, m Manifest)) error {
 	names, err := from.List(ctx, catalogsFolder)
 	if err != nil {
-		return Manifest{}, err
+		return err
 	}
-	var found Manifest
-	var choices []string
 	for _, name := range names {
 		if strings.HasSuffix(name, ".tmp") || (cluster != "" && name != cluster) {
 			continue
 		}
 		data, err := bucket.ReadRecord(ctx, from, path.Join(catalogsFolder, name))
 		if err != nil {
-			return Manifest{}, err
+			return err
 		}
 		m, err := decodeManifest(data)
 		if err != nil {
-			return m, fmt.Errorf("the catalog of cluster %s: %w", name, err)
+			return fmt.Errorf("the catalog of cluster %s: %w", name, err)
 		}
+		visit(name, m)
+	}
+	return nil
+}
+
+// findCatalog returns that of the cluster with the given ID or, with none, of the only cluster that has tenants.
+func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manifest, error) {
+	var found Manifest
+	var choices []string
+	err := EachCatalog(ctx, from, cluster, func(name string, m Manifest) {
 		if len(m.Catalog.Tenants) > 0 {
 			found = m
 			choices = append(choices, fmt.Sprintf("%s (tenants: %d, last changed %s)", name, len(m.Catalog.Tenants), m.Began.Format(time.RFC3339)))
 		}
+	})
+	if err != nil {
+		return found, err
 	}
 	switch len(choices) {
 	case 0:

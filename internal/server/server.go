@@ -250,7 +250,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	}
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
-	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, follow)
+	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin, follow)
 	return n.run(ctx)
 }
 
@@ -267,6 +267,12 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
+	}
+	if peers := n.peersInBucket(ctx, saved); len(peers) > 0 {
+		n.cfg.Logger.Warn("the bucket says that this address belongs to a cluster with other members, so this node waits for them; "+
+			"if they are gone for good, start it with --expect 1", "members", peers)
+		cfg.Seeds = peers
+		cfg.Expect = 0
 	}
 	if saved == nil && n.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.

@@ -118,6 +118,7 @@ func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)
 	formerID := c.first.ID()
+	awaitLog(t, c.first, "give it a --join")
 	c.first.Kill()
 	require.NoError(t, c.first.Wipe())
 	require.NoError(t, c.first.Start())
@@ -308,4 +309,29 @@ func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
 		f.write(t, n.URL)
 		f.check(t, n)
 	})
+}
+
+func TestAFirstNodeLearnsFromItsBucketThatItHasPeers(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	c := growFromOne(t, "--bucket", "file://"+root)
+	formerID := c.first.ID()
+	awaitObject(t, root+"/catalogs/*", c.others[1].Peer)
+	c.Kill()
+	for name, forget := range forgetfulDisks() {
+		c.first.Kill()
+		require.NoError(t, forget(c))
+		require.NoError(t, os.Remove(c.first.Log()))
+		require.NoError(t, c.first.Start())
+		eventually(t, func(t *assert.CollectT) {
+			log, _ := os.ReadFile(c.first.Log())
+			require.Regexp(t, "msg=ready|still looking for the cluster|waiting for another node", string(log))
+		})
+		require.Equal(t, http.StatusServiceUnavailable, c.feed.ask(c.first.URL, "").status, name)
+	}
+	for _, n := range c.others {
+		require.NoError(t, n.Start())
+	}
+	askUntilComplete(t, c.feed, c.first)
+	c.awaitRejoin(t, formerID)
 }

@@ -120,8 +120,9 @@ func (b *Bootstrapper) expectsOthers(s catalog.Snapshot) bool {
 		return b.cfg.Expect != 1
 	}
 	for id, other := range s.Members {
-		takesReplicas := other.State == catalog.Active && other.Has(catalog.Storage) && s.InitialCluster.Cluster.Replicas > 1
-		if takesReplicas && id != b.cfg.Self.ID && !slices.Contains(b.cfg.Lost, id) {
+		// Even a member that takes no replicas shows that others may have joined since. With one replica, none has a copy of this disk.
+		stays := other.State == catalog.Active || other.State == catalog.Dead
+		if stays && s.InitialCluster.Cluster.Replicas > 1 && id != b.cfg.Self.ID && !slices.Contains(b.cfg.Lost, id) {
 			return true
 		}
 	}
