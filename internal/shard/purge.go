@@ -17,7 +17,7 @@ import (
 // Those blocks are merged as they are rewritten, which costs nothing more, and leaves fewer for the next deletion.
 // The blocks that have waited longest go first, so that each deletion is finished however many come after it.
 func (c *compaction) purge() (proposed bool, _ error) {
-	if len(c.tombstones.after(c.next.Purged)) == 0 {
+	if len(c.tombstones) == 0 {
 		return false, nil
 	}
 	runs := c.policy.Runs(c.next.Blocks, c.now)
@@ -88,7 +88,7 @@ func (c *compaction) replace(inputs []*block.Meta, built *history) error {
 		c.next.Blocks = block.Replace(c.next.Blocks, inputs, built.Blocks)
 	}
 	through := purgedThrough(c.next.Blocks)
-	for _, stone := range c.tombstones.after(c.next.Purged) {
+	for _, stone := range c.tombstones {
 		if stone.period <= through {
 			c.next.Purged = stone.period
 		}

@@ -103,8 +103,14 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	return err
 }
 
+// findTombstones leaves out those that the served blocks are purged of. Only index files need them, until the next snapshot.
 func (r *reader) findTombstones(ctx context.Context, set *Set, i int) (err error) {
-	if stones := set.f.shards[set.latest(i).part].tombstones; len(stones) > 0 {
+	p := &set.f.shards[set.latest(i).part]
+	if len(p.tombstones) == 0 {
+		return nil
+	}
+	_, served := p.lists()
+	if stones := p.tombstones.after(served.Purged); len(stones) > 0 {
 		r.labels = set.Labels(i, r.labels)
 		r.deleted, err = stones.matching(ctx, nil, r.labels)
 	}

@@ -21,8 +21,8 @@ type compaction struct {
 	now     int64
 
 	served     *history
-	closed     uint64 // the last period that has ended
-	tombstones tombstones
+	closed     uint64     // the last period that has ended
+	tombstones tombstones // those that are not purged
 	tenants    []*tenant
 	retentions []block.Retention // by tenant's number
 	next       *block.List
@@ -79,7 +79,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	logged := sh.logged
 	c := &compaction{
 		Shard: sh, ctx: ctx, propose: propose, now: now,
-		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones(), tenants: sh.tenantsByNumber,
+		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
 	wall := sh.store.cfg.Clock.Now().UnixMilli()
