@@ -205,6 +205,16 @@ func (c *Cluster) WriteFrom(from shard.Origin, id string, batch ...model.Series)
 // Advance sets the clocks of all partitions, which otherwise stay at 0.
 func (c *Cluster) Advance(now int64) { c.commitEverywhere(func(sh *shard.Shard) { sh.Advance(now) }) }
 
+// Snapshot has every replica write its new points to a file.
+func (c *Cluster) Snapshot() {
+	for _, n := range c.Nodes {
+		for _, r := range n.replicas {
+			_, _, err := r.shard.Capture()()
+			require.NoError(c.t, err)
+		}
+	}
+}
+
 // Delete commits a deletion.
 func (c *Cluster) Delete(d shard.Deletion) {
 	c.commitEverywhere(func(sh *shard.Shard) { sh.Delete(&d) })
