@@ -1,23 +1,24 @@
 package kernel
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
+	t := s.t
 	v := s.v
-	if s.window.Func == "delta" {
-		for i, b := range s.bounds {
-			row[i] = Absent()
-			if b.hi-b.lo >= 2 {
-				row[i] = (v[b.hi-1] - v[b.lo]) * s.factors[i]
-			}
-		}
-		return nil
+	width := s.window.Range
+	counter := s.window.Func != "delta"
+	per := 1.0
+	if s.window.Func == "rate" {
+		per = (time.Duration(width) * time.Millisecond).Seconds()
 	}
 	// Resets are found once for the series, not once for each window that has them.
 	resets := s.indexes[:0]
-	for i := max(1, s.rising); i < len(v); i++ {
+	for i := max(1, s.rising); counter && i < len(v); i++ {
 		if v[i] < v[i-1] {
 			resets = append(resets, int32(i))
 		}
@@ -25,103 +26,44 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 	resets = append(resets, math.MaxInt32)
 	s.indexes = resets
 	if len(resets) > maxEffort/len(row) {
+		s.findBounds()
 		if err := s.spend(1); err != nil {
 			return err
 		}
 	}
+
+	lo, hi := 0, 0
 	for i := 0; i < len(row); i++ {
-		i += plainRises(row[i:], s.bounds[i:], s.factors[i:], v, resets[0])
-		if i < len(row) {
-			for resets[0] <= s.bounds[i].lo {
-				resets = resets[1:]
-			}
-			row[i] = s.counterRise(i, resets)
+		end := s.grid.At(i) - s.window.Offset
+		was := hi
+		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
+		if hi-lo < 2 {
+			row[i] = Absent()
+			continue
 		}
+		for int(resets[0]) <= lo {
+			resets = resets[1:]
+		}
+		if stride := hi - was; hi <= int(resets[0]) && len(s.skipped) == 0 {
+			if n := s.extrapolateRegular(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
+				i = i + n - 1
+				lo += (n - 1) * stride
+				hi += (n - 1) * stride
+				continue
+			}
+		}
+		first := v[lo]
+		toZero := math.Inf(1)
+		rise := v[hi-1] - first
+		for r := 0; int(resets[r]) < hi; r++ {
+			rise += v[resets[r]-1]
+		}
+		if counter && first >= 0 && first < 2*rise {
+			toZero = first / rise
+		}
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / per)
 	}
 	return nil
-}
-
-// plainRises fills the row for as long as the windows end before a counter's next reset and are far from zero, and
-// counts those steps.
-func plainRises(row []float64, windows []bounds, factors, v []float64, nextReset int32) int {
-	windows, factors = windows[:len(row)], factors[:len(row)]
-	v = v[:min(len(v), int(nextReset))]
-	for i, b := range windows {
-		lo, last := uint(b.lo), uint(b.hi-1)
-		if last >= uint(len(v)) || lo >= last {
-			return i
-		}
-		rise := v[last] - v[lo]
-		if !(v[lo] >= 2*rise) {
-			return i
-		}
-		row[i] = rise * factors[i]
-	}
-	return len(row)
-}
-
-// counterRise is the value of any one step, given the resets after its window's first point.
-func (s *WindowEvaluator) counterRise(step int, resets []int32) float64 {
-	b := s.bounds[step]
-	if b.hi-b.lo < 2 {
-		return Absent()
-	}
-	first := s.v[b.lo]
-	rise := s.v[b.hi-1] - first
-	for r := 0; resets[r] < b.hi; r++ {
-		rise += s.v[resets[r]-1]
-	}
-	if first >= 0 && first < 2*rise {
-		return rise * s.factor(step, first/rise)
-	}
-	return rise * s.factors[step]
-}
-
-// findFactors finds what each window's rise is multiplied by, unless it is that of a counter near zero.
-func (s *WindowEvaluator) findFactors() {
-	if s.factors == nil {
-		s.factors = make([]float64, s.grid.Count)
-	}
-	for i := 0; i < len(s.factors); i++ {
-		if s.window.Range <= maxShortMillis && len(s.skipped) == 0 {
-			i += s.plainFactors(s.factors[i:], s.bounds[i:], s.grid.At(i)-s.window.Offset)
-		}
-		if i < len(s.factors) && s.bounds[i].hi-s.bounds[i].lo >= 2 {
-			s.factors[i] = s.factor(i, math.Inf(1))
-		}
-	}
-}
-
-// plainFactors fills in factors for as long as the windows have points near both ends, so that none of the cases in
-// extrapolationFactor applies, and counts those steps. The arithmetic that is left must stay as it is there: dividing
-// the width by the span gives the same number on paper, but not always the same last bit.
-func (s *WindowEvaluator) plainFactors(factors []float64, windows []bounds, end int64) int {
-	t, width, step, per := s.t, s.window.Range, s.grid.Step, s.per
-	factors = factors[:len(windows)]
-	for i, b := range windows {
-		lo, last := uint(b.lo), uint(b.hi-1)
-		if last >= uint(len(t)) || lo >= last {
-			return i
-		}
-		span, after := t[last]-t[lo], end-t[last]
-		before := width - span - after
-		// An end is near if it is at most a sixteenth more than a gap away, which is safely less than the tenth allowed.
-		if max(before, after)*int64(last-lo) > span+span>>4 {
-			return i
-		}
-		spanSeconds := shortSeconds(span)
-		factors[i] = (spanSeconds + shortSeconds(before) + shortSeconds(after)) / spanSeconds / per
-		end += step
-	}
-	return len(windows)
-}
-
-// factor is what the rise of a window of two points or more is multiplied by.
-func (s *WindowEvaluator) factor(step int, toZero float64) float64 {
-	lo, hi := int(s.bounds[step].lo), int(s.bounds[step].hi)
-	first, last := s.t[lo], s.t[hi-1]
-	end := s.grid.At(step) - s.window.Offset
-	return extrapolationFactor(first-(end-s.window.Range), last-first, end-last, s.rawPoints(lo, hi)-1, toZero) / s.per
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
@@ -143,6 +85,42 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 		after = gap / 2
 	}
 	return (span + before + after) / span
+}
+
+// extrapolateRegular fills the row for as long as the windows are of the usual kind, and counts
+// those steps. The first has the points from lo to last, and each next one is stride
+// points on. They end before the next reset, are far from zero, and have points near both ends,
+// so none of the cases in extrapolationFactor applies. The arithmetic that is left must stay as it is there:
+// dividing the width by the span gives the same number on paper, but not always the same last bit.
+func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
+	n := min(nextReset, len(s.t)-1) - last
+	if lo == 0 || n <= 0 || s.window.Range > maxShortMillis {
+		return 0
+	}
+	earlier := s.t[lo-1:][:n]
+	firstT := s.t[lo:][:n]
+	firstV := s.v[lo:][:n]
+	later := s.t[last+1:][:n]
+	lastT := s.t[last:][:n]
+	lastV := s.v[last:][:n]
+	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
+	// the tenth that extrapolationFactor allows. The span is then at least the width less two such distances.
+	width := s.window.Range
+	step := s.grid.Step
+	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
+	for i, j := 0, 0; ; i, j = i+1, j+stride {
+		if i >= len(row) || uint(j) >= uint(n) {
+			return i
+		}
+		start := end - width
+		rise := lastV[j] - firstV[j]
+		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
+			return i
+		}
+		span := shortSeconds(lastT[j] - firstT[j])
+		row[i] = rise * ((span + shortSeconds(firstT[j]-start) + shortSeconds(end-lastT[j])) / span / per)
+		end += step
+	}
 }
 
 // maxShortMillis is about 50 days.

@@ -18,9 +18,6 @@ const (
 // maxEffort bounds the work on one series, during which a core is not given up.
 const maxEffort = 2_000_000
 
-// maxKnownTimes bounds the copy that is kept of a series' times, for which no query accounts.
-const maxKnownTimes = 4096
-
 // Window is a function of the points in (t-Offset-Range, t-Offset] at each step t.
 type Window struct {
 	Func          string
@@ -98,18 +95,13 @@ type WindowEvaluator struct {
 	window Window
 	grid   Grid
 	loop   func(*WindowEvaluator, []float64) error
-	per    float64 // the seconds by which a rate is divided, and otherwise 1
 
 	t       []int64
 	v       []float64
 	skipped []int64 // empty, unless the points are downsampled
 	rising  int
+	bounds  []bounds // for each step, unless the window extrapolates
 	effort  int
-
-	// These follow from a series' times alone. A target's series have the same times and lie side by side, so they share them.
-	bounds     []bounds  // for each step
-	factors    []float64 // for each step, if the window extrapolates
-	knownTimes []int64   // those that they were found for, or empty
 
 	indexes    []int32
 	prefixes   [][2]float64
@@ -122,11 +114,7 @@ type bounds struct{ lo, hi int32 }
 
 // NewWindowEvaluator returns a WindowEvaluator for a valid window and grid.
 func NewWindowEvaluator(w Window, g Grid) *WindowEvaluator {
-	s := &WindowEvaluator{window: w, grid: g, loop: w.loop(), per: 1}
-	if w.Func == "rate" {
-		s.per = (time.Duration(w.Range) * time.Millisecond).Seconds()
-	}
-	return s
+	return &WindowEvaluator{window: w, grid: g, loop: w.loop()}
 }
 
 // Evaluate fills row from a series' points, which it may change. It returns the
@@ -152,22 +140,11 @@ func (s *WindowEvaluator) EvaluateDownsampled(t []int64, v []float64, skipped []
 	s.t = t
 	s.v = v
 	s.effort = len(row)
-	if len(t) == 0 || len(s.skipped) > 0 || !slices.Equal(t, s.knownTimes) {
-		s.learnTimes()
+	if !s.window.extrapolates() {
+		s.findBounds()
 	}
 	err = s.loop(s, row)
 	return s.effort, err
-}
-
-func (s *WindowEvaluator) learnTimes() {
-	s.findBounds()
-	if s.window.extrapolates() {
-		s.findFactors()
-	}
-	s.knownTimes = s.knownTimes[:0]
-	if len(s.t) <= maxKnownTimes && len(s.skipped) == 0 {
-		s.knownTimes = append(s.knownTimes, s.t...)
-	}
 }
 
 // rawPoints counts the points from lo to before hi, with those that downsampling has left out between them.
