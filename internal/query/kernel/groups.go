@@ -167,7 +167,7 @@ func addToTwoTerms(state, row []float64, i int) int {
 	counts := state[:steps]
 	firsts := state[steps:][:steps]
 	seconds := state[2*steps:][:steps]
-	for ; uint(i) < uint(steps); i++ {
+	for i = addVectors(counts, firsts, seconds, row, i); uint(i) < uint(steps); i++ {
 		v := row[i]
 		if !(math.Abs(v) < huge) {
 			if Present(v) {

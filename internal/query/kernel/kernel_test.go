@@ -42,10 +42,8 @@ func evaluator(function string) *kernel.WindowEvaluator {
 }
 
 func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
-	random, row := rand.New(rand.NewPCG(1, 1)), make([]float64, hour.Count)
-	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: 5 * time.Minute}}
+	random := rand.New(rand.NewPCG(1, 1))
 	for _, name := range functions {
-		window := evaluator(name)
 		for round := range 40 {
 			times, values := counter(random, int64(round%2*5000))
 			for i := 0; round%3 == 0 && i < len(values); i++ {
@@ -54,22 +52,88 @@ func TestWindowsMatchPrometheusToTheBit(t *testing.T) {
 			if round%5 == 0 {
 				values[random.IntN(len(values))] = []float64{math.NaN(), math.Inf(1), 1e30, -3}[round/5%4]
 			}
-			_, err := window.Evaluate(times, values, row)
-			require.NoError(t, err)
-			for step, got := range row {
-				var series promql.Series
-				for i, at := range times {
-					if at > hour.At(step)-300_000 && at <= hour.At(step) {
-						series.Floats = append(series.Floats, promql.FPoint{T: at, F: values[i]})
-					}
-				}
-				out, _ := promql.FunctionCalls[name](nil, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: hour.At(step)})
-				want := out[0].F
-				if got != want && !(math.IsNaN(got) && math.IsNaN(want)) {
-					t.Fatalf("%s, round %d, step %d: want %v, got %v", name, round, step, want, got)
-				}
+			requireAsPrometheus(t, kernel.Window{Func: name, Range: 300_000}, hour, times, values)
+		}
+	}
+}
+
+// Most steps of a rate are filled by loops that take several windows at once, and must stop at the first unusual one.
+func TestRatesMatchPrometheusAtAnyScrapeInterval(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	pick := func(among ...int64) int64 { return among[random.IntN(len(among))] }
+	for range 3000 {
+		interval, jitter, mishaps := pick(5000, 15_000, 15_000, 17_000, 30_000, 45_000, 60_000), pick(0, 2, 40, 2000), int(pick(15, 200))
+		grid := kernel.Grid{Start: 300_000, Step: 15_000, Count: 1 + random.IntN(70)}
+		var times []int64
+		var values []float64
+		level := float64(pick(0, 1e9))
+		for at := pick(0, 1, -1, 7000); at < grid.At(grid.Count); at += interval {
+			level += 100 * random.Float64()
+			switch random.IntN(4 * mishaps) {
+			case 0:
+				level = float64(pick(0, 1e6, -5))
+			case 1:
+				at += interval
+			case 2:
+				at -= interval / 2
+			case 3:
+				level *= 3
+			}
+			times, values = append(times, at+random.Int64N(jitter+1)), append(values, level)
+		}
+		window := kernel.Window{Func: functions[random.IntN(3)], Range: pick(30_000, 60_000, 67_001, 300_000)}
+		requireAsPrometheus(t, window, grid, times, values)
+	}
+}
+
+func requireAsPrometheus(t *testing.T, w kernel.Window, g kernel.Grid, times []int64, values []float64) {
+	args := parser.Expressions{&parser.MatrixSelector{VectorSelector: &parser.VectorSelector{}, Range: time.Duration(w.Range) * time.Millisecond}}
+	row := make([]float64, g.Count)
+	_, err := kernel.NewWindowEvaluator(w, g).Evaluate(times, values, row)
+	require.NoError(t, err)
+	for step, got := range row {
+		var series promql.Series
+		for i, at := range times {
+			if at > g.At(step)-w.Range && at <= g.At(step) {
+				series.Floats = append(series.Floats, promql.FPoint{T: at, F: values[i]})
 			}
 		}
+		want := kernel.Absent()
+		if out, _ := promql.FunctionCalls[w.Func](nil, promql.Matrix{series}, args, &promql.EvalNodeHelper{Ts: g.At(step)}); len(out) > 0 {
+			want = out[0].F
+		}
+		if got != want && !(math.IsNaN(got) && math.IsNaN(want) && kernel.Present(got) == kernel.Present(want)) {
+			t.Fatalf("%+v, step %d: want %v, got %v, of %v at %v", w, step, want, got, values, times)
+		}
+	}
+}
+
+// Whole rows are added several steps at once, and whatever that loses is left when they have been taken away again.
+func TestASumOfRowsLosesNothing(t *testing.T) {
+	const steps = 23
+	random, avg := rand.New(rand.NewPCG(3, 3)), kernel.Aggregation{Op: "avg"}
+	for round := range 300 {
+		rows, counts := [][]float64{slices.Repeat([]float64{1}, steps)}, slices.Repeat([]float64{1}, steps)
+		for range 10 {
+			row, negated := make([]float64, steps), make([]float64, steps)
+			for i := range row {
+				row[i], negated[i] = kernel.Absent(), kernel.Absent()
+				if random.IntN(100) > 0 {
+					row[i] = random.NormFloat64() * math.Pow(10, float64(random.IntN(1+round%40)))
+					negated[i] = -row[i]
+					counts[i] += 2
+				}
+			}
+			rows = append(rows, row, negated)
+		}
+		table := kernel.NewAggregator(avg, steps)
+		for _, i := range random.Perm(len(rows)) {
+			require.NoError(t, table.Add(nil, rows[i]))
+		}
+		for i, got := range merged(t, avg, steps, encode(t, table, nil))[0].Values {
+			require.Equal(t, 1/counts[i], got)
+		}
+		require.ErrorIs(t, table.Add(nil, append([]float64{-1e200}, make([]float64, steps-1)...)), kernel.ErrNeedsEngine)
 	}
 }
 

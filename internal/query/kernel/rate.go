@@ -8,19 +8,13 @@ import (
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
-	t := s.t
-	v := s.v
-	width := s.window.Range
-	counter := s.window.Func != "delta"
-	per := 1.0
-	if s.window.Func == "rate" {
-		per = (time.Duration(width) * time.Millisecond).Seconds()
-	}
 	// Resets are found once for the series, not once for each window that has them.
 	resets := s.indexes[:0]
-	for i := max(1, s.rising); counter && i < len(v); i++ {
-		if v[i] < v[i-1] {
-			resets = append(resets, int32(i))
+	if v := s.v; s.window.Func != "delta" {
+		for i := max(1, s.rising); i < len(v); i++ {
+			if v[i] < v[i-1] {
+				resets = append(resets, int32(i))
+			}
 		}
 	}
 	resets = append(resets, math.MaxInt32)
@@ -31,9 +25,40 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 			return err
 		}
 	}
+	every := s.stepsPerScrape()
+	regular := regularWindows{
+		t: s.t, v: s.v, row: row, every: every, step: s.grid.Step * int64(every), width: s.window.Range,
+		per: 1, high: thousandthHigh, low: thousandthLow,
+	}
+	if s.window.Func == "rate" {
+		regular.per = (time.Duration(s.window.Range) * time.Millisecond).Seconds()
+	}
+	for first := range every {
+		s.extrapolateEvery(&regular, first, resets)
+	}
+	return nil
+}
 
-	lo, hi := 0, 0
-	for i := 0; i < len(row); i++ {
+// stepsPerScrape guesses how many steps lie between two points. If a series is scraped every second step, the windows
+// of the even steps each move on by one point, and so do those of the odd. A wrong guess costs only time.
+func (s *WindowEvaluator) stepsPerScrape() int {
+	const most = 4
+	middle := len(s.t) / 2
+	if middle == 0 || s.grid.Count < 2*most {
+		return 1
+	}
+	if n := (s.t[middle] - s.t[middle-1] + s.grid.Step/2) / s.grid.Step; n > 1 && n <= most {
+		return int(n)
+	}
+	return 1
+}
+
+// extrapolateEvery fills step i, and from there on every so many steps. It leaves to w the windows that are regular.
+func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []int32) {
+	t, v, row, width := w.t, w.v, w.row, w.width
+	counter := s.window.Func != "delta"
+	mayBeRegular := len(s.skipped) == 0 && width <= maxShortMillis
+	for lo, hi := 0, 0; i < len(row); i += w.every {
 		end := s.grid.At(i) - s.window.Offset
 		was := hi
 		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
@@ -44,26 +69,27 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 		for int(resets[0]) <= lo {
 			resets = resets[1:]
 		}
-		if stride := hi - was; hi <= int(resets[0]) && len(s.skipped) == 0 {
-			if n := s.extrapolateRegular(row[i:], end, lo, hi-1, stride, int(resets[0]), per); n > 0 {
-				i = i + n - 1
-				lo += (n - 1) * stride
-				hi += (n - 1) * stride
+		first := v[lo]
+		rise := v[hi-1] - first
+		// A regular window has a point beyond each end, and ends before the next reset.
+		if limit := min(int(resets[0]), len(t)-1); mayBeRegular && first >= 2*rise && lo > 0 && hi <= limit && hi > was {
+			w.moveTo(i, end, lo, hi-1, hi-was, limit)
+			if more := w.extrapolate() - 1; more >= 0 {
+				i += more * w.every
+				lo += more * w.stride
+				hi += more * w.stride
 				continue
 			}
 		}
-		first := v[lo]
 		toZero := math.Inf(1)
-		rise := v[hi-1] - first
 		for r := 0; int(resets[r]) < hi; r++ {
 			rise += v[resets[r]-1]
 		}
 		if counter && first >= 0 && first < 2*rise {
 			toZero = first / rise
 		}
-		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / per)
+		row[i] = rise * (extrapolationFactor(t[lo]-(end-width), t[hi-1]-t[lo], end-t[hi-1], s.rawPoints(lo, hi)-1, toZero) / w.per)
 	}
-	return nil
 }
 
 // extrapolationFactor is the factor that carries a rise out to the window's ends, given the
@@ -87,40 +113,54 @@ func extrapolationFactor(beforeMillis, spanMillis, afterMillis int64, gaps int, 
 	return (span + before + after) / span
 }
 
-// extrapolateRegular fills the row for as long as the windows are of the usual kind, and counts
-// those steps. The first has the points from lo to last, and each next one is stride
-// points on. They end before the next reset, are far from zero, and have points near both ends,
-// so none of the cases in extrapolationFactor applies. The arithmetic that is left must stay as it is there:
-// dividing the width by the span gives the same number on paper, but not always the same last bit.
-func (s *WindowEvaluator) extrapolateRegular(row []float64, end int64, lo, last, stride, nextReset int, per float64) int {
-	n := min(nextReset, len(s.t)-1) - last
-	if lo == 0 || n <= 0 || s.window.Range > maxShortMillis {
-		return 0
-	}
-	earlier := s.t[lo-1:][:n]
-	firstT := s.t[lo:][:n]
-	firstV := s.v[lo:][:n]
-	later := s.t[last+1:][:n]
-	lastT := s.t[last:][:n]
-	lastV := s.v[last:][:n]
+// regularWindows fills a row's steps for as long as their windows are of the usual kind. Each is stride points on from the
+// one before, is far from zero, and has points near both ends, so none of the cases in extrapolationFactor applies.
+type regularWindows struct {
+	t      []int64
+	v, row []float64
+	// The windows are those of every so many steps of the row, and so they are step apart.
+	every       int
+	step, width int64
+	// per is the seconds by which a rate is divided, and otherwise 1.
+	per float64
+	// high and low are shortSeconds' factors, for the assembler.
+	high, low float64
+
+	// The first window is that of step i. It has the points from lo to last, and there are count windows at most.
+	i, lo, last, stride, count int
+	// A point is near an end if it is less than near away.
+	end, near int64
+}
+
+// moveTo sets the first window. None may reach the point at limit.
+func (w *regularWindows) moveTo(i int, end int64, lo, last, stride, limit int) {
+	w.i, w.end, w.lo, w.last, w.stride = i, end, lo, last, stride
+	w.count = 1 + int(min(uint32(limit-last-1)/uint32(stride), uint32(len(w.row)-i-1)/uint32(w.every)))
 	// The ends are near if neither is over a sixteenth more than a gap away, which is safely less than
 	// the tenth that extrapolationFactor allows. The span is then at least the width less two such distances.
-	width := s.window.Range
-	step := s.grid.Step
-	near := uint64(float64(width) * 17 / float64(16*(last-lo)+34))
-	for i, j := 0, 0; ; i, j = i+1, j+stride {
-		if i >= len(row) || uint(j) >= uint(n) {
-			return i
-		}
-		start := end - width
-		rise := lastV[j] - firstV[j]
-		if uint64(end-lastT[j]) >= near || uint64(firstT[j]-start-1) >= near || earlier[j] > start || later[j] <= end || !(firstV[j] >= 2*rise) {
-			return i
-		}
-		span := shortSeconds(lastT[j] - firstT[j])
-		row[i] = rise * ((span + shortSeconds(firstT[j]-start) + shortSeconds(end-lastT[j])) / span / per)
-		end += step
+	w.near = int64(float64(w.width) * 17 / float64(16*(last-lo)+34))
+}
+
+// extrapolate counts the steps that it has filled. The arithmetic must stay as it is in extrapolationFactor:
+// dividing the width by the span gives the same number on paper, but not always the same last bit.
+func (w *regularWindows) extrapolate() (n int) {
+	if w.stride == 1 {
+		n = w.extrapolateVectors()
 	}
+	t, v := w.t, w.v
+	for ; n < w.count; n++ {
+		lo, last := w.lo+n*w.stride, w.last+n*w.stride
+		end := w.end + int64(n)*w.step
+		start := end - w.width
+		before, after := t[lo]-start, end-t[last]
+		rise := v[last] - v[lo]
+		if before <= 0 || after < 0 || max(before, after) >= w.near || t[lo-1] > start || t[last+1] <= end || !(v[lo] >= 2*rise) {
+			break
+		}
+		span := shortSeconds(t[last] - t[lo])
+		w.row[w.i+n*w.every] = rise * ((span + shortSeconds(before) + shortSeconds(after)) / span / w.per)
+	}
+	return n
 }
 
 // maxShortMillis is about 50 days.
@@ -131,10 +171,11 @@ const maxShortMillis = 1 << 32
 // and a rest. The sum is then off by less than one part in 2^70 before it is rounded. A number of thousandths
 // is never within one part in 2^64 of the midpoint between two floats, so it is rounded the same way.
 func shortSeconds(millis int64) float64 {
-	const (
-		high = 536870.0 / (1 << 29)
-		low  = 1.0/1000 - high
-	)
 	x := float64(millis)
-	return x*high + x*low
+	return x*thousandthHigh + x*thousandthLow
 }
+
+const (
+	thousandthHigh = 536870.0 / (1 << 29)
+	thousandthLow  = 1.0/1000 - thousandthHigh
+)
