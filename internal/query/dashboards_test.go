@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -67,6 +68,9 @@ var dashboardExpressions = []struct {
 	{"subquery", `sum by (namespace) (max_over_time(rate(cpu_total[5m])[10m:1m]))`, query.Fused},
 	{"subquery of a sum", `avg_over_time(sum(rate(cpu_total[5m]))[10m:1m])`, query.Fused},
 	{"costly subquery", `stddev_over_time(count(kube_pod_info{node="spare"})[15m:100ms]) >= bool 0`, query.Mixed},
+	{"relabel", `sum by (digit) (label_replace(rate(cpu_total[5m]), "digit", "$1", "pod", ".*(.)"))`, query.Fused},
+	{"relabelled join", `sum by (node) (label_replace(used, "name", "$1", "pod", "(.*)") * on (name) group_left (node) label_replace(kube_pod_info, "name", "$0", "pod", ".*"))`, query.Fused},
+	{"relabelled into one", `count(label_replace(kube_pod_info, "node", "", "", ""))`, query.Fused},
 	{"ratio", `sum by (namespace) (used / size)`, query.Gathered},
 	{"filtered ratio", `count((size - used) / size < 0.1)`, query.Gathered},
 	{"or", `sum(used > 500 or size)`, query.Gathered},
@@ -102,10 +106,25 @@ func TestLargeJoinsAndSubqueriesEndOnTheNodes(t *testing.T) {
 		`sum(used * on (pod) kube_pod_info)`,
 		`sum(used * on (pod) group_left (container) kube_pod_info)`,
 		`sum(used * on (namespace) group_left (node) kube_pod_info)`,
+		`sum(label_replace(kube_pod_info, "pod", "$1", "pod", "(pod-1)(4[01])?"))`,
+		`sum(label_replace(used{pod="pod-1"}, "container", "", "", "") and on (pod) kube_pod_info)`,
 	} {
 		q := question{expr: expr, start: time.UnixMilli(epoch + hour/4), end: time.UnixMilli(epoch + hour*3/4), step: 5 * time.Second}
 		got, _ := q.askCluster(t, cluster.Nodes[0], "t")
 		require.ErrorIs(t, got.Err, query.ErrExecution, expr)
+	}
+}
+
+func TestLabelsAreReplacedByTheCoordinatorUntilTheUpgradeIsFinal(t *testing.T) {
+	t.Parallel()
+	for version, want := range map[release.Version]query.Path{release.FirstFormats: query.Gathered, release.RelabelStages: query.Fused} {
+		cluster := querytest.New(t, querytest.Config{Nodes: 2, Partitions: 2, Version: version})
+		cluster.AddTenant("t", func(*tenant.Settings) {})
+		cluster.Write("t", kubernetes(2, 30_000)...)
+		q := question{expr: `sum by (a) (label_replace(used, "a", "$1", "pod", "pod-(.*)"))`, start: time.UnixMilli(epoch + hour/2)}
+		got, path := q.askCluster(t, cluster.Nodes[0], "t")
+		require.Len(t, got.Value, 2)
+		require.Equal(t, want, path)
 	}
 }
 

@@ -17,10 +17,11 @@ import (
 
 // evaluatePlan answers a query without Prometheus's engine.
 func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
+	best := p.plan.For(r.cfg.ClusterVersion())
 	if key, ok := r.cacheKey(p, s); ok {
-		err = r.evaluateCached(ctx, key, p.plan, s, a)
+		err = r.evaluateCached(ctx, key, best, s, a)
 	} else {
-		err = r.runPlan(ctx, p.plan, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
+		err = r.runPlan(ctx, best, s, func(ctx context.Context, out plan.Output) error { return r.setAnswer(ctx, s, out, a) })
 	}
 	if err != nil {
 		p.points.Store(math.MaxInt64)

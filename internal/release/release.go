@@ -41,6 +41,8 @@ const (
 	FirstFormats Version = 1
 	// CompressedSnapshots has the state in a partition's snapshot compressed.
 	CompressedSnapshots Version = 2
+	// RelabelStages has label_replace in the pipelines that a query sends to the nodes.
+	RelabelStages Version = 2
 	// BoundedCatalog has each change of the catalog say how much room the tenants have there.
 	BoundedCatalog Version = 2
 	// BucketOrigins has the lists and documents in the bucket say which tenant of each name they belong to.

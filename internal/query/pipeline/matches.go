@@ -11,7 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 )
 
-// PromQL fails a join in which two series give the same result at the same step. Those two may be on different
+// PromQL fails a join or a label_replace in which two series give the same result at the same step. Those may be on different
 // nodes, and an aggregation would add them up unnoticed. So each worker lists its matches, as a hash of what must be
 // unique and a run of steps, and the coordinator looks for an overlap. If two different matches have the same hash,
 // the query is only slower, since Prometheus's engine then decides.

@@ -32,13 +32,18 @@ type Pipeline struct {
 	Histograms bool
 }
 
-// A Stage changes a row. It is a Subquery or a Join if that field is set, and otherwise an Op.
-// No Subquery follows a Join, because a join can split a series or make one out of several.
+// A Stage changes a row. It is a Subquery, a Join or a Relabel if that field is set, and otherwise an Op.
+// No Subquery follows a stage that Regroups.
 type Stage struct {
 	Op       kernel.Op
 	Subquery *Subquery
 	Join     *Join
+	// Relabel may be sent to other nodes from the cluster version release.RelabelStages on.
+	Relabel *Relabel
 }
+
+// Regroups reports whether the stage can split a series, or make one out of several.
+func (s Stage) Regroups() bool { return s.Join != nil || s.Relabel != nil }
 
 // KeepsName reports whether rows still have their metric's name after the stage.
 func (s Stage) KeepsName() bool {
@@ -47,6 +52,8 @@ func (s Stage) KeepsName() bool {
 		return s.Subquery.Window.KeepsName()
 	case s.Join != nil:
 		return s.Join.keepsName()
+	case s.Relabel != nil:
+		return true
 	}
 	return s.Op.KeepsName()
 }

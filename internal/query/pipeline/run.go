@@ -99,6 +99,9 @@ type stageState struct {
 	// A subquery also has these:
 	window *kernel.WindowEvaluator
 	times  []int64
+	// A Relabel has these. The run's Memory has been told of labelBytes for the labels.
+	relabeler  *Relabeler
+	labelBytes int
 }
 
 // NewWorker adds a worker. It must not be called while any other is working.
@@ -110,6 +113,11 @@ func (r *Run) NewWorker() (*Worker, error) {
 	for i, stage := range slices.Backward(r.Stages) {
 		s := &w.stages[i]
 		s.grid = g
+		if stage.Relabel != nil {
+			if err := r.prepareRelabel(s, stage.Relabel); err != nil {
+				return nil, err
+			}
+		}
 		if stage.Subquery == nil && stage.Join == nil {
 			continue
 		}
@@ -194,6 +202,8 @@ func (w *Worker) runStages(ctx context.Context, i int, l model.Labels, row []flo
 			return w.join(ctx, i, l, row)
 		case stage.Subquery != nil:
 			row, err = w.subquery(ctx, &w.stages[i], row)
+		case stage.Relabel != nil:
+			l, err = w.relabel(ctx, i, l, row)
 		default:
 			err = stage.Op.Apply(ctx, w.stages[i].grid, row)
 			w.effort += len(row)

@@ -16,6 +16,7 @@ const (
 	opStage = iota
 	subqueryStage
 	joinStage
+	relabelStage
 )
 
 // Append appends what Read reads.
@@ -28,15 +29,15 @@ func Append(dst []byte, p *Pipeline) []byte {
 
 // Read reads a pipeline, and fails the reader unless it can be run.
 func Read(r *codec.Reader) *Pipeline {
-	const minStageBytes = 6
+	const minStageBytes = 5
 	p := &Pipeline{Grid: kernel.Grid{Start: r.Varint(), Step: r.Varint(), Count: int(r.Varint())}, Window: readWindow(r)}
 	p.Stages = make([]Stage, r.Count(minStageBytes))
-	joined := false
+	regrouped := false
 	for i := range p.Stages {
 		p.Stages[i] = readStage(r, p.Grid.Count)
-		joined = joined || p.Stages[i].Join != nil
-		if joined && p.Stages[i].Subquery != nil {
-			r.Fail("a subquery after a join")
+		regrouped = regrouped || p.Stages[i].Regroups()
+		if regrouped && p.Stages[i].Subquery != nil {
+			r.Fail("a subquery after a join or a change of labels")
 		}
 	}
 	p.Aggregation = kernel.Aggregation{Op: r.Text(), K: int(r.Varint()), Grouping: readGrouping(r)}
@@ -56,6 +57,9 @@ func appendStage(dst []byte, s Stage) []byte {
 		return binary.AppendVarint(appendWindow(append(dst, subqueryStage), s.Subquery.Window), s.Subquery.Step)
 	case s.Join != nil:
 		return appendJoin(append(dst, joinStage), s.Join)
+	case s.Relabel != nil:
+		dst = codec.AppendString(codec.AppendString(append(dst, relabelStage), s.Relabel.Label), s.Relabel.Replacement)
+		return codec.AppendString(codec.AppendString(dst, s.Relabel.Source), s.Relabel.Pattern)
 	}
 	return appendOp(append(dst, opStage), s.Op)
 }
@@ -72,6 +76,9 @@ func readStage(r *codec.Reader, steps int) (s Stage) {
 	case joinStage:
 		s.Join = readJoin(r, steps)
 		valid = s.Join.Kind < joinKinds && (s.Join.filters() || s.Join.Op.Valid())
+	case relabelStage:
+		s.Relabel = &Relabel{Label: r.Text(), Replacement: r.Text(), Source: r.Text(), Pattern: r.Text()}
+		valid = s.Relabel.CanBeStage()
 	}
 	if !valid {
 		r.Fail("a stage that this build cannot run")

@@ -1,8 +1,8 @@
 // Package plan splits a PromQL expression between the nodes that hold the series and the coordinator.
 //
 // A plan is a tree. Each selector starts a chain, which takes in as much of the expression above it as can be done
-// one series at a time: windows, subqueries, operators with a number, joins, and at the end an aggregation. The nodes
-// run a chain as a pipeline, as far as its first join.
+// one series at a time: windows, subqueries, operators with a number, label_replace, joins, and at the end an aggregation.
+// The nodes run a chain as a pipeline, as far as its first join.
 //
 // A join needs its other side first, so there are two ways to go on. If the chain has many series and the other side
 // is small, the other side is broadcast to the nodes in a second round of calls, and they run the whole chain.
@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // Plan evaluates one expression whose value is a vector. It is immutable.
@@ -35,14 +36,31 @@ type Plan struct {
 	leaves []*chain // those that start at a selector
 	// regexSize is that of the patterns of label_replace, which each evaluation compiles.
 	regexSize int
+
+	// Nodes can run label_replace only from the cluster version release.RelabelStages on. If that makes a difference to
+	// the expression, newer is the plan that relabelsOnNodes. It has the same leaves, and Fits the same grids.
+	canRelabelOnNodes, relabelsOnNodes bool
+	newer                              *Plan
 }
 
-// New returns the plan of an expression, or nil if it has none.
+// New returns the plan of an expression, or nil if it has none. Any cluster can run it.
 func New(expr parser.Expr) *Plan {
 	p := &Plan{}
 	p.root = p.compile(expr)
 	if p.root == nil {
 		return nil
+	}
+	if p.canRelabelOnNodes && p.regexSize <= regex.Small {
+		p.newer = &Plan{relabelsOnNodes: true}
+		p.newer.root = p.newer.compile(expr)
+	}
+	return p
+}
+
+// For returns the best plan for a cluster of the given version.
+func (p *Plan) For(v release.Version) *Plan {
+	if v >= release.RelabelStages && p.newer != nil {
+		return p.newer
 	}
 	return p
 }
@@ -215,7 +233,7 @@ func (p *Plan) subquery(e *parser.SubqueryExpr, w kernel.Window) node {
 	}
 	c, ok := inner.(*chain)
 	// A subquery needs each series whole. It is so on its node, and once the coordinator has merged the rows.
-	if !ok || !c.varies() || c.selector == nil || c.firstJoin() < len(c.pipeline.Stages) {
+	if !ok || !c.varies() || c.selector == nil || slices.ContainsFunc(c.pipeline.Stages, pipeline.Stage.Regroups) {
 		c = &chain{source: &merged{inner}, hasNames: true}
 		for _, leaf := range p.leaves[firstLeaf:] {
 			leaf.selector.within = append(leaf.selector.within, s)
@@ -252,12 +270,8 @@ func (p *Plan) call(e *parser.Call) node {
 		}
 		return nil
 	case "label_replace":
-		if in := p.compile(e.Args[0]); in != nil {
-			r := &labelReplace{in: in, label: text(e.Args[1]), replacement: text(e.Args[2]), source: text(e.Args[3]), pattern: text(e.Args[4])}
-			p.regexSize += regex.Size(r.pattern, math.MaxInt) // The query was checked for size before it was parsed.
-			return r
-		}
-		return nil
+		r := &pipeline.Relabel{Label: text(e.Args[1]), Replacement: text(e.Args[2]), Source: text(e.Args[3]), Pattern: text(e.Args[4])}
+		return p.relabel(p.compile(e.Args[0]), r)
 	default:
 		op := kernel.Op{Func: name, Arg: 1}
 		ok := true // 1 is what round takes by default

@@ -1,20 +1,19 @@
 package plan
 
 import (
+	"math"
 	"slices"
-	"strings"
 
-	"github.com/prometheus/common/model"
-
-	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
 
-// labelReplace is label_replace.
+// labelReplace is label_replace of rows that have been merged.
 type labelReplace struct {
-	in                                  node
-	label, replacement, source, pattern string
+	*pipeline.Relabel
+	in node
 }
 
 func (r *labelReplace) evaluate(e *evaluation) ([]kernel.Row, error) {
@@ -22,55 +21,49 @@ func (r *labelReplace) evaluate(e *evaluation) ([]kernel.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	re, err := regex.Compile(r.pattern)
-	if err != nil || !model.UTF8Validation.IsValidLabelName(r.label) {
-		return nil, kernel.ErrNeedsEngine // for the engine's error
+	relabeler, err := pipeline.NewRelabeler(r.Relabel)
+	if err != nil {
+		return nil, err
 	}
-	template := []byte(r.replacement)
-	references := strings.Count(r.replacement, "$")
 	for i, row := range rows {
-		source := row.Labels.Get(r.source)
-		found, err := re.Find(e.ctx, source)
+		rows[i].Labels, _, err = relabeler.Apply(e.ctx, nil, row.Labels, e.grow)
 		if err != nil {
 			return nil, err
 		}
-		if found == nil {
-			continue
-		}
-		// Each reference may stand for the whole source. The value is made, and then copied among the labels.
-		if err := e.grow(len(r.label) + 2*(len(template)+references*len(source))); err != nil {
-			return nil, err
-		}
-		rows[i].Labels = with(row.Labels, r.label, re.Expand(template, source, found))
 	}
 	return e.distinct(rows)
 }
 
-// with returns a copy of l in which a label has the given value. An empty value removes it.
-func with(l series.Labels, name string, value []byte) (changed series.Labels) {
-	for n, v := range l.All() {
-		if string(n) >= name && len(value) > 0 {
-			changed = series.AppendLabel(changed, []byte(name), value)
-			value = nil
-		}
-		if string(n) != name {
-			changed = series.AppendLabel(changed, n, v)
+// relabel returns a node for label_replace of n, which may be nil.
+func (p *Plan) relabel(n node, r *pipeline.Relabel) node {
+	if n == nil {
+		return nil
+	}
+	if c, ok := n.(*chain); ok && c.open() && c.selector != nil && r.CanBeStage() {
+		p.canRelabelOnNodes = true
+		// A node that selects nothing compiles no pattern, but one that is not valid must fail the query all the same.
+		if p.relabelsOnNodes && isValid(r) {
+			c.pipeline.Stages = append(c.pipeline.Stages, pipeline.Stage{Relabel: r})
+			return c
 		}
 	}
-	if len(value) > 0 {
-		changed = series.AppendLabel(changed, []byte(name), value)
-	}
-	return changed
+	p.regexSize += regex.Size(r.Pattern, math.MaxInt) // The query was checked for size before it was parsed.
+	return &labelReplace{r, n}
+}
+
+func isValid(r *pipeline.Relabel) bool {
+	_, err := pipeline.NewRelabeler(r)
+	return err == nil
 }
 
 // without differs from a Grouping in keeping the metric's name.
-func without(l series.Labels, names ...string) (rest series.Labels) {
+func without(l model.Labels, names ...string) (rest model.Labels) {
 	for name, value := range l.All() {
 		if !slices.Contains(names, string(name)) {
-			rest = series.AppendLabel(rest, name, value)
+			rest = model.AppendLabel(rest, name, value)
 		}
 	}
 	return rest
 }
 
-func dropName(l series.Labels) series.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }
+func dropName(l model.Labels) model.Labels { return kernel.Grouping{Without: true}.Append(nil, l) }

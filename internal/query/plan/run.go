@@ -161,6 +161,10 @@ func (c *chain) runFromSelector(e *evaluation, p pipeline.Pipeline) ([]pipeline.
 		}
 	}
 	e.out.Gathered = true
+	metrics, err := pipeline.Check(e.ctx, results, e.Coordinator.Grow)
+	if err != nil {
+		return nil, err
+	}
 	rows, err := e.splitEntries(results)
 	if err != nil {
 		return nil, err
@@ -168,9 +172,7 @@ func (c *chain) runFromSelector(e *evaluation, p pipeline.Pipeline) ([]pipeline.
 	p.Window = kernel.Window{}
 	p.Stages = p.Stages[c.firstJoin():]
 	joined, err := e.runHere(&p, rows)
-	for _, r := range results {
-		joined.Metrics = joined.Metrics.Union(r.Metrics)
-	}
+	joined.Metrics = joined.Metrics.Union(metrics)
 	return []pipeline.Result{joined}, err
 }
 
@@ -254,22 +256,17 @@ func (e *evaluation) runHere(p *pipeline.Pipeline, rows []kernel.EncodedRow) (pi
 			return pipeline.Result{}, err
 		}
 	}
-	work := func(ctx context.Context, i int) error {
-		for _, row := range rows[len(rows)*i/len(workers) : len(rows)*(i+1)/len(workers)] {
+	err = e.divide(len(rows), len(workers), milliseconds, func(ctx context.Context, worker, from, to int) error {
+		for _, row := range rows[from:to] {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
-			if err := workers[i].AddRow(ctx, row); err != nil {
+			if err := workers[worker].AddRow(ctx, row); err != nil {
 				return err
 			}
 		}
 		return nil
-	}
-	if len(workers) == 1 {
-		err = work(e.ctx, 0)
-	} else {
-		err = e.Coordinator.Parallel(e.ctx, len(workers), milliseconds, work)
-	}
+	})
 	if err != nil {
 		return pipeline.Result{}, err
 	}
@@ -278,6 +275,16 @@ func (e *evaluation) runHere(p *pipeline.Pipeline, rows []kernel.EncodedRow) (pi
 		return pipeline.Result{}, err
 	}
 	return pipeline.DecodeResult(pieces...)
+}
+
+// divide gives each of some workers an equal part of n items, which take so many milliseconds in all.
+func (e *evaluation) divide(n, workers, milliseconds int, work func(ctx context.Context, worker, from, to int) error) error {
+	if workers == 1 {
+		return work(e.ctx, 0, 0, n)
+	}
+	return e.Coordinator.Parallel(e.ctx, workers, milliseconds, func(ctx context.Context, i int) error {
+		return work(ctx, i, n*i/workers, n*(i+1)/workers)
+	})
 }
 
 // splitEntries finds the rows in the results of a pipeline that does not aggregate.

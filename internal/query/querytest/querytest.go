@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -42,6 +43,8 @@ type Config struct {
 	DeferAbove int
 	// Clock, if set, is each engine's.
 	Clock clock.Clock
+	// Version is the cluster's; 0 is the newest.
+	Version release.Version
 }
 
 // Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.
@@ -86,7 +89,8 @@ func New(t testing.TB, cfg Config) *Cluster {
 		memory := budget.New(nodeClock, 4*cmp.Or(cfg.Memory, 2<<30), n.free)
 		n.Engine = query.New(query.Config{
 			Clock: nodeClock, Scheduler: scheduler.New(nodeClock, scheduler.Idle(3), memory.Writes.Size), Memory: memory,
-			Network: link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store,
+			ClusterVersion: func() release.Version { return cmp.Or(cfg.Version, release.Supported().Newest) },
+			Network:        link{n}, Catalog: cache{n}, Log: log{n}, Store: n.store,
 			Replica: func(p model.Partition) (query.Replica, bool) {
 				r, ok := n.replicas[p]
 				return r, ok
