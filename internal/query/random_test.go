@@ -62,6 +62,22 @@ func TestJoinsOnWhatTheyDropMatchPrometheus(t *testing.T) {
 	}
 }
 
+// The nodes replace labels in the middle of a pipeline, where two series may come to be alike.
+func TestReplacedLabelsMatchPrometheus(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		compareRandomly(t, seed, 3, 4, int(seed%2)*8, 300, func(d dice) question {
+			q := d.question()
+			relabelled := fmt.Sprintf(`label_replace(%s, %s, "host", %s)`,
+				d.of("cpu.load", "odd", "typed", "rate(requests_total[5m])", `{__name__=~"cpu.load|odd"}`, "odd > 0", "cpu.load @ 1000", "odd and cpu.load"),
+				d.of(`"x", "$1"`, `"Zone", ""`, `"code", "c$1"`, `"host", "all"`, `"host", "h1"`), d.of(`"h(.)"`, `"h([12])"`, `"h(3)"`))
+			q.expr = fmt.Sprintf(d.of("count by (x, host) (%s)", "max(-%s)", "abs(%s)", "count_over_time(%s[5m:1m])", "quantile by (x) (0.5, %s)",
+				"%s and on (host) odd", "%s * on (host) group_left () max by (host) (cpu.load)", "cpu.load - ignoring (x) %s", "odd or %s"), relabelled)
+			return q
+		})
+	}
+}
+
 func FuzzQueriesMatchPrometheus(f *testing.F) {
 	f.Add(uint64(100), uint8(4), uint8(9), uint8(1))
 	f.Fuzz(func(t *testing.T, seed uint64, nodes, partitions, more uint8) {

@@ -8,17 +8,7 @@ import (
 // extrapolate is rate, increase and delta: the rise between a window's first and
 // last points, stretched towards the window's ends.
 func (s *WindowEvaluator) extrapolate(row []float64) error {
-	// Resets are found once for the series, not once for each window that has them.
-	resets := s.indexes[:0]
-	if v := s.v; s.window.Func != "delta" {
-		for i := max(1, s.rising); i < len(v); i++ {
-			if v[i] < v[i-1] {
-				resets = append(resets, int32(i))
-			}
-		}
-	}
-	resets = append(resets, math.MaxInt32)
-	s.indexes = resets
+	resets := s.findResets(s.window.Func != "delta")
 	if len(resets) > maxEffort/len(row) {
 		s.findBounds()
 		if err := s.spend(1); err != nil {
@@ -37,6 +27,21 @@ func (s *WindowEvaluator) extrapolate(row []float64) error {
 		s.extrapolateEvery(&regular, first, resets)
 	}
 	return nil
+}
+
+// findResets returns the indexes at which a counter fell, and then one beyond any point. That is done once for
+// the series, and not once for each window.
+func (s *WindowEvaluator) findResets(counter bool) []int32 {
+	v := s.v
+	resets := s.indexes[:0]
+	for i := max(1, s.rising); counter && i < len(v); i++ {
+		if v[i] < v[i-1] {
+			resets = append(resets, int32(i))
+		}
+	}
+	resets = append(resets, math.MaxInt32)
+	s.indexes = resets
+	return resets
 }
 
 // stepsPerScrape guesses how many steps lie between two points. If a series is scraped every second step, the windows
