@@ -61,11 +61,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 	Network rpc.Caller
 	Catalog Catalog
-	// ClusterVersion says what other nodes can be asked to do.
-	ClusterVersion func() release.Version
-	Log            Log
-	Store          *shard.Store
-	Replica        func(model.Partition) (Replica, bool)
+	Log     Log
+	Store   *shard.Store
+	Replica func(model.Partition) (Replica, bool)
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
 	// Exemplars is needed only by the method of that name.

@@ -280,7 +280,6 @@ func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Waterma
 		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
 		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
 		AccountChildren: n.memory.AccountChildren,
-		ClusterVersion:  func() release.Version { return n.catalog.Versions().Current },
 		Outlooks:        watermarks.Outlooks,
 		Exemplars:       n.exemplars,
 		ClusterVersion:  func() release.Version { return n.catalog.Versions().Current },
