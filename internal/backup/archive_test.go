@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -41,8 +42,9 @@ func FuzzArchive(f *testing.F) {
 func FuzzManifest(f *testing.F) {
 	f.Add([]byte(`{"format": 2, "catalog": {"initial_cluster": {"cluster": {"partitions": 2}}, "tenants": {"a": {"spans": [{"from": 0, "shard_size": 1}]}}}}`))
 	f.Fuzz(func(t *testing.T, manifest []byte) {
-		store := folder{FS: vfstest.NewMemory()}
-		require.NoError(t, vfs.WriteFile(store.FS, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
+		dir := vfstest.NewMemory()
+		store := Store{bucket: bucket.InFolder(dir)}
+		require.NoError(t, vfs.WriteFile(dir, manifestName, fmt.Appendf(nil, `{"crc32": %d, "manifest": %s}`, crc32.ChecksumIEEE(manifest), manifest)))
 		if m, err := loadManifest(t.Context(), store); err == nil {
 			_ = (&restore{Manifest: m}).plan(nil)
 		}
@@ -50,7 +52,7 @@ func FuzzManifest(f *testing.F) {
 }
 
 func TestTheBackupOfALaterReleaseIsRefused(t *testing.T) {
-	store, err := OpenStore(t.TempDir())
+	store, err := OpenStore(t.TempDir(), true)
 	require.NoError(t, err)
 	m := Manifest{Format: formatVersion}
 	m.Catalog.Versions.Target = release.Supported().Newest + 1

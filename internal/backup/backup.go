@@ -101,7 +101,7 @@ type Options struct {
 
 // Take backs a cluster up into a store that holds no backup yet.
 func Take(ctx context.Context, from client.Cluster, to Store, o Options, progress Progress) (m Manifest, err error) {
-	if r, err := to.Open(ctx, manifestName); err == nil {
+	if r, err := to.open(ctx, manifestName); err == nil {
 		_ = r.Close()
 		return m, errors.New("there is a backup there already; give each backup a place of its own")
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -176,7 +176,9 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	for p, placed := range partitions {
 		copies.Go(func() error {
 			defer progress(len(partitions))
-			return retry(copying, func(attempt int) (err error) {
+			attempt := -1
+			return retry(copying, func() (err error) {
+				attempt++
 				// Each replica gets its turn, and then the node that was named, in case they have moved.
 				node := from
 				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
@@ -204,8 +206,16 @@ func openArchive(ctx context.Context, node client.Cluster, p model.Partition, om
 
 func put(ctx context.Context, to Store, name string, body io.Reader) (Archive, error) {
 	sum := sha256.New()
-	size, err := to.Put(ctx, name, io.TeeReader(body, sum))
-	return Archive{Bytes: size, SHA256: hex.EncodeToString(sum.Sum(nil))}, err
+	var size byteCounter
+	err := to.put(ctx, name, io.TeeReader(body, io.MultiWriter(sum, &size)))
+	return Archive{Bytes: int64(size), SHA256: hex.EncodeToString(sum.Sum(nil))}, err
+}
+
+type byteCounter int64
+
+func (c *byteCounter) Write(p []byte) (int, error) {
+	*c += byteCounter(len(p))
+	return len(p), nil
 }
 
 func (m Manifest) save(ctx context.Context, to Store) error {
@@ -214,13 +224,13 @@ func (m Manifest) save(ctx context.Context, to Store) error {
 		data, err = json.Marshal(manifestFile{crc32.ChecksumIEEE(data), data})
 	}
 	if err == nil {
-		_, err = to.Put(ctx, manifestName, bytes.NewReader(data))
+		err = retry(ctx, func() error { return to.put(ctx, manifestName, bytes.NewReader(data)) })
 	}
 	return err
 }
 
 func loadManifest(ctx context.Context, from Store) (m Manifest, err error) {
-	r, err := from.Open(ctx, manifestName)
+	r, err := from.open(ctx, manifestName)
 	if err != nil {
 		return m, fmt.Errorf("there is no finished backup there: %w", err)
 	}

@@ -30,7 +30,7 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 	if name == "" {
 		return nil, nil
 	}
-	base, err := loadManifest(ctx, to.Sibling(name))
+	base, err := loadManifest(ctx, to.sibling(name))
 	if err != nil {
 		return nil, fmt.Errorf("--since %s must name a backup beside the new one: %w", name, err)
 	}
@@ -41,7 +41,7 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 			archives, loaded := archivesOf[e.Backup]
 			if !loaded {
 				// The blocks of a backup that cannot be read are copied again.
-				if m, err := loadManifest(ctx, to.Sibling(e.Backup)); err == nil {
+				if m, err := loadManifest(ctx, to.sibling(e.Backup)); err == nil {
 					archives = m.Archives
 				}
 				archivesOf[e.Backup] = archives
@@ -57,7 +57,7 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 // copyArchive stores a partition, but for the blocks that earlier archives have. It relies on none that has been deleted.
 func copyArchive(ctx context.Context, node client.Cluster, p model.Partition, earlier []EarlierArchive, to Store) (Archive, error) {
 	earlier = slices.DeleteFunc(slices.Clone(earlier), func(e EarlierArchive) bool {
-		r, err := to.Sibling(e.Backup).Open(ctx, archiveName(p))
+		r, err := to.sibling(e.Backup).open(ctx, archiveName(p))
 		return err != nil || r.Close() != nil
 	})
 	var omit []string
@@ -108,7 +108,7 @@ func neededBlocks(r io.Reader) (names []string, _ error) {
 // unpackEarlier puts into dir the blocks that are needed from earlier archives.
 func unpackEarlier(ctx context.Context, from Store, p model.Partition, earlier []EarlierArchive, dir vfs.FS) error {
 	for _, e := range earlier {
-		body, err := from.Sibling(e.Backup).Open(ctx, archiveName(p))
+		body, err := from.sibling(e.Backup).open(ctx, archiveName(p))
 		if err == nil {
 			_, err = readChecked(body, &e.SHA256, dir, func(name string) bool { return slices.Contains(e.Blocks, name) })
 			_ = body.Close()

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -42,12 +43,12 @@ type tempReplica struct {
 func newTempReplica(p model.Partition, fill func(vfs.FS, *tempReplica) (closeReplica func(), _ error)) (*tempReplica, error) {
 	folder, err := os.MkdirTemp("", "tidemark-partition-")
 	if err != nil {
-		return nil, permanentError{err}
+		return nil, client.Permanent{Err: err}
 	}
 	// The folder has every block, so the block store needs no bucket.
 	blocks, err := blockstore.New(blockstore.Config{FS: vfs.Sub(vfs.OS(folder), "cache")})
 	if err != nil {
-		return nil, permanentError{errors.Join(err, os.RemoveAll(folder))}
+		return nil, client.Permanent{Err: errors.Join(err, os.RemoveAll(folder))}
 	}
 	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks}), dashboards: new(dashboard.Store)}
 	r.close, err = fill(vfs.OS(folder), r)

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -73,8 +72,8 @@ func (s *sender) countPoint(ctx context.Context) error {
 
 func (s *sender) flush(ctx context.Context) (err error) {
 	if request := s.request.Take(); len(request) > 0 {
-		err = send(ctx, s.to.As(s.tenant.ID), http.MethodPost, "/api/v1/write", snappy.Encode(nil, request),
-			"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
+		body := snappy.Encode(nil, request)
+		err = retry(ctx, func() error { return s.to.As(s.tenant.ID).Backfill(ctx, body) })
 	}
 	retention := s.tenant.Settings.Retention()
 	s.oldest = time.Now().Add(min(retryTimeout, retention/10) - retention).UnixMilli()

@@ -206,7 +206,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 }
 
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
-	body, err := from.Open(ctx, r.fileName(p))
+	body, err := from.open(ctx, r.fileName(p))
 	if err != nil {
 		return err
 	}

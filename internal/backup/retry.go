@@ -2,24 +2,19 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/clock"
 )
 
 // retryTimeout is how long a step is tried again, while a node fails over or refuses for load.
 const retryTimeout = 5 * time.Minute
 
-// A permanentError is one that a retry would not cure.
-type permanentError struct{ error }
-
 // send makes a change that is safe to repeat, until the cluster takes it.
-func send(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
-	return retry(ctx, func(int) error {
-		if _, err := to.Send(ctx, method, path, body, headers...); err != nil {
+func send(ctx context.Context, to client.Cluster, method, path string, body []byte) error {
+	return retry(ctx, func() error {
+		if _, err := to.Send(ctx, method, path, body); err != nil {
 			return fmt.Errorf("%s %s: %w", method, path, err)
 		}
 		return nil
@@ -28,17 +23,9 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 
 // get asks until the cluster answers.
 func get(ctx context.Context, from client.Cluster, path string, answer any) error {
-	return retry(ctx, func(int) error { return from.Get(ctx, path, answer) })
+	return retry(ctx, func() error { return from.Get(ctx, path, answer) })
 }
 
-func retry(ctx context.Context, try func(attempt int) error) error {
-	for attempt, began := 0, time.Now(); ; attempt++ {
-		err := try(attempt)
-		if err == nil || errors.As(err, new(permanentError)) || client.StatusOf(err)/100 == 4 || time.Since(began) > retryTimeout {
-			return err
-		}
-		if !clock.Sleep(ctx, min(time.Duration(attempt)*100*time.Millisecond, 2*time.Second)) {
-			return err
-		}
-	}
+func retry(ctx context.Context, try func() error) error {
+	return client.Retry(ctx, retryTimeout, nil, try)
 }

@@ -10,6 +10,8 @@ import (
 	"github.com/johannesboyne/gofakes3"
 	"github.com/johannesboyne/gofakes3/backend/s3mem"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 func openS3(t *testing.T, url string) Store {
@@ -17,7 +19,7 @@ func openS3(t *testing.T, url string) Store {
 	t.Setenv("AWS_REGION", "here")
 	t.Setenv("AWS_ACCESS_KEY_ID", "id")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "key")
-	opened, err := OpenStore("s3://backups/today")
+	opened, err := OpenStore("s3://backups/today", true)
 	require.NoError(t, err)
 	return opened
 }
@@ -28,7 +30,7 @@ func TestAStoreThatRefusesIsNotMistakenForTheCluster(t *testing.T) {
 	}))
 	defer store.Close()
 
-	_, err := openS3(t, store.URL).Open(t.Context(), manifestName)
+	_, err := openS3(t, store.URL).open(t.Context(), manifestName)
 	require.ErrorContains(t, err, "bucket backups at "+store.URL)
 	require.ErrorContains(t, err, "AWS_ACCESS_KEY_ID")
 }
@@ -49,9 +51,9 @@ func TestAnArchiveThatIsCutShortIsNotStored(t *testing.T) {
 	defer answer.Body.Close()
 	store := openS3(t, s3.URL)
 
-	_, err = store.Put(t.Context(), "archive", answer.Body)
+	err = store.put(t.Context(), "archive", answer.Body)
 	require.Error(t, err)
-	require.NotErrorAs(t, err, new(permanentError), "another replica must get its turn")
-	_, err = store.Open(t.Context(), "archive")
+	require.NotErrorAs(t, err, new(client.Permanent), "another replica must get its turn")
+	_, err = store.open(t.Context(), "archive")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }

@@ -7,17 +7,25 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"strings"
 )
 
+// ToTheEnd is the size of an object that is stored until its reader ends, and the length that reads all of one.
+const ToTheEnd = -1
+
+// ErrRefused says that an S3 server did not accept a request, and is unlikely to accept it again.
+var ErrRefused = errors.New("refused")
+
 // A Bucket stores objects under slash-separated names. It is safe for concurrent use.
 type Bucket interface {
 	// Put stores an object of the given size, in place of any of that name.
 	Put(ctx context.Context, name string, r io.Reader, size int64) error
-	// Get reads length bytes of an object, starting at offset, or fewer if it ends first. The length must be positive.
+	// Get reads length bytes of an object, starting at offset, or fewer if it ends first. The length must be positive,
+	// or else ToTheEnd with an offset of 0.
 	Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error)
 	// List returns the names, without the folder, of the objects directly in a folder.
 	List(ctx context.Context, folder string) ([]string, error)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"path"
 
@@ -39,7 +40,11 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(file, r, size)
+	if size == ToTheEnd {
+		_, err = io.Copy(file, r)
+	} else {
+		_, err = io.CopyN(file, r, size)
+	}
 	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
 		err = f.root.Rename(temp, name)
@@ -55,6 +60,9 @@ func (f folder) Get(_ context.Context, name string, offset, length int64) (io.Re
 	file, err := f.root.Open(name)
 	if err != nil {
 		return nil, err
+	}
+	if length == ToTheEnd {
+		length = math.MaxInt64
 	}
 	return struct {
 		io.Reader

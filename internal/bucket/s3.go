@@ -15,8 +15,8 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// NewS3Client returns a client that takes its address and credentials from AWS's usual variables, files and roles.
-func NewS3Client() (*minio.Client, error) {
+// newS3Client returns a client that takes its address and credentials from AWS's usual variables, files and roles.
+func newS3Client() (*minio.Client, error) {
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Host == "" {
 		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
@@ -38,23 +38,44 @@ type s3 struct {
 }
 
 func openS3(name, prefix string) (Bucket, error) {
-	client, err := NewS3Client()
+	client, err := newS3Client()
 	if err != nil {
 		return nil, err
 	}
 	return s3{client, name, prefix}, nil
 }
 
+// partSize allows objects of up to 160 GiB, in the 10,000 parts that S3 takes.
+const partSize = 16 << 20
+
+// A strictReader hides io.ErrUnexpectedEOF, which the S3 client takes for the end of what it is to store.
+// That is also the error of an HTTP answer that is cut short.
+type strictReader struct{ io.Reader }
+
+func (r strictReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("what was to be stored was cut short")
+	}
+	return n, err
+}
+
 func (b s3) Put(ctx context.Context, name string, r io.Reader, size int64) error {
 	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true}
+	if size == ToTheEnd {
+		options.PartSize = partSize
+		r = strictReader{r}
+	}
 	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), r, size, options)
 	return b.explain(name, err)
 }
 
 func (b s3) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+length-1); err != nil {
-		return nil, err
+	if length != ToTheEnd {
+		if err := options.SetRange(offset, offset+length-1); err != nil {
+			return nil, err
+		}
 	}
 	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	return body, b.explain(name, err)
@@ -84,8 +105,8 @@ func (b s3) explain(name string, err error) error {
 	case response.Code == minio.NoSuchKey:
 		return fmt.Errorf("%s in bucket %s: %w", name, b.name, fs.ErrNotExist)
 	case response.StatusCode/100 == 4:
-		return fmt.Errorf("bucket %s at %s refused; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
-			b.name, b.client.EndpointURL(), err)
+		return fmt.Errorf("bucket %s at %s %w; check its name, AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_REGION: %w",
+			b.name, b.client.EndpointURL(), ErrRefused, err)
 	}
 	return err
 }

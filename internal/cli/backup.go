@@ -42,7 +42,7 @@ func restoreCommand(c *invocation) *cobra.Command {
 }
 
 func (c *invocation) backup(place, since string) error {
-	store, err := backup.OpenStore(place)
+	store, err := backup.OpenStore(place, true)
 	if err != nil {
 		return err
 	}
@@ -86,7 +86,7 @@ func (c *invocation) runRestore(place string, fromBucket bool, cluster string) (
 		}
 		return backup.RestoreBucket(c.ctx, from, cluster, c.cluster.As(""), only, c.progress())
 	}
-	store, err := backup.OpenStore(place)
+	store, err := backup.OpenStore(place, false)
 	if err != nil {
 		return backup.Restored{}, err
 	}

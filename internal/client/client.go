@@ -1,6 +1,6 @@
 // Package client calls a cluster's HTTP API, for the commands that are clients like any other.
 //
-// Every answer but 2xx becomes a [Refusal] in the node's own words. Nothing is tried again here.
+// Every answer but 2xx becomes a [Refusal] in the node's own words. Nothing is tried again, except by [Retry].
 package client
 
 import (
@@ -159,4 +159,11 @@ func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 		path, _, _ = strings.Cut(strings.TrimPrefix(resp.Header.Get("Link"), "<"), ">")
 	}
 	return all, nil
+}
+
+// Backfill sends a remote write request, compressed with Snappy, whose points hold no watermark and yield to live ones.
+func (c Cluster) Backfill(ctx context.Context, request []byte) error {
+	_, err := c.Send(ctx, http.MethodPost, "/api/v1/write", request,
+		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
+	return err
 }

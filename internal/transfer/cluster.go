@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/timeseries"
 )
@@ -25,10 +24,6 @@ const (
 	writeTimeout     = time.Minute
 	// retryTimeout is long enough for a tenant's series to fall idle and make room for more.
 	retryTimeout = 30 * time.Minute
-	// silenceTimeout takes its place while there is no answer at all, which may mean a wrong address.
-	silenceTimeout = 2 * time.Minute
-	// reportEvery is how often a call that keeps failing says why.
-	reportEvery = 10 * time.Second
 )
 
 // Backfill is a Sink that writes to a cluster. Its requests hold no watermark, and yield to live ones.
@@ -51,9 +46,7 @@ func (b Backfill) Check(ctx context.Context) error {
 func (b Backfill) send(ctx context.Context, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	_, err := b.To.Send(ctx, http.MethodPost, "/api/v1/write", body,
-		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true")
-	return err
+	return b.To.Backfill(ctx, body)
 }
 
 // An upload is one call of Take.
@@ -104,31 +97,11 @@ func (u *upload) sendIfOver(bytes int) {
 	}
 	body := snappy.Encode(nil, u.list.Take())
 	u.requests.Go(func() error {
-		err := retry(u.ctx, u.Waiting, func() error { return u.send(u.ctx, body) })
+		err := client.Retry(u.ctx, retryTimeout, u.Waiting, func() error { return u.send(u.ctx, body) })
 		if client.StatusOf(err) == http.StatusBadRequest {
 			u.rejected.Do(func() { u.rejection = err })
 			return nil
 		}
 		return err
 	})
-}
-
-// retry calls try until it succeeds, or gets an answer that says that it never will.
-func retry(ctx context.Context, waiting func(reason error), try func() error) error {
-	const longestPause = 5 * time.Second
-	began := time.Now()
-	reported := began
-	for pause := 100 * time.Millisecond; ; pause = min(2*pause, longestPause) {
-		err := try()
-		status := client.StatusOf(err)
-		final := status/100 == 4 && status != http.StatusTooManyRequests
-		timedOut := time.Since(began) > retryTimeout || (status == 0 && time.Since(began) > silenceTimeout)
-		if err == nil || final || timedOut || !clock.Sleep(ctx, pause) {
-			return err
-		}
-		if time.Since(reported) > reportEvery {
-			reported = time.Now()
-			waiting(err)
-		}
-	}
 }

@@ -61,7 +61,7 @@ func (r Remote) read(ctx context.Context, matchers []*prompb.LabelMatcher, s Spa
 		return err
 	}
 	var response *http.Response
-	err = retry(ctx, r.Waiting, func() (err error) {
+	err = client.Retry(ctx, retryTimeout, r.Waiting, func() (err error) {
 		response, err = r.post(ctx, snappy.Encode(nil, request))
 		return err
 	})
