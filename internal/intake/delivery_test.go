@@ -187,6 +187,23 @@ func TestAFailoverRefusesNoWrite(t *testing.T) {
 	}
 }
 
+// The first to be given up earns the node more patience, in case it is only far away. That is for later messages.
+func TestEveryMessageToAPausedNodeIsGivenUpAsSoonAsTheFirst(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		c.nodes[1].paused.Store(true)
+		c.elect(2, 3)
+		answers := make(chan response, 7)
+		for range cap(answers) {
+			go func() { answers <- c.post("team", hosts("up", 0, 60, time.Now(), 2)) }()
+			time.Sleep(100 * time.Millisecond)
+		}
+		for range cap(answers) {
+			require.Less(t, (<-answers).is(t, 204, "").took, time.Second)
+		}
+	})
+}
+
 func TestADistantLeaderIsNotTakenForAPausedOneForGood(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		const delay = 1200 * time.Millisecond

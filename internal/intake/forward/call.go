@@ -42,7 +42,9 @@ type call struct {
 	bytes  int
 	linger time.Duration
 	sentAt time.Duration
-	cancel context.CancelCauseFunc
+	// timeout is how long its node may stay silent.
+	timeout time.Duration
+	cancel  context.CancelCauseFunc
 }
 
 // dispatch sends the immediate queues and, if the flush timer has fired, the due queues whose leaders' turn it is. It
@@ -142,6 +144,7 @@ func (fw *Forwarder) Unresponsive(node rpc.NodeID) bool {
 func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 	fw.lastID++
 	c.id = fw.lastID
+	c.timeout = silenceTimeout + fw.extraTimeout[c.node] + time.Duration(c.bytes)*timeoutPerByte
 	fw.inflight[c.id] = c
 	callCtx, cancel := context.WithCancelCause(ctx)
 	c.cancel = cancel
@@ -262,7 +265,7 @@ func (fw *Forwarder) cancelSilentCalls() {
 	now := fw.clock.Mono()
 	for _, c := range fw.inflight {
 		quiet := now - max(c.sentAt, fw.lastHeard[c.route])
-		if quiet > silenceTimeout+fw.extraTimeout[c.node]+time.Duration(c.bytes)*timeoutPerByte || now-c.sentAt > Timeout {
+		if quiet > c.timeout || now-c.sentAt > Timeout {
 			c.cancel(errSilent)
 		}
 	}
