@@ -25,14 +25,14 @@ type nodeQuota struct {
 	recentTotal int
 }
 
-// A stateClaim is a rule's request for more state.
-type stateClaim struct {
+// A stateRequest is a rule's request for more state.
+type stateRequest struct {
 	tenant       string
 	held, wanted int
 }
 
 // reserve returns how many of the wanted bytes the rule may add.
-func (q *nodeQuota) reserve(now time.Duration, replicas map[model.Partition]Replica, c stateClaim, limit int) int {
+func (q *nodeQuota) reserve(now time.Duration, replicas map[model.Partition]Replica, c stateRequest, limit int) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if age := now - q.countedAt; q.held == nil || age >= staleCount || (age >= freshCount && q.recentTotal > limit/64) {

@@ -91,6 +91,6 @@ func (s *step) Reserve(group *rulestate.Group, r *rules.Rule, bytes int) int {
 	if s.cfg.StateBytes == 0 {
 		return bytes
 	}
-	claim := stateClaim{tenant: s.tenantID, held: group.Rule(r.Key).Bytes(), wanted: bytes}
-	return s.nodeQuota.reserve(s.cfg.Clock.Mono(), *s.replicas.Load(), claim, s.cfg.StateBytes)
+	request := stateRequest{tenant: s.tenantID, held: group.Rule(r.Key).Bytes(), wanted: bytes}
+	return s.nodeQuota.reserve(s.cfg.Clock.Mono(), *s.replicas.Load(), request, s.cfg.StateBytes)
 }

@@ -104,6 +104,6 @@ func TestATenantWithoutALimitStillLeavesHalfOfANodesRoom(t *testing.T) {
 func TestATenantThatHoldsLittleGetsRoomOnANodeThatOthersHaveOverfilled(t *testing.T) {
 	const limit = 32 << 20
 	q := nodeQuota{held: map[string]int{"a": limit, "b": limit / 2}, total: limit / 2 * 3, recent: map[string]int{}}
-	require.Zero(t, q.reserve(0, nil, stateClaim{tenant: "b", wanted: 600}, limit))
-	require.Equal(t, 1<<20, q.reserve(0, nil, stateClaim{tenant: "c", wanted: 1 << 20}, limit))
+	require.Zero(t, q.reserve(0, nil, stateRequest{tenant: "b", wanted: 600}, limit))
+	require.Equal(t, 1<<20, q.reserve(0, nil, stateRequest{tenant: "c", wanted: 1 << 20}, limit))
 }

@@ -105,17 +105,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	p.listener = port
 	p.listener.Missed = p.missed
-	server := &http.Server{
-		Handler:           &p.front,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      10 * time.Minute,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    int(min(max(cfg.MemoryBytes>>13, 32<<10), 256<<10)),
-		ErrorLog:          slog.NewLogLogger(cfg.Logger.Handler(), slog.LevelDebug),
-	}
-	conntrack.ConfigureServer(server)
-	p.server = writeloop.New(server, writeapi.IsWrite())
+	p.server = writeloop.New(p.newHTTPServer(), writeapi.IsWrite())
 	go func() { _ = p.server.Serve(listener) }() // Returns only when closed.
 	defer p.server.Close()
 
@@ -134,6 +124,20 @@ func Run(ctx context.Context, cfg Config) error {
 			return err
 		}
 	}
+}
+
+func (p *process) newHTTPServer() *http.Server {
+	server := &http.Server{
+		Handler:           &p.front,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      10 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    int(min(max(p.cfg.MemoryBytes>>13, 32<<10), 256<<10)),
+		ErrorLog:          slog.NewLogLogger(p.cfg.Logger.Handler(), slog.LevelDebug),
+	}
+	conntrack.ConfigureServer(server)
+	return server
 }
 
 func (p *process) openBucket() error {

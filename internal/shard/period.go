@@ -71,7 +71,7 @@ func (sh *Shard) Cut(number uint64) {
 func (sh *Shard) cut() {
 	sh.period = period{number: sh.period.number + 1}
 	sh.unsavedBeforeCut = sh.unsaved
-	sh.newGeneration()
+	sh.newHead()
 }
 
 func policyOf(p model.Partition, duration time.Duration) block.Policy {

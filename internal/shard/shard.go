@@ -55,7 +55,7 @@ type Shard struct {
 	tenantsByNumber []*tenant
 	table           *seriestable.Table
 	serial          uint64        // of the newest series
-	heads           []*generation // oldest first; only the last is written
+	heads           []*periodHead // oldest first; only the last is written
 	files           *files
 	growth          growth
 	restoredAt      int64  // the clock in the snapshot that the shard was opened from
@@ -79,8 +79,8 @@ type tenant struct {
 	hasPairs bool
 }
 
-// A generation is a head with the points that were appended between two captures or cuts.
-type generation struct {
+// A periodHead is a head with the points that were appended between two captures or cuts.
+type periodHead struct {
 	*head.Head
 	period uint64
 	points []uint64 // by tenant's number
@@ -89,7 +89,7 @@ type generation struct {
 // maxHeadBytes is far below what a head can hold, also after it has absorbed another.
 const maxHeadBytes = 1 << 30
 
-func (g *generation) count(tenant uint32, points uint64) {
+func (g *periodHead) count(tenant uint32, points uint64) {
 	for int(tenant) >= len(g.points) {
 		g.points = append(g.points, 0)
 	}
@@ -105,7 +105,7 @@ func newShard(s *Store, p model.Partition, dir vfs.FS) *Shard {
 	}
 	sh.lifetime, sh.cancel = context.WithCancel(context.Background())
 	sh.evictedMaxT.Store(math.MinInt64)
-	sh.newGeneration()
+	sh.newHead()
 	return sh
 }
 
@@ -122,8 +122,8 @@ func (sh *Shard) setFiles(fs *files) {
 	sh.evictedMaxT.Store(evictedMaxT)
 }
 
-func (sh *Shard) newGeneration() {
-	sh.heads = append(sh.heads, &generation{Head: head.New(&sh.store.pool), period: sh.period.number})
+func (sh *Shard) newHead() {
+	sh.heads = append(sh.heads, &periodHead{Head: head.New(&sh.store.pool), period: sh.period.number})
 }
 
 func (sh *Shard) addTenant(name string, newest int64) *tenant {
@@ -179,7 +179,7 @@ func (sh *Shard) AppendBySerial(tenant string, from Origin, batch []model.Series
 func (sh *Shard) appendSome(t *tenant, from Origin, batch []model.Series, serials []uint64, next int, unknown []int) (int, []int) {
 	const budget, seriesCost = 8192, 32
 	if sh.heads[len(sh.heads)-1].PointBytes() > maxHeadBytes {
-		sh.newGeneration()
+		sh.newHead()
 	}
 	g := sh.heads[len(sh.heads)-1]
 	at := seconds(from.At)

@@ -26,7 +26,7 @@ type snapshot struct {
 	serial  uint64
 	tenants []tenant
 	series  []capturedSeries
-	heads   []*generation
+	heads   []*periodHead
 	period  period
 	logged  *block.List
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
@@ -60,7 +60,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	sh.captured = c.served
 	if !sh.closed {
 		c.heads = slices.Clone(sh.heads)
-		sh.newGeneration()
+		sh.newHead()
 		sh.unsaved = 0
 		sh.unsavedBeforeCut = 0
 	}
@@ -120,7 +120,7 @@ func (c *snapshot) begin() bool {
 	sh := c.sh
 	sh.mu.RLock()
 	defer sh.mu.RUnlock()
-	c.heads = slices.DeleteFunc(c.heads, func(g *generation) bool { return !slices.Contains(sh.heads, g) })
+	c.heads = slices.DeleteFunc(c.heads, func(g *periodHead) bool { return !slices.Contains(sh.heads, g) })
 	c.series = slices.DeleteFunc(c.series, func(m capturedSeries) bool { return m.Forgotten && !sh.table.HasKey(m.slot, m.Key) })
 	for kind, list := range sh.files {
 		c.next[kind] = slices.Clone(list)
@@ -262,9 +262,9 @@ func (c *snapshot) add(kind fileKind, fill func(*table.Writer) error) error {
 }
 
 // writeChunkFile writes the heads of one period, unless it has been sealed already.
-func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*generation) error {
+func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*periodHead) error {
 	period := heads[0].period
-	if period <= c.served.Sealed || !slices.ContainsFunc(heads, func(g *generation) bool { return g.PointBytes() > 0 }) {
+	if period <= c.served.Sealed || !slices.ContainsFunc(heads, func(g *periodHead) bool { return g.PointBytes() > 0 }) {
 		return nil
 	}
 	created, err := c.create(chunkFiles, provenance{period, c.serial}, func(t *table.Writer) error {
@@ -291,7 +291,7 @@ func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*generatio
 }
 
 // prefetchStreams reads ahead for some series. Files go by metric and memory by target, so each is a cache miss or more.
-func prefetchStreams(heads []*generation, series []*capturedSeries) {
+func prefetchStreams(heads []*periodHead, series []*capturedSeries) {
 	slots := make([]uint32, 0, PrefetchBatch)
 	for _, m := range series {
 		slots = append(slots, m.slot)

@@ -63,7 +63,7 @@ type route struct{ tenant, destination string }
 // A routeState schedules the tasks of a route. Only one runs at a time, which keeps the alerts in order.
 type routeState struct {
 	// While a task runs, only that task may use the timers and the finder.
-	holdTimer
+	shownTimer
 	repeatTimer
 	refusalTimer
 	refusalFinder
@@ -282,7 +282,7 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 }
 
 // latestTime returns the later of the wall clock and the cluster's time. It is used where too early a time would
-// do harm, as it would by making Alertmanager resolve an alert or by shortening a hold.
+// do harm, as it would by making Alertmanager resolve an alert or by resolving it sooner than planned.
 func (d *Dispatcher) latestTime() int64 { return max(d.Clock.Now().UnixMilli(), d.Now()) }
 
 func (d *Dispatcher) discard(ctx context.Context, tenant string, op rulestate.Discard, lost int) error {

@@ -62,15 +62,15 @@ func TestALatePageStaysFiringForAsLongAsItFired(t *testing.T) {
 	for _, c := range []struct{ fired, since, wait time.Duration }{
 		{fired: time.Minute, since: time.Second, wait: 59 * time.Second},
 		{fired: time.Minute, since: time.Minute},
-		{fired: time.Hour, since: time.Minute, wait: maxHold - time.Minute},
+		{fired: time.Hour, since: time.Minute, wait: maxShown - time.Minute},
 		{fired: time.Minute, since: -time.Hour, wait: time.Minute},
 	} {
 		page := &rulestate.Page{ID: 1, StartsAt: 1, EndsAt: 1 + c.fired.Milliseconds(), Deliveries: []rulestate.Delivery{{To: 7, At: told}}}
-		var w holdTimer
+		var w shownTimer
 		p := w.planFor([]*rulestate.Page{page}, 7, told+c.since.Milliseconds(), 0)
 		require.Equal(t, c.wait, p.wait, "%+v", c)
 		require.Equal(t, c.wait == 0, len(p.resolved) == 1, "%+v", c)
-		require.Len(t, w.planFor([]*rulestate.Page{page}, 7, 0, maxHold).resolved, 1, "no clock may prolong the hold for good")
+		require.Len(t, w.planFor([]*rulestate.Page{page}, 7, 0, maxShown).resolved, 1, "no clock may delay the resolution for good")
 	}
 }
 

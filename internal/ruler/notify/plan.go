@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// maxHold is a little more than Alertmanager's default group_interval, which is the longest that it
+	// maxShown is a little more than Alertmanager's default group_interval, which is the longest that it
 	// waits before it passes on a new alert. If the alert is resolved during that wait, nobody is notified.
-	maxHold = 5*time.Minute + 10*time.Second
+	maxShown = 5*time.Minute + 10*time.Second
 	// otherDestinationsTimeout is how long a page that one destination has taken as firing and as resolved
 	// is kept for the destinations that have not heard of it. Sending it later would only notify someone twice.
 	otherDestinationsTimeout = time.Hour
@@ -37,13 +37,13 @@ type plan struct {
 	firing, resolved, repeats []*rulestate.Page
 	// finished have been taken as resolved, and their alerts have not fired since.
 	finished []*rulestate.Page
-	// wait is the time until a held resolution is due, or 0 if none is held.
+	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
 }
 
-// A holdTimer tells for how long, at least, a destination has had each page. It
-// never reads the wall clock, as a step forwards would cut a hold short.
-type holdTimer struct {
+// A shownTimer tells for how long, at least, a destination has had each page. It
+// never reads the wall clock, as a step forwards would resolve a page too soon.
+type shownTimer struct {
 	// seen is when this leader first saw the record of each page's delivery.
 	seen map[uint64]time.Duration
 }
@@ -51,21 +51,21 @@ type holdTimer struct {
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
 //
 // After an outage, a page may be over before it is first sent. Resolving it at once would notify nobody,
-// so its resolution is held: it stays firing at the destination for as long as it really fired, up to maxHold.
-// The hold is skipped if later pages of the same alert will together be held for maxHold, so that an alert
+// so its resolution is delayed: it stays firing at the destination for as long as it really fired, up to maxShown.
+// The delay is skipped if later pages of the same alert will together be shown for maxShown, so that an alert
 // that flapped for hours is not replayed for hours.
-func (h *holdTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
+func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
 	before := h.seen
 	h.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
-	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are held
+	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are shown
 	for _, page := range pages {
 		newest[string(page.Labels)] = page.ID
-		ahead[string(page.Labels)] += holdOf(page)
+		ahead[string(page.Labels)] += leastShown(page)
 	}
 	unfinished := map[string]bool{}
 	for _, page := range pages {
-		ahead[string(page.Labels)] -= holdOf(page)
+		ahead[string(page.Labels)] -= leastShown(page)
 		delivery, taken := page.Delivery(to)
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
@@ -86,21 +86,21 @@ func (h *holdTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono 
 		}
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
-		switch hold := holdOf(page) - shown; {
+		switch left := leastShown(page) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-		case hold <= 0 || ahead[string(page.Labels)] >= maxHold:
+		case left <= 0 || ahead[string(page.Labels)] >= maxShown:
 			p.resolved = append(p.resolved, page)
-		case p.wait == 0 || hold < p.wait:
-			p.wait = hold
+		case p.wait == 0 || left < p.wait:
+			p.wait = left
 		}
 	}
 	return p
 }
 
-// holdOf is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.
-func holdOf(page *rulestate.Page) time.Duration {
-	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxHold)
+// leastShown is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.
+func leastShown(page *rulestate.Page) time.Duration {
+	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxShown)
 }
 
 // discardable returns the pages that can be discarded or settled, and how many of them no destination has heard of.
