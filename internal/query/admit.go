@@ -19,7 +19,8 @@ const (
 	// A dashboard that opens asks for all its panels at once, and should see no error. So some queries may wait for
 	// each one that max_concurrent_queries allows.
 	waitingPerPermit, maxPermitWait = 4, 5 * time.Second
-	// largeQuery is the processor time from which a query waits for its tenant's others of about its size.
+	// largeQuery is the processor time from which a query waits for its tenant's others of about its size, and is
+	// spread over all replicas that are keeping up.
 	largeQuery = 8 * time.Millisecond
 	// These are the Groups of the claims for a sandbox, and for a lookup of exemplars. The Group of a large query is its size class.
 	sandboxGroup, exemplarGroup = -1, -2

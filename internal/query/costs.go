@@ -3,6 +3,7 @@ package query
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 	"github.com/harborlight/tidemark/internal/query/scan"
 )
 
-// unknownCost is the estimate for a dashboard query whose shape has not been seen. It is high enough to spread the
-// query over all nodes.
-const unknownCost = 50 * time.Millisecond
+const (
+	// unknownCost is the guess for a dashboard query whose shape has not been seen. It is high enough to spread the
+	// query over all nodes.
+	unknownCost = 50 * time.Millisecond
+	// unfinishedCost is that for one which has only ever been given up.
+	unfinishedCost = 100 * time.Millisecond
+)
 
 // costCache remembers how much processor time recent queries of each shape took. The estimate decides only how a
 // query is queued, over how many nodes it is spread and how soon it is hedged. So it does no harm that shapes
@@ -52,9 +57,11 @@ func (c *costCache) get(shape uint64) time.Duration {
 	return time.Duration(uint32(slot)) * time.Microsecond
 }
 
-func (c *costCache) estimate(shape uint64, background bool) time.Duration {
-	if cost := c.get(shape); cost > 0 || background {
-		return cost
+// guessCost stands in for the cost of an unknown shape. Most are the panels of one host, which few nodes should be asked for.
+func guessCost(tasks []scan.Task, background bool) time.Duration {
+	isWide := func(t scan.Task) bool { return !slices.ContainsFunc(t.Matchers, namesSource) }
+	if background || !slices.ContainsFunc(tasks, isWide) {
+		return 0
 	}
 	return unknownCost
 }
@@ -70,6 +77,6 @@ func (c *costCache) record(shape uint64, cost time.Duration) {
 // always times out would never be known, and so many would be let in at once that they all went on timing out.
 func (c *costCache) recordUnfinished(shape uint64, after time.Duration) {
 	if after > time.Second && c.get(shape) == 0 {
-		c.record(shape, patientAbove)
+		c.record(shape, unfinishedCost)
 	}
 }

@@ -193,6 +193,12 @@ func TestAHedgeIsMadeOnlyWhenANodeStalls(t *testing.T) {
 	})
 }
 
+func TestANewPanelOfOneHostIsAskedOfFewNodes(t *testing.T) {
+	simulate(t, func(w world) {
+		require.Less(w, len(w.ask(`up{host="1"}`).Stats.Calls), len(w.ask(`up{host!="1"}`).Stats.Calls))
+	})
+}
+
 func TestAPanelThatHasOnlyEverTimedOutCountsAsLarge(t *testing.T) {
 	simulate(t, func(w world) {
 		for _, n := range w.Nodes {

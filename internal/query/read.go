@@ -28,8 +28,6 @@ const (
 	// laterCatchUpTimeout once they have all been behind.
 	firstCatchUpTimeout = 20 * time.Millisecond
 	laterCatchUpTimeout = 200 * time.Millisecond
-	// A read that costs patientAbove or more spends a small part of that on waiting for nodes, so as to use them all.
-	patientAbove = 100 * time.Millisecond
 	// recheckAfter is when a slow read probes again to learn which nodes are alive, so that it has the answer
 	// ready if its calls fail.
 	recheckAfter = 150 * time.Millisecond
@@ -403,11 +401,14 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 // job describes the calls for package fanout. A partition without a majority has no read index, so it is read as
 // far as a surviving replica has it.
 func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
-	cost := r.costs.estimate(shapeOf(r.id, tasks), r.options.Background)
+	cost := r.costs.get(shapeOf(r.id, tasks))
 	var replicas fanout.Replicas = alive
-	if cost >= patientAbove {
+	if cost >= largeQuery {
+		// A small part of the cost is spent on waiting for nodes, so as to use them all.
 		replicas = alive.Patient(ctx, min(cost/32, firstCatchUpTimeout))
 		timeout = min(max(timeout, cost/16), laterCatchUpTimeout)
+	} else if cost == 0 {
+		cost = guessCost(tasks, r.options.Background)
 	}
 	readIndexes := r.readIndexes
 	missing := slices.Clone(r.coverage.Missing)

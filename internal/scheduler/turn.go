@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,13 @@ const (
 	// other programs take no turns. In each turn it stops once it has given away as much as a turn.
 	longJob, yieldEvery = 32 * turnLength, turnLength / 8
 )
+
+// Parallelism is how many processors one job should try to use: those that are free, and at least a quarter. More threads
+// would finish it no sooner, and every small query would wait behind them in the kernel's queue.
+func (s *Scheduler) Parallelism() int {
+	cores := float64(s.Cores())
+	return int(max(math.Ceil(cores/4), math.Round(cores*(1-s.machine.Pressure()))))
+}
 
 // A Job is one query's work on one node, which it does in turns of a millisecond. Several goroutines may take turns
 // for it at once. Of a tenant's jobs the smaller go first, and of those of a size the older: it is better to finish one

@@ -401,3 +401,12 @@ func TestCoresFollowTheMachine(t *testing.T) {
 		require.InDelta(t, 3, busy(flood)[0], 0.1)
 	})
 }
+
+func TestAJobSpreadsOverTheProcessorsThatAreFree(t *testing.T) {
+	withCores(t, 7, func(n node) {
+		for percent, want := range map[int64]int{0: 7, 40: 4, 100: 2} {
+			n.pressure.Store(percent)
+			require.Equal(t, want, n.Parallelism())
+		}
+	})
+}

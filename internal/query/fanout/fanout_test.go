@@ -159,6 +159,28 @@ func TestOnlyAStragglerIsHedgedSoon(t *testing.T) {
 	}
 }
 
+// On a saturated machine every node is silent for a while, and hedges would only add to the work.
+func TestOnlyANodeThatIsSilentByItselfIsHedgedSoon(t *testing.T) {
+	for silentNodes, want := range map[rpc.NodeID]bool{1: true, 2: true, 6: false} {
+		bubble.Test(t, func(t *testing.T) {
+			began := time.Now()
+			var hedged atomic.Bool
+			fanout.Run(t.Context(), newFanout(func(rpc.NodeID) time.Duration { return time.Since(began) }), job{
+				Replicas: ring(6), Cost: 30 * time.Millisecond,
+				Do: func(ctx context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
+					if c.Why == fanout.Stalled {
+						hedged.Store(true)
+					} else if c.Node <= silentNodes {
+						wait(ctx, 30*time.Millisecond)
+					}
+					return c.Partitions, nil, nil
+				},
+			}, upTo(60))
+			require.Equal(t, want, hedged.Load(), silentNodes)
+		})
+	}
+}
+
 // Two of six nodes have two partitions, and every node is busy enough to leave a probe unanswered now and then.
 func TestAJobFarLargerThanItsEstimateIsDoneOnce(t *testing.T) {
 	for _, stuck := range []rpc.NodeID{0, 3} {

@@ -75,9 +75,10 @@ func (r *run[R]) reasonToHedge(c Call, f *siblings, elapsed, silence time.Durati
 	// A hedge must do again whatever the node did before it fell silent.
 	worked := elapsed - silence - firstCheck
 	switch {
+	case f.mostlyOut():
 	case silence > stalledAfter+max(expected/8, worked/2):
 		return Stalled, &r.stalls, 1
-	case elapsed > lateAfter+2*expected && !f.mostlyOut():
+	case elapsed > lateAfter+2*expected:
 		return Late, &r.delays, 1 + weight(expected)
 	}
 	return "", nil, 0

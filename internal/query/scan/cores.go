@@ -72,7 +72,7 @@ func OffCore(ctx context.Context, f func(context.Context) error) error {
 // Workers returns between how many cores to divide work of so many turns. The context must be one that OnCore made.
 func Workers(ctx context.Context, turns int) int {
 	// Each worker has an aggregator to fill and merge, so n of them take about n + turns/n.
-	return max(1, min(ctx.(*yieldingContext).x.cfg.Scheduler.Cores(), int(math.Sqrt(float64(turns)))))
+	return max(1, min(ctx.(*yieldingContext).x.cfg.Scheduler.Parallelism(), int(math.Sqrt(float64(turns)))))
 }
 
 // Parallel calls f for each of some workers, which need so many turns between them, on a core of its own.
