@@ -87,12 +87,21 @@ func Size(fsys FS, name string) (int64, error) {
 }
 
 // WriteFile creates a file and syncs its contents, but not its name.
-func WriteFile(fsys FS, name string, data []byte) error {
+func WriteFile(fsys FS, name string, data []byte) error { return writeFile(fsys, name, writing(data)) }
+
+func writing(data []byte) func(File) error {
+	return func(f File) error {
+		_, err := f.Write(data)
+		return err
+	}
+}
+
+func writeFile(fsys FS, name string, write func(File) error) error {
 	f, err := fsys.Create(name)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	err = write(f)
 	if err == nil {
 		err = f.Sync()
 	}
@@ -101,9 +110,12 @@ func WriteFile(fsys FS, name string, data []byte) error {
 
 // WriteAtomic durably replaces a file: after a crash it holds either data or
 // what it held before.
-func WriteAtomic(fsys FS, name string, data []byte) error {
+func WriteAtomic(fsys FS, name string, data []byte) error { return Replace(fsys, name, writing(data)) }
+
+// Replace is WriteAtomic for what a function writes.
+func Replace(fsys FS, name string, write func(File) error) error {
 	temp := name + ".tmp"
-	if err := WriteFile(fsys, temp, data); err != nil {
+	if err := writeFile(fsys, temp, write); err != nil {
 		_ = fsys.Remove(temp)
 		return err
 	}

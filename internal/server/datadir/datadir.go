@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -134,7 +135,7 @@ func (d Dir) Catalog() (*catalog.Snapshot, error) {
 }
 
 // SaveCatalog durably replaces the saved copy.
-func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.save(catalogFile, s) }
+func (d Dir) SaveCatalog(s catalog.Snapshot) error { return d.write(catalogFile, s.WriteJSON) }
 
 // ForgetCatalog deletes a damaged copy.
 func (d Dir) ForgetCatalog() error { return d.FS.RemoveAll(catalogFile) }
@@ -217,8 +218,44 @@ func (d Dir) save(name string, v any) error {
 	if err != nil {
 		return err
 	}
-	data := append([]byte{FormatVersion}, body...)
-	return vfs.WriteAtomic(d.FS, name, binary.LittleEndian.AppendUint32(data, codec.Checksum(0, data)))
+	return d.write(name, func(w io.Writer) error {
+		_, err := w.Write(body)
+		return err
+	})
+}
+
+// write replaces a file by the envelope around some JSON.
+func (d Dir) write(name string, writeJSON func(io.Writer) error) error {
+	return vfs.Replace(d.FS, name, func(f vfs.File) error {
+		e := &envelope{file: f, pending: []byte{FormatVersion}}
+		if err := writeJSON(e); err != nil {
+			return err
+		}
+		_, err := f.Write(binary.LittleEndian.AppendUint32(e.pending, codec.Checksum(e.checksum, e.pending)))
+		return err
+	})
+}
+
+// An envelope writes and syncs a large file in pieces, so that the logs never wait long for the disk.
+type envelope struct {
+	file    vfs.File
+	pending []byte
+	// checksum is that of all before the pending bytes.
+	checksum uint32
+}
+
+func (e *envelope) Write(b []byte) (int, error) {
+	const pieceBytes = 4 << 20
+	e.pending = append(e.pending, b...)
+	if len(e.pending) < pieceBytes {
+		return len(b), nil
+	}
+	e.checksum = codec.Checksum(e.checksum, e.pending)
+	if _, err := e.file.Write(e.pending); err != nil {
+		return 0, err
+	}
+	e.pending = e.pending[:0]
+	return len(b), e.file.Sync()
 }
 
 func (d Dir) load(name string, v any) error {
