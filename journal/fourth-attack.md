@@ -36,3 +36,16 @@ We found no way to a private address or a file, and no integration that changes 
 Each record lists the alerts that its integration has been told of, so 256 integrations took seven times the memory of the alerts. Refusing alerts by the configuration's reach would not do, since a tenant can change that after they are in.
 So the plan bounds it: all alerts together reach 4,096 integrations and 32 for each, and the newest leave out their last routes. Every alert still pages, and the bound does not depend on neighbours.
 For 1,000 alerts and 256 integrations, the lists fell from 2,048 kB to 289, beside 320 kB of alerts. A record's own error texts can still make it four times the 400 bytes that are set aside for it.
+
+## Tidemark's own alerts
+
+Three pieces of code each raised, repeated and resolved one such alert, and each had its own gaps. One never retried a resolution, and only one let followers remember the alert. Their lifetimes of 5 and 10 minutes were short so as to cover those gaps,
+and so any longer outage resolved the alerts while they were true. `ruler/announce` now does it for all three. A source only lists what fires, and says whether this node is blind to it, a witness or the speaker.
+Since a resolution is now nearly certain to be sent, the lifetime is an hour.
+
+- **Keeping them in the rule state** would end the lapses. But the alert about delays must go out without a log, so that would be a second mechanism again.
+- **Letting followers repeat when there is no leader** would cover a lost majority of any length. But one that is cut off would page again for what the leader has resolved.
+- **Six hours, as for rules,** is over Alertmanager's usual `repeat_interval`, so an alert that all nodes have forgotten would page again.
+
+A node that is only cut off still gives its alert 10 minutes. The usual cure is to restart it, and no other node knows of that alert.
+We suspected that a new leader resolves `TidemarkRuleSetAside` while it counts a rule's failures anew. A test showed that it does not.

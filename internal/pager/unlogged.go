@@ -24,6 +24,8 @@ const (
 	// giveUpOnPagerAfter is how long the pagers that have an alert may all be out of reach before another gets it, since
 	// they may have failed before they could page. It lets one repeat fail, as one does in an election.
 	giveUpOnPagerAfter = 45 * time.Second
+	// An alert that is newer than awaitLogFor goes only to the log, where another node may have put it just before an election.
+	awaitLogFor = 10 * time.Second
 	// loggedPager stands for the tenant's usual pager, in a list of the nodes that have one in memory.
 	loggedPager rpc.NodeID = 0
 )
@@ -77,7 +79,11 @@ func (s *Service) PutDespiteOutage(ctx context.Context, id string, alert *pagers
 	}
 	// The pagers are asked one at a time and in the same order everywhere, so that usually only one pages.
 	replicas := slices.Sorted(slices.Values(s.cfg.Catalog.Replicas(t.Layout.First())))
-	for _, pager := range slices.Concat([]rpc.NodeID{loggedPager}, replicas, []rpc.NodeID{s.cfg.Network.Self()}) {
+	pagers := slices.Concat([]rpc.NodeID{loggedPager}, replicas, []rpc.NodeID{s.cfg.Network.Self()})
+	if age := s.Now() - alert.StartsAt; 0 <= age && age < awaitLogFor.Milliseconds() {
+		pagers = pagers[:1]
+	}
+	for _, pager := range pagers {
 		if !slices.Contains(missed, pager) && s.putAt(ctx, pager, t, change) {
 			p.pagers = append(p.pagers, pager)
 			p.takenAt = s.cfg.Clock.Mono()

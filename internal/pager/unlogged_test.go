@@ -130,3 +130,17 @@ func TestAnAlertAboutAnOutageStaysWithThePagersThatHaveIt(t *testing.T) {
 		})
 	}
 }
+
+// Another node may have put it in the log a moment before.
+func TestANewAlertAboutAnOutageWaitsOutAnElection(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		network := &pagers{cutOff: cutOff{&catalog.Pager{Created: 1}}, down: []string{"log"}}
+		s := New(Config{Catalog: network, Network: network, Clock: clock.System()})
+		alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: s.Now(), EndsAt: s.Now() + time.Hour.Milliseconds()}
+		time.Sleep(5 * time.Second)
+		require.ErrorIs(t, s.PutDespiteOutage(t.Context(), "t", alert), ErrUnavailable)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, s.PutDespiteOutage(t.Context(), "t", alert))
+		require.Equal(t, []string{"memory2"}, network.took)
+	})
+}

@@ -65,7 +65,8 @@ func NewScheduler(cfg Config) *Scheduler {
 // Run works until ctx ends.
 func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
-	s.tasks.Go(func() { (&watchdog{Scheduler: s, raised: map[string]*raised{}}).run(ctx) })
+	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
+	s.tasks.Go(func() { s.watchSetAside(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {

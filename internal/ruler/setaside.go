@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
@@ -99,64 +99,29 @@ func (s *step) noteTooCostly(text string, cause error, certain bool) error {
 	return costly.err
 }
 
-// setAsideNotice is a TidemarkRuleSetAside alert that this node has raised for a group. Like
-// TidemarkAlertsDelayed it is not in the log. The leader repeats it, and it lapses if nobody does.
-type setAsideNotice struct {
-	tenant string
-	owner  model.Partition
-	alert  notify.Alert
-	sentAt time.Duration
-}
-
-// announceSetAside raises an alert for each group that this node leads and that has a rule set aside, and resolves the others.
-func (w *watchdog) announceSetAside(ctx context.Context) {
-	now := w.time.now()
-	mono := w.cfg.Clock.Mono()
-	before := w.notices
-	w.notices = map[uint64]*setAsideNotice{}
-	var posts errgroup.Group
-	posts.SetLimit(maxChecks)
-	send := func(n *setAsideNotice, a notify.Alert) {
-		posts.Go(func() error {
-			w.post(ctx, n.tenant, a) // If it is lost, it is repeated or lapses.
-			return nil
-		})
-	}
-	held := *w.replicas.Load()
-	for owner, r := range held {
-		leading := r.Status().Leading
-		for _, source := range w.cfg.Catalog.RuleGroupsAt(owner) {
-			n := before[source.Created]
-			if !leading && n == nil {
-				continue
-			}
-			alert, ok := setAsideAlertOf(source, r.Rules().Group(source.Created))
-			if !ok {
-				continue
-			}
-			delete(before, source.Created)
-			if !leading {
-				continue // The new leader repeats it.
-			}
-			if n == nil {
-				n = &setAsideNotice{tenant: source.Tenant, owner: source.Owner, alert: notify.Alert{StartsAt: now}, sentAt: mono - delayedRepeat}
-			}
-			w.notices[source.Created] = n
-			if mono-n.sentAt >= delayedRepeat {
-				alert.StartsAt = n.alert.StartsAt
-				alert.EndsAt = now + delayedLifetime.Milliseconds()
-				n.alert, n.sentAt = alert, mono
-				send(n, alert)
+// watchSetAside raises TidemarkRuleSetAside for each group that has a rule set aside, until ctx ends.
+func (s *Scheduler) watchSetAside(ctx context.Context) {
+	var held map[model.Partition]Replica
+	announcer := announce.New(s.cfg.Notifier, s.cfg.Clock, func(n announce.Notice) announce.Role {
+		if r := held[n.Partition]; r != nil {
+			return announce.RoleOfReplica(r.Status().Leading)
+		}
+		return announce.Blind
+	})
+	for clock.Sleep(ctx, announce.Every) {
+		held = *s.replicas.Load()
+		now := s.time.now()
+		var notices []announce.Notice
+		for owner, r := range held {
+			for _, source := range s.cfg.Catalog.RuleGroupsAt(owner) {
+				if alert, ok := setAsideAlertOf(source, r.Rules().Group(source.Created)); ok {
+					alert.StartsAt = now
+					notices = append(notices, announce.Notice{Tenant: source.Tenant, Partition: owner, Alert: alert})
+				}
 			}
 		}
+		announcer.Announce(ctx, now, notices)
 	}
-	for _, n := range before {
-		if held[n.owner] == nil {
-			continue // The replica has moved, so only the new leader can tell.
-		}
-		send(n, n.alert.Resolved(max(now-slack.Milliseconds(), n.alert.StartsAt+1), now))
-	}
-	_ = posts.Wait() // none fails
 }
 
 func setAsideAlertOf(source *catalog.RuleGroup, state *rulestate.Group) (_ notify.Alert, ok bool) {

@@ -5,77 +5,94 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
 const (
 	delayedAlert = "TidemarkAlertsDelayed"
 	// tooLong is the wait, beyond the tenant's lateness, that raises the alert.
-	tooLong    = 5 * time.Minute
-	watchEvery = 5 * time.Second
-	// The alert has no rule state, as it must be sent when no log works. Every replica
-	// that sees the delay repeats it, and it lapses if they all fall silent.
-	delayedRepeat   = 30 * time.Second
-	delayedLifetime = 10 * time.Minute
-	maxChecks       = 64
+	tooLong = 5 * time.Minute
+	// A suspect's replicas are asked once in checkEvery, and those of maxChecks tenants at a time.
+	checkEvery = 30 * time.Second
+	maxChecks  = 64
+	// doubtfulLifetime is that of the alert from a node that may only be cut off. No other would resolve it if that node restarted.
+	doubtfulLifetime = 10 * time.Minute
 )
 
-// The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds.
+// The watchdog raises TidemarkAlertsDelayed for the groups of every replica that this node holds. It must
+// be sent when no log works, so every node that sees the delay sends it.
 type watchdog struct {
 	*Scheduler
-	raised  map[string]*raised
-	notices map[uint64]*setAsideNotice
+	verdicts map[string]*verdict
 }
 
-type raised struct {
-	// alert is zero while the tenant is only a suspect.
-	alert            notify.Alert
-	lookedAt, sentAt time.Duration
-	over             bool
+// A verdict is what the latest check of a tenant found.
+type verdict struct {
+	at time.Duration
+	// fresh says that it is from this round.
+	fresh bool
+	// notice is nil unless a group was late.
+	notice *announce.Notice
+	// unknown says that none was, but no replica answered for one that may be.
+	unknown bool
 }
 
 func (w *watchdog) run(ctx context.Context) {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			w.watch(ctx)
-			w.announceSetAside(ctx)
+	announcer := announce.New(w.cfg.Notifier, w.cfg.Clock, func(n announce.Notice) announce.Role {
+		switch v := w.verdicts[n.Tenant]; {
+		case v != nil && v.unknown:
+			return announce.Blind
+		case v != nil && v.notice != nil && !v.fresh:
+			return announce.Witness // Another node may have resolved it since.
+		}
+		return announce.Speaker
+	})
+	for clock.Sleep(ctx, announce.Every) {
+		if notices := w.watch(ctx); ctx.Err() == nil {
+			announcer.Announce(ctx, w.time.now(), notices)
 		}
 	}
 }
 
-func (w *watchdog) watch(ctx context.Context) {
+// watch checks each suspect now and then, and a tenant that no longer looks delayed at once.
+func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 	suspects := w.suspects()
 	mono := w.cfg.Clock.Mono()
 	for id, suspect := range suspects {
-		if suspect && w.raised[id] == nil {
-			w.raised[id] = &raised{lookedAt: mono - delayedRepeat}
+		if suspect && w.verdicts[id] == nil {
+			w.verdicts[id] = &verdict{at: mono - checkEvery}
 		}
 	}
 	var checks errgroup.Group
 	checks.SetLimit(maxChecks)
-	for id, r := range w.raised {
-		if mono-r.lookedAt >= delayedRepeat || !suspects[id] {
-			r.lookedAt = mono
-			checks.Go(func() error { w.checkTenant(ctx, id, r); return nil })
+	for id, v := range w.verdicts {
+		v.fresh = mono-v.at >= checkEvery || !suspects[id]
+		if v.fresh {
+			v.at = mono
+			checks.Go(func() error { w.check(ctx, id, v); return nil })
 		}
 	}
 	_ = checks.Wait() // none fails
-	for id, r := range w.raised {
-		if r.over && !suspects[id] {
-			delete(w.raised, id)
+	for id, v := range w.verdicts {
+		switch {
+		case v.notice != nil:
+			notices = append(notices, *v.notice)
+			w.metrics.delayed.WithLabelValues(id).Set(1)
+		case !v.unknown:
+			w.metrics.delayed.DeleteLabelValues(id)
+			if !suspects[id] {
+				delete(w.verdicts, id)
+			}
 		}
 	}
+	return notices
 }
 
 // suspects returns the tenants that look delayed from this node's replicas, and sets the gauges.
@@ -105,13 +122,14 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 	return suspects
 }
 
-// checkTenant judges by all of a tenant's groups and all their replicas, so that a
+// check judges by all of a tenant's groups and all their replicas, so that a
 // replica that merely lags raises nothing, and none resolves what another still sees.
-func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
+func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
+	raised := v.notice != nil || v.unknown
+	v.notice = nil
+	v.unknown = false
 	t, ok := w.cfg.Catalog.Tenant(id)
 	if !ok {
-		r.over = true
-		w.metrics.delayed.DeleteLabelValues(id)
 		return
 	}
 	now := w.time.now()
@@ -119,54 +137,28 @@ func (w *watchdog) checkTenant(ctx context.Context, id string, r *raised) {
 	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), false, now)
 	unknown := slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late := slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
-	if ctx.Err() != nil {
-		return
-	}
-	if len(late) == 0 && unknown && r.alert.StartsAt != 0 && w.cfg.Clock.Mono()-r.sentAt < delayedLifetime {
-		return // A group that no replica answers for may still be late.
-	}
-	r.over = len(late) == 0
-	if r.over {
-		if r.alert.StartsAt != 0 {
-			resolved := r.alert.Resolved(max(now-slack.Milliseconds(), r.alert.StartsAt+1), now)
-			r.over = w.post(ctx, id, resolved) || w.cfg.Clock.Mono()-r.sentAt > delayedLifetime
-			if r.over {
-				r.alert = notify.Alert{}
-			}
-		}
-		w.metrics.delayed.DeleteLabelValues(id)
+	if len(late) == 0 {
+		v.unknown = raised && unknown
 		return
 	}
 
 	worst := slices.MaxFunc(late, func(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) })
-	if r.alert.StartsAt == 0 {
-		r.alert.StartsAt = now - (worst.Behind - limit).Milliseconds()
+	if !raised {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
+	v.notice = &announce.Notice{Tenant: id}
 	outlook := "Their alerts will be late."
 	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
 		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."
+		v.notice.Lifetime = doubtfulLifetime
 	}
-	r.alert.AboutOutage = true
-	r.alert.Labels = model.FromStrings("alertname", delayedAlert, "severity", "critical")
-	r.alert.Annotations = model.FromStrings(
-		"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
-			len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
-		"cause", worst.Wait.Error(),
-	)
-	r.alert.EndsAt, r.sentAt = now+delayedLifetime.Milliseconds(), w.cfg.Clock.Mono()
-	w.metrics.delayed.WithLabelValues(id).Set(1)
-	w.post(ctx, id, r.alert)
-}
-
-// post reports whether every destination took the alert.
-func (w *watchdog) post(ctx context.Context, tenant string, a notify.Alert) bool {
-	destinations := w.cfg.Notifier.OutageDestinations(tenant)
-	errs := make([]error, len(destinations))
-	var posts sync.WaitGroup
-	for i, destination := range destinations {
-		posts.Go(func() { errs[i] = w.cfg.Notifier.Post(ctx, destination, tenant, []notify.Alert{a}) })
+	v.notice.Alert = notify.Alert{
+		Labels: model.FromStrings("alertname", delayedAlert, "severity", "critical"),
+		Annotations: model.FromStrings(
+			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
+				len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
+			"cause", worst.Wait.Error(),
+		),
+		StartsAt: now - (worst.Behind - limit).Milliseconds(), AboutOutage: true,
 	}
-	posts.Wait()
-	return cmp.Or(errs...) == nil
 }

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +19,9 @@ type tenantPager struct {
 	mu    sync.Mutex
 	epoch uint64
 	puts  map[string]bool
+	// until has the end that each alert was last given.
+	until map[string]int64
+	down  bool
 }
 
 func (p *tenantPager) Epoch(string) uint64 {
@@ -27,6 +31,12 @@ func (p *tenantPager) Epoch(string) uint64 {
 }
 
 func (p *tenantPager) Put(_ context.Context, _ string, alerts []*pagerstate.Alert, _ []*pagerstate.Silence) (*pagerstate.Result, error) {
+	p.mu.Lock()
+	down := p.down
+	p.mu.Unlock()
+	if down {
+		return nil, errors.New("no majority")
+	}
 	for _, a := range alerts {
 		p.note(a, "in the log")
 	}
@@ -44,7 +54,21 @@ func (p *tenantPager) note(a *pagerstate.Alert, how string) {
 	if a.EndsAt <= time.Now().UnixMilli() {
 		how = "resolved"
 	}
-	p.puts[string(model.Labels(a.Labels).Get("alertname"))+" "+how] = true
+	name := string(model.Labels(a.Labels).Get("alertname"))
+	p.puts[name+" "+how] = true
+	p.until[name] = a.EndsAt
+}
+
+func (p *tenantPager) fires(name string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.until[name] > time.Now().UnixMilli()
+}
+
+func (p *tenantPager) setDown(down bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.down = down
 }
 
 func (p *tenantPager) has(put string) bool {
@@ -59,6 +83,7 @@ func newTroubledWorld(t *testing.T) *world {
 	w.pager.mu.Lock()
 	w.pager.epoch = 1
 	w.pager.puts = map[string]bool{}
+	w.pager.until = map[string]int64{}
 	w.pager.mu.Unlock()
 	w.fail("sandbox", true)
 	w.load("{name: g, interval: 10s, rules: [{alert: A, expr: costly}]}", 0)
@@ -103,5 +128,41 @@ func TestAlertsAreStillDelayedWhenNoReplicaSaysHowFarTheyAre(t *testing.T) {
 		w.fail("agents", false)
 		time.Sleep(2 * time.Minute)
 		require.True(t, w.pager.has(delayedAlert+" resolved"))
+	})
+}
+
+func TestOurOwnAlertsOutlastAnOutageOfTheWholeCluster(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		for _, n := range w.nodes {
+			n.stop()
+		}
+		time.Sleep(30 * time.Minute)
+		require.True(t, w.pager.fires(setAsideAlert))
+		require.True(t, w.pager.fires(delayedAlert))
+	})
+}
+
+func TestAResolutionIsSentUntilItIsTaken(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		w.pager.setDown(true)
+		w.delete("g")
+		time.Sleep(time.Minute)
+		w.pager.setDown(false)
+		time.Sleep(10 * time.Second)
+		require.False(t, w.pager.fires(setAsideAlert))
+	})
+}
+
+func TestANewLeaderResolvesWhatEndedBeforeItLed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		w.nodes[0].stop()
+		w.delete("g")
+		time.Sleep(20 * time.Second)
+		w.elect(0, 1, false)
+		time.Sleep(10 * time.Second)
+		require.False(t, w.pager.fires(setAsideAlert))
 	})
 }

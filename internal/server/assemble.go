@@ -334,10 +334,10 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(n.cfg.MemoryBytes / 8),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	announcer := serieslimit.NewAnnouncer(serieslimit.Config{
+	stuck := serieslimit.Config{
 		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: steadyClock{n.env.clock, n.sender},
-	})
-	n.tasks = append(n.tasks, scheduler.Run, announcer.Run)
+	}
+	n.tasks = append(n.tasks, scheduler.Run, func(ctx context.Context) error { return serieslimit.Watch(ctx, stuck) })
 	n.routes = append(n.routes, rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)...)
 }
 

@@ -1,0 +1,162 @@
+// Package announce raises, repeats and resolves the alerts that Tidemark sends about itself.
+//
+// They are not in a rule's state, because they must be sent when rules cannot run. Each follows instead from what a
+// partition's replicas know. Every replica remembers the alert, so whichever leads when it ends can resolve it.
+//
+// Invariants:
+//   - An alert is resolved only by a node that can see that it is over, and that node tries until it is taken.
+//   - An alert that no node repeats fires for its lifetime. That ends one which all its nodes have forgotten by restarting.
+package announce
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+)
+
+const (
+	// Every is how often Announce is to be called.
+	Every       = 5 * time.Second
+	repeatEvery = 20 * time.Second
+	// usualLifetime outlasts most outages, and is under Alertmanager's usual repeat_interval, so a forgotten alert pages nobody again.
+	usualLifetime = time.Hour
+	// maxTenants are posted to at once, each with maxAlerts in a request.
+	maxTenants, maxAlerts = 64, 128
+)
+
+// A Notice is an alert that fires as far as this node knows.
+type Notice struct {
+	Tenant string
+	// Alert needs no EndsAt, and keeps the StartsAt that it first had.
+	Alert notify.Alert
+	// Partition is for the caller, to find the Role by.
+	Partition model.Partition
+	// Lifetime, if set, replaces the usual one.
+	Lifetime time.Duration
+}
+
+// A Role is what this node can do about an alert just now.
+type Role int
+
+const (
+	// A Blind node cannot tell whether the alert still fires.
+	Blind Role = iota
+	// A Witness can, but leaves it to another node to say so.
+	Witness
+	// A Speaker sends the alert.
+	Speaker
+)
+
+// RoleOfReplica returns the role of a node for an alert that a partition's leader sends.
+func RoleOfReplica(leading bool) Role {
+	if leading {
+		return Speaker
+	}
+	return Witness
+}
+
+// An Announcer sends one kind of alert. It is not safe for concurrent use.
+type Announcer struct {
+	notifier *notify.Client
+	clock    clock.Clock
+	role     func(Notice) Role
+	spells   map[key]*spell
+}
+
+type key struct{ tenant, labels string }
+
+// A spell is one period for which an alert fires.
+type spell struct {
+	Notice
+	// endedAt is 0 until this node first tries to resolve it.
+	endedAt int64
+	// seenAt is when it was last known to fire, and dueAt when it is next to be sent.
+	seenAt, dueAt time.Duration
+	// owed says that this node has spoken of it, and so must resolve it even as a Witness. Its word may have come after the leader's.
+	owed, resolved bool
+}
+
+// New returns an Announcer that asks role about each alert whenever it is called.
+func New(notifier *notify.Client, c clock.Clock, role func(Notice) Role) *Announcer {
+	return &Announcer{notifier: notifier, clock: c, role: role, spells: map[key]*spell{}}
+}
+
+// Announce takes all the alerts that fire now. It sends those that are due, and resolves those that it was given before.
+func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
+	mono := a.clock.Mono()
+	fires := map[key]bool{}
+	for _, n := range firing {
+		k := key{n.Tenant, string(n.Alert.Labels)}
+		fires[k] = true
+		s := a.spells[k]
+		if s == nil || s.endedAt != 0 {
+			s = &spell{Notice: n}
+			a.spells[k] = s
+		}
+		n.Alert.StartsAt = s.Alert.StartsAt
+		s.Notice = n
+		s.seenAt = mono
+	}
+	due := map[string][]*spell{}
+	for k, s := range a.spells {
+		role := a.role(s.Notice)
+		s.owed = role == Speaker || (s.owed && role != Blind)
+		switch {
+		case s.resolved || mono-s.seenAt > s.lifetime():
+			delete(a.spells, k)
+		case fires[k] && role == Speaker && mono >= s.dueAt:
+			due[k.tenant] = append(due[k.tenant], s)
+		case !fires[k] && s.owed:
+			s.endedAt = cmp.Or(s.endedAt, max(now-Every.Milliseconds(), s.Alert.StartsAt+1))
+			due[k.tenant] = append(due[k.tenant], s)
+		}
+	}
+	var posts errgroup.Group
+	posts.SetLimit(maxTenants)
+	for _, spells := range due {
+		posts.Go(func() error {
+			for some := range slices.Chunk(spells, maxAlerts) {
+				if !a.post(ctx, now, some) {
+					break
+				}
+				for _, s := range some {
+					s.dueAt = mono + repeatEvery
+					s.resolved = s.endedAt != 0
+				}
+			}
+			return nil
+		})
+	}
+	_ = posts.Wait() // None fails.
+}
+
+func (n Notice) lifetime() time.Duration { return cmp.Or(n.Lifetime, usualLifetime) }
+
+// post reports whether every destination took some of a tenant's alerts.
+func (a *Announcer) post(ctx context.Context, now int64, spells []*spell) bool {
+	alerts := make([]notify.Alert, len(spells))
+	for i, s := range spells {
+		alerts[i] = s.Alert
+		alerts[i].EndsAt = now + s.lifetime().Milliseconds()
+		if s.endedAt != 0 {
+			alerts[i] = s.Alert.Resolved(s.endedAt, now)
+		}
+	}
+	tenant := spells[0].Tenant
+	destinations := a.notifier.Destinations(tenant)
+	if alerts[0].AboutOutage {
+		destinations = a.notifier.OutageDestinations(tenant)
+	}
+	var posts errgroup.Group
+	for _, destination := range destinations {
+		posts.Go(func() error { return a.notifier.Post(ctx, destination, tenant, alerts) })
+	}
+	return posts.Wait() == nil
+}
