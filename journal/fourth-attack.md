@@ -49,3 +49,9 @@ Since a resolution is now nearly certain to be sent, the lifetime is an hour.
 
 A node that is only cut off still gives its alert 10 minutes. The usual cure is to restart it, and no other node knows of that alert.
 We suspected that a new leader resolves `TidemarkRuleSetAside` while it counts a rule's failures anew. A test showed that it does not.
+
+## A notification that comes twice
+
+A node that dies between a receiver's answer and its record leaves nobody who knows the outcome, so only the receiver can drop the repeat. Webhooks and mails now carry an ID that follows from the log, and so is the same under the next leader.
+It changes after each recorded failure. That lets a repeat after a timeout through, but a server that stores its answer to a key would otherwise give the same error for ever, and the page would be lost.
+Having a new leader ask the old one what it has under way would help only when that node lives on, and only with receivers that take over a second. We did not build it.

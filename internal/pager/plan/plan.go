@@ -3,11 +3,13 @@ package plan
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/prometheus/alertmanager/notify"
+	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
@@ -62,6 +64,17 @@ type Notification struct {
 
 // Attempts counts the times that the notification has failed.
 func (n *Notification) Attempts() int { return int(n.before.Failure.GetAttempts()) }
+
+// ID is the same for a notification that a new leader sends because it has no record of the old one's attempt. It differs
+// for any other, even a retry, since a receiver may answer a repeated ID with the error that it gave before.
+func (n *Notification) ID(tenant string) string {
+	h := xxh3.New()
+	fmt.Fprintln(h, tenant, n.Key, n.before.Revision, n.before.FlushedAt, len(n.Firing))
+	for _, a := range slices.Concat(n.Firing, n.Resolved) {
+		fmt.Fprintln(h, xxh3.Hash(a.Labels), xxh3.Hash(a.Annotations), a.ReceivedAt)
+	}
+	return fmt.Sprintf("%x", h.Sum128().Bytes())
+}
 
 // Sent returns the record to store once the integration has taken the notification.
 func (n *Notification) Sent(thread *pagerstate.Thread, templateError string) *pagerstate.Record {

@@ -34,12 +34,14 @@ type world struct {
 	now          int64
 	failing      map[string]bool
 	refused      string
-	silences     int
-	logBytes     int64
+	// ids has the notifications that a receiver has been sent.
+	ids      map[string]bool
+	silences int
+	logBytes int64
 }
 
 func newWorld(t *testing.T) *world {
-	return &world{t: t, state: &pagerstate.State{}, now: epoch, failing: map[string]bool{}, logBytes: 1 << 30}
+	return &world{t: t, state: &pagerstate.State{}, now: epoch, failing: map[string]bool{}, ids: map[string]bool{}, logBytes: 1 << 30}
 }
 
 func (w *world) configure(text string) {
@@ -108,6 +110,8 @@ func (w *world) run(until int64) (lines []string) {
 // send adds a line to sent if the receiver takes the notification.
 func (w *world) send(n *Notification, sent *[]string) error {
 	to := n.Group.Route.Receiver.Name + "/" + n.Integration.Name
+	require.False(w.t, w.ids[n.ID("t")], "a receiver would drop this notification as a repeat")
+	w.ids[n.ID("t")] = true
 	if w.failing[to] {
 		return errors.New("down")
 	}
@@ -188,6 +192,21 @@ func TestScenarios(t *testing.T) {
 			return ""
 		})
 	})
+}
+
+func TestANewLeaderGivesANotificationTheSameID(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}]}`)
+	w.post([]string{"Down host=1", "Down host=2"}, epoch+time.Hour.Milliseconds())
+	idAt := func(at time.Duration) string {
+		p, err := New(w.config, w.configuredAt).Plan(t.Context(), w.state.Tenant("t"), epoch+at.Milliseconds(), w.logBytes, func(uint64) bool { return false })
+		require.NoError(t, err)
+		return p.Notifications[0].ID("t")
+	}
+	first := idAt(time.Minute)
+	require.Equal(t, first, idAt(2*time.Minute))
+	w.post([]string{"Down host=3"}, epoch+time.Hour.Milliseconds())
+	require.NotEqual(t, first, idAt(2*time.Minute))
 }
 
 func TestAlertsBeyondTheLastGroupStillPage(t *testing.T) {

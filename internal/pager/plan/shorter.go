@@ -39,18 +39,27 @@ func (n *Notification) SendShorter(err error, send func(*Notification) error) bo
 		return false
 	}
 	told := toldOf(n.before)
-	queue := [][]*Alert{slices.DeleteFunc(firing, func(a *Alert) bool { return told[a.id] })}
-	for i := 0; i <= maxParts && i < len(queue) && len(queue[i]) > 0; i++ {
-		part := queue[i]
-		err := send(n.with(part, nil))
-		if err != nil && !errors.Is(err, ErrRefused) {
+	news := slices.DeleteFunc(firing, func(a *Alert) bool { return told[a.id] })
+	queue := [][]*Alert{news}
+	if len(news) == len(n.Firing)+len(n.Resolved) {
+		queue = halves(news) // They have just been refused together.
+	}
+	for i := 0; i < min(len(queue), maxParts) && len(news) > 0; i++ {
+		if err := send(n.with(queue[i], nil)); errors.Is(err, ErrRefused) {
+			queue = append(queue, halves(queue[i])...)
+		} else if err != nil {
 			break
-		}
-		if half := len(part) / 2; err != nil && half > 0 {
-			queue = append(queue, part[:half], part[half:])
 		}
 	}
 	return true
+}
+
+// halves returns nothing for a single alert.
+func halves(alerts []*Alert) [][]*Alert {
+	if half := len(alerts) / 2; half > 0 {
+		return [][]*Alert{alerts[:half], alerts[half:]}
+	}
+	return nil
 }
 
 func (n *Notification) with(firing, resolved []*Alert) *Notification {

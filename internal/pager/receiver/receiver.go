@@ -18,6 +18,7 @@ import (
 	"fmt"
 	htmltemplate "html/template"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -34,6 +35,7 @@ import (
 	"github.com/prometheus/alertmanager/nflog"
 	"github.com/prometheus/alertmanager/notify"
 	"github.com/prometheus/alertmanager/notify/email"
+	"github.com/prometheus/alertmanager/notify/webhook"
 	"github.com/prometheus/alertmanager/template"
 	httpconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
@@ -153,7 +155,7 @@ func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes i
 		store.SetStr(slackTimestamp, thread.Timestamp)
 	}
 	f := &firewall{ctx: ctx, allowPrivate: allowPrivate, take: take}
-	settings, err := throughTunnel(e.message.Integration.Settings, f)
+	settings, err := throughTunnel(withID(e.message.Integration.Settings, e.message.ID(e.message.Tenant)), f)
 	if err == nil {
 		err = run(notify.WithNflogStore(ctx, store), settings, e.message.content(), e.expansion, f.dial)
 	}
@@ -166,6 +168,28 @@ func (e Expanded) Send(ctx context.Context, allowPrivate bool, take func(bytes i
 		return nil, nil
 	}
 	return &pagerstate.Thread{Channel: channel, Timestamp: timestamp}, nil
+}
+
+// withID lets a webhook or a mailbox tell a notification that it has had already, unless the tenant has set that header itself.
+// The services that open incidents go by the group's key, and the chat services have no such means.
+func withID(settings config.Receiver, id string) config.Receiver {
+	for _, shared := range settings.EmailConfigs {
+		mail := *shared
+		mail.Headers = map[string]string{"Message-Id": "<" + id + "@tidemark>"}
+		maps.Copy(mail.Headers, shared.Headers)
+		settings.EmailConfigs = []*email.EmailConfig{&mail}
+	}
+	for _, shared := range settings.WebhookConfigs {
+		hook := *shared
+		hook.HTTPConfig = new(*shared.HTTPConfig)
+		headers := map[string]httpconfig.Header{"Idempotency-Key": {Values: []string{strconv.Quote(id)}}}
+		for name, header := range cmp.Or(shared.HTTPConfig.HTTPHeaders, &httpconfig.Headers{}).Headers {
+			headers[http.CanonicalHeaderKey(name)] = header
+		}
+		hook.HTTPConfig.HTTPHeaders = &httpconfig.Headers{Headers: headers}
+		settings.WebhookConfigs = []*webhook.WebhookConfig{&hook}
+	}
+	return settings
 }
 
 // throughTunnel points an email integration at a tunnel to its server. It leaves any other as it is.

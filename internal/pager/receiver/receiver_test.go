@@ -152,6 +152,23 @@ func TestEachIntegrationSendsWhatItsServiceExpects(t *testing.T) {
 	require.Contains(t, mail, "&lt;db&gt;{{ 6 }}<br")
 }
 
+func TestWebhooksAndMailsCarryTheNotificationsID(t *testing.T) {
+	s := newSandbox(t)
+	headers := make(chan http.Header, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { headers <- r.Header }))
+	defer server.Close()
+	e, err := send(t, s, `webhook_configs: [{url: "`+server.URL+`", http_config: {http_headers: {x-own: {values: [kept]}}}}]`, true)
+	require.NoError(t, err)
+	header := <-headers
+	require.Equal(t, `"`+e.message.ID("t")+`"`, header.Get("Idempotency-Key"))
+	require.Equal(t, "kept", header.Get("X-Own"))
+
+	address, mails := startMailServer(t, false)
+	e, err = send(t, s, `email_configs: [{smarthost: "`+address+`", from: a@example.com, to: b@example.com, require_tls: false}]`, true)
+	require.NoError(t, err)
+	require.Contains(t, <-mails, "Message-Id: <"+e.message.ID("t")+"@tidemark>")
+}
+
 func TestNoConnectionGoesToAPrivateAddress(t *testing.T) {
 	s := newSandbox(t)
 	url, requests := startService(t)
