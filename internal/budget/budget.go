@@ -1,9 +1,9 @@
 // Package budget shares a node's memory between the work that clients ask for.
 //
 // Most of a node's memory holds series, which cannot be given up once they are stored. A [Budget] watches how much is
-// left, and has one rule for everything else: each use has a [Pool], which is a fixed share of the limit until half of
-// the memory is in use, and then shrinks with what is free. Within a Pool, a tenant may hold no more than it leaves
-// free. So one tenant gets half, two get a third each, and there is always room for a newcomer.
+// left, and has one rule for everything else: each use has a [Portion] of the memory, which tenants divide by [Share].
+// Work under way takes its memory from a [Pool], which is its whole Portion until half of the memory is in use, and then
+// shrinks with what is free.
 //
 // Nothing waits here. Whoever is refused reports that to its client, or waits in package scheduler and tries again.
 package budget
@@ -36,26 +36,27 @@ func New(c clock.Clock, limit int64, free func() int64) *Budget {
 	b := &Budget{limit: limit, free: free, growth: growth{clock: c, asked: map[string]float64{}}}
 	// The points of existing series always have a way in, so the pools of writes never shrink to nothing.
 	floor := limit / 16
-	b.Bodies = b.newPool(8, floor)
-	b.Writes = b.newPool(4, floor)
-	b.Proposals = b.newPool(16, floor)
-	b.Queries = b.newPool(4, 0)
-	b.Results = b.newPool(64, 0)
-	b.Notifications = b.newPool(16, limit/2)
-	b.Retries = b.newPool(32, limit/2)
+	b.Bodies = b.newPool(bodies, floor)
+	b.Writes = b.newPool(writes, floor)
+	b.Proposals = b.newPool(proposals, floor)
+	b.Queries = b.newPool(queries, 0)
+	b.Results = b.newPool(results, 0)
+	b.Notifications = b.newPool(notifications, limit/2)
+	b.Retries = b.newPool(retries, limit/2)
 	return b
 }
 
-// newPool returns a Pool that has one of so many parts of the memory, which it never takes to be less than floor.
-func (b *Budget) newPool(parts, floor int64) *Pool {
-	return &Pool{budget: b, parts: parts, floor: floor, size: b.limit / parts, held: map[Holder]int64{}}
+// newPool returns a Pool that has a portion of the memory, which it never takes to be less than floor.
+func (b *Budget) newPool(portion Portion, floor int64) *Pool {
+	return &Pool{budget: b, portion: portion, floor: floor, size: portion.Of(b.limit), held: map[Holder]int64{}}
 }
 
 // A Pool is the memory for one use.
 type Pool struct {
-	budget       *Budget
-	parts, floor int64
-	size         int64 // on a node that has memory to spare
+	budget  *Budget
+	portion Portion
+	floor   int64
+	size    int64 // on a node that has memory to spare
 
 	mu       sync.Mutex
 	shared   int64 // held by all tenants
@@ -72,10 +73,10 @@ type Holder struct {
 }
 
 // Size is how large the Pool is just now.
-func (p *Pool) Size() int64 { return min(p.size, max(p.floor, 2*p.budget.free())/p.parts) }
+func (p *Pool) Size() int64 { return min(p.size, p.portion.Of(max(p.floor, 2*p.budget.free()))) }
 
 // Most is the most that one holder can ever have.
-func (p *Pool) Most() int64 { return p.size / 2 }
+func (p *Pool) Most() int64 { return Share(p.size, 0) }
 
 // Used is how much is held now.
 func (p *Pool) Used() int64 {
@@ -98,8 +99,13 @@ func (p *Pool) Give(h Holder, n int64) {
 	p.give(h, n)
 }
 
+// available is how much more a holder may have if the Pool is of the given size.
+func (p *Pool) available(h Holder, size int64) int64 {
+	return Share(size, p.shared-p.held[h]) - p.held[h]
+}
+
 func (p *Pool) take(h Holder, n int64) bool {
-	if p.held[h]+n > p.Size()-p.shared-n {
+	if n > p.available(h, p.Size()) {
 		return false
 	}
 	if h.Backfill {

@@ -59,7 +59,7 @@ func (l *Lease) Borrow(least, most int64) (n int64, giveBack func(), err error) 
 	}
 	available := p.budget.free() - p.reserved
 	if l.leaveReserve == nil {
-		available = (p.Size() - p.shared - p.held[l.holder]) / 2
+		available = p.available(l.holder, p.Size())
 	}
 	n = max(least, min(most, min(available, p.Most()-l.held)/4*3))
 	if err := l.take(n); err != nil {
@@ -124,7 +124,7 @@ func (p *Pool) share(l *Lease, n int64) error {
 		return nil
 	}
 	held := p.held[l.holder]
-	if held+n <= p.size-p.shared-n && p.budget.free()+p.shared < p.Most() {
+	if n <= p.available(l.holder, p.size) && p.budget.free()+p.shared < p.Most() {
 		return nodeIsFull()
 	}
 	free := max(0, p.Size()-p.shared)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/multiraft/core"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -54,8 +55,8 @@ func DefaultLimits() Limits { return core.DefaultLimits() }
 // LimitsWithin returns the default limits, cut down for a node that has only so many bytes of memory.
 func LimitsWithin(memory int64) Limits {
 	l := DefaultLimits()
-	l.UnsavedBytes = min(l.UnsavedBytes, memory/8)
-	l.PendingBytes = min(l.PendingBytes, memory/8)
+	l.UnsavedBytes = min(l.UnsavedBytes, budget.Log.Of(memory))
+	l.PendingBytes = min(l.PendingBytes, budget.Log.Of(memory))
 	return l
 }
 

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -127,13 +128,12 @@ const leastRoom = 16 << 10
 // Room returns how much a tenant may keep in one kind of store, of which this node's replicas may hold limit bytes together.
 // bytes gives the size of the tenant's part of a replica's store, and of the whole.
 //
-// A tenant may hold as much as it leaves free, so there is always room for another. The leader puts the result in the entry, and
-// so every replica applies the same bound.
+// The leader puts the result in the entry, and so every replica applies the same bound.
 func (s *Set) Room(limit int64, bytes func(*Replica) (own, all int64)) int64 {
-	free := limit
+	var others int64
 	for _, r := range s.All() {
 		own, all := bytes(r)
-		free -= all - own
+		others += all - own
 	}
-	return max(leastRoom, free/2)
+	return max(leastRoom, budget.Share(limit, others))
 }

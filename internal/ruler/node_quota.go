@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -38,9 +39,9 @@ func (q *nodeQuota) reserve(now time.Duration, replicas map[model.Partition]Repl
 	if age := now - q.countedAt; q.held == nil || age >= staleCount || (age >= freshCount && q.recentTotal > limit/64) {
 		q.count(now, replicas)
 	}
-	// A tenant may hold as much as it leaves free, and that room is then shared between its rules.
+	// The tenant has its share of the node, and that is then shared between its rules.
 	tenantHeld := q.held[c.tenant]
-	tenantFree := (limit - q.total - tenantHeld) / 2
+	tenantFree := budget.Share(limit, q.total-tenantHeld) - tenantHeld
 	// Several leaders may have granted the same room. That must not silence a tenant which holds little.
 	tenantFree = max(tenantFree, limit/(2*len(q.held)+2)-tenantHeld)
 	granted := min(c.wanted, shareOf(c.held, tenantFree, tenantHeld+tenantFree))

@@ -3,6 +3,7 @@ package ruler
 import (
 	"sync"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
@@ -74,11 +75,11 @@ func (t *tenantQuota) refresh(state *rulestate.State, tenant string) {
 	t.usage = state.Usage(tenant)
 }
 
-// shareOf returns by how much a rule that holds so many bytes may grow. It may hold no more than
-// it leaves free, and the last quarter of the limit is kept for small rules. So rules that run away
+// shareOf returns by how much a rule that holds so many bytes may grow. It has its budget.Share,
+// and the last quarter of the limit is kept for small rules. So rules that run away
 // stop growing while the tenant's other rules still have room for their alerts.
 func shareOf(held, free, limit int) int {
-	asLarge := min((free-held)/2, free-limit/4)
+	asLarge := min(budget.Share(limit, limit-free-held)-held, free-limit/4)
 	asSmall := min(smallRuleBytes-held, free)
 	return max(0, asLarge, asSmall)
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -232,10 +233,10 @@ type sizedStore interface {
 	Bytes(tenant string) (own, all int64)
 }
 
-// roomIn returns a function that says how much a tenant may keep in one kind of store. Each kind has a 16th of the node's memory.
+// roomIn returns a function that says how much a tenant may keep in one kind of store.
 func (n *node) roomIn(store func(*partition.Replica) sizedStore) func(tenant string) int64 {
 	return func(tenant string) int64 {
-		return n.replicas.Room(n.cfg.MemoryBytes/16, func(r *partition.Replica) (own, all int64) { return store(r).Bytes(tenant) })
+		return n.replicas.Room(budget.Store.Of(n.cfg.MemoryBytes), func(r *partition.Replica) (own, all int64) { return store(r).Bytes(tenant) })
 	}
 }
 
@@ -331,7 +332,7 @@ func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Eng
 	external, _ := url.Parse(link) // Checked, or made from a listener's address.
 	scheduler := ruler.NewScheduler(ruler.Config{
 		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks, Engine: engine, Processors: n.scheduler, Writer: writer,
-		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(n.cfg.MemoryBytes / 8),
+		Network: n.network, Notifier: n.notifier, ExternalURL: *external, StateBytes: int(budget.RuleState.Of(n.cfg.MemoryBytes)),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	stuck := serieslimit.Config{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/harborlight/tidemark/internal/api/pagerapi"
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 )
@@ -19,7 +20,7 @@ func (n *node) assemblePagers() *pager.Service {
 	sandbox := receiver.NewSandbox(max(1, children), childMemory, n.memory.AccountChildren)
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
-		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: n.cfg.MemoryBytes / 16,
+		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
 		CatchUp:     n.catchUpWith,

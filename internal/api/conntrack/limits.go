@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/harborlight/tidemark/internal/budget"
 )
 
 // What a connection is charged, in bytes of memory.
@@ -60,34 +62,34 @@ func LimitsFor(memory int64, free func() int64, files func() int) Limits {
 	descriptors := int(min(limit.Cur, math.MaxInt32) / 4 * 3)
 	return Limits{
 		Connections: func() int { return max(descriptors-files(), descriptors/6) },
-		Bytes:       func() int64 { return min(max(free(), memory/32), memory/3) },
+		Bytes:       func() int64 { return min(max(free(), memory/32), budget.Connections.Of(memory)) },
 		Grace:       250 * time.Millisecond,
 		// A handshake and the longest headers take a few milliseconds, so this is a fraction of the processors.
 		Handshakes: 50 * runtime.GOMAXPROCS(0),
 	}
 }
 
-// A budget puts both limits in one unit. Where descriptors are scarcer than memory,
+// An allowance puts both limits in one unit. Where descriptors are scarcer than memory,
 // a connection's fixed cost is raised until the two run out together.
-type budget struct{ bytes, perConnection int64 }
+type allowance struct{ bytes, perConnection int64 }
 
-func (l Limits) budget() budget {
+func (l Limits) allowance() allowance {
 	bytes := l.Bytes()
-	return budget{bytes, max(connectionBytes, bytes/int64(l.Connections()))}
+	return allowance{bytes, max(connectionBytes, bytes/int64(l.Connections()))}
 }
 
 // keptAlive is the part of the budget beyond which answers begin to close their connections.
-func (b budget) keptAlive() int64 { return b.bytes / 5 * 4 }
+func (b allowance) keptAlive() int64 { return b.bytes / 5 * 4 }
 
 // forTenants is the part that anonymous clients cannot take from tenants. The rest keeps a way in for new connections.
-func (b budget) forTenants() int64 { return b.bytes / 8 * 7 }
+func (b allowance) forTenants() int64 { return b.bytes / 8 * 7 }
 
 // afterEviction is a little under the budget, so that one search makes room for many connections.
-func (b budget) afterEviction() int64 { return b.bytes / 32 * 31 }
+func (b allowance) afterEviction() int64 { return b.bytes / 32 * 31 }
 
 // full reports whether the connections, including those that are still being closed, exceed the budget.
 func (in *Listener) full() bool {
-	b := in.limits.budget()
+	b := in.limits.allowance()
 	return in.open.Load()*b.perConnection+in.charged.Load() > b.bytes
 }
 
@@ -104,7 +106,7 @@ func (in *Listener) mayKeepAlive(tenant string) bool {
 	if tenant == "" {
 		return !in.manyAnonymous()
 	}
-	b := in.limits.budget()
+	b := in.limits.allowance()
 	if in.identified.Load()*b.perConnection <= b.keptAlive() {
 		return true
 	}
@@ -123,7 +125,7 @@ func (in *Listener) makeRoom() {
 	if !in.full() || in.now() < in.nextScan {
 		return
 	}
-	b := in.limits.budget()
+	b := in.limits.allowance()
 	tenants, anonymous := in.usage(b)
 	excess := tenants.total + anonymous.total - b.afterEviction()
 	excess -= tenants.evict(min(excess, tenants.total-b.forTenants()))
@@ -151,7 +153,7 @@ type candidate struct {
 	clientCost int64
 }
 
-func (in *Listener) usage(b budget) (tenants, anonymous *usage) {
+func (in *Listener) usage(b allowance) (tenants, anonymous *usage) {
 	tenants = &usage{byClient: map[string]int64{}}
 	anonymous = &usage{byClient: map[string]int64{}}
 	now := in.now()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -480,8 +481,7 @@ func checkRuleLimits(t *tenant.Tenant, others []*RuleGroup, old, g *RuleGroup) e
 	return nil
 }
 
-// checkRuleMemory refuses a group for which one of the nodes that may come to evaluate it has no room. Rules get two
-// fifths of a node's memory. A tenant may hold as much of that as it leaves free, so there is always room for another's.
+// checkRuleMemory refuses a group for which one of the nodes that may come to evaluate it has no room.
 func (s *state) checkRuleMemory(g *RuleGroup, others []*RuleGroup, growth int) error {
 	if growth <= 0 {
 		return nil
@@ -489,10 +489,10 @@ func (s *state) checkRuleMemory(g *RuleGroup, others []*RuleGroup, growth int) e
 	for _, id := range s.Placements[multiraft.Group(g.Owner)].Voters {
 		m := s.Members[id]
 		holds := func(p model.Partition) bool { return slices.Contains(s.Placements[multiraft.Group(p)].Voters, id) }
-		free := int(m.Memory/5*2) - growth
+		all := growth
 		for p, bytes := range s.ruleBytes {
 			if holds(p) {
-				free -= bytes
+				all += bytes
 			}
 		}
 		held := g.Bytes
@@ -501,7 +501,7 @@ func (s *state) checkRuleMemory(g *RuleGroup, others []*RuleGroup, growth int) e
 				held += other.Bytes
 			}
 		}
-		if m.Memory > 0 && held > free {
+		if m.Memory > 0 && held > budget.Share(int(budget.ParsedRules(m.Memory)), all-held) {
 			return invalid("the rules of tenant %s would take %d bytes once parsed on one node, which is over the tenant's share of that node's --memory, "+
 				"whatever its max_rule_bytes. Delete groups, shorten their regular expressions and labels, or ask an administrator for more memory", g.Tenant, held)
 		}
