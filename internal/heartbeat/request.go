@@ -87,6 +87,16 @@ func (r Request) Received(prefix []byte, ambiguous bool) {
 	r.active.upload.Prefix = hash
 }
 
+// Throttled reports that the intake has kept the request waiting, because its tenant sends more than the node can take.
+func (r Request) Throttled() {
+	if r.sender == nil {
+		return
+	}
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.throttled = true
+}
+
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.
 func (r Request) Again() {
 	if r.sender == nil {

@@ -21,6 +21,7 @@ import (
 //	wait 5s                        let time pass
 //	send N AGE [NEWEST]            node N accepts points of that age
 //	open N [AGE [NEWEST]]          a request stays in flight, until "accept" or "refuse"
+//	throttle                       the open request has had to wait, in an overload
 //	host NAME                      whose series the next requests carry
 //	every 1s for 20s LINE          repeat a line
 //	refuse [N], unidentified N         a 503; one before the tenant is known
@@ -85,6 +86,8 @@ func (s *scenario) play(words []string) {
 		s.partitions[s.acme.Layout.Partitions()[0]].stalled = verb == "stall"
 	case verb == "host":
 		s.host = words[1]
+	case verb == "throttle":
+		s.open.Throttled()
 	case verb == "accept":
 		s.open.Accepted()
 	case verb == "refuse" && len(words) == 1:

@@ -171,3 +171,37 @@ func TestALargeClusterSparesFollowersAndStillFailsOverWithoutAFreeze(t *testing.
 		})
 	}
 }
+
+// A hundred senders of each tenant are behind, each by its own time, and their writes have had to wait.
+func TestAnOverloadsBacklogsHoldAsLongInFewerBytes(t *testing.T) {
+	play := func(throttled bool) (entry int, held time.Duration) {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 16)
+			tenants := manyTenants(c, 4)
+			c.run(10 * sec)
+			began := time.Now().UnixMilli()
+			_, entry = c.traffic(40, func(second int) {
+				for host := range 400 {
+					r := c.nodes[host%3].sender.Begin(tenants[host%4], "10.0.0.7")
+					if throttled {
+						r.Throttled()
+					}
+					at := began + int64(second*host)
+					r.Covers(batchOf(fmt.Sprint(host), at, at), at, at)
+					r.Accepted()
+				}
+			})
+			for ; rollCall.mark(c, tenants[0]) < began; held += sec {
+				c.run(sec)
+			}
+		})
+		return entry, held
+	}
+	apart, heldApart := play(false)
+	together, heldTogether := play(true)
+	t.Logf("entries of %d and %d B, held for %v and %v", apart, together, heldApart, heldTogether)
+	require.Less(t, together, apart/10)
+	require.Positive(t, heldApart)
+	require.GreaterOrEqual(t, heldTogether, heldApart)
+	require.LessOrEqual(t, heldTogether, 50*sec, "which is half a retry horizon, and its rounding")
+}

@@ -35,6 +35,8 @@ const (
 	maxKeyed        = 1024 // holds of one heartbeat that keep their keys
 	maxNamed        = 32   // holds of one heartbeat that are kept apart by their senders
 	maxText         = 300
+
+	throttledDetail = "its writes are waiting, because it sends more than the node can take"
 )
 
 // An activeRequest is a request that has no answer yet.
@@ -50,6 +52,9 @@ type activeRequest struct {
 	upload watermark.Upload
 	// identity is what it has shown of its sender.
 	identity watermark.Identity
+
+	// throttled says that the intake kept it waiting, because its tenant sends more than the node can take.
+	throttled bool
 
 	covered        bool // its timestamps are known
 	coveredAt      int64
@@ -153,6 +158,9 @@ func newTracker(partitions int) *tracker {
 //
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
+//
+// A throttled request holds for as long as it could at most, and as a refusal does. All of its tenant's senders are falling behind, and
+// keeping their holds apart would take a third of the processors just when they are short.
 func (tr *tracker) accept(f *activeRequest, now int64) {
 	if !f.covered {
 		return
@@ -169,7 +177,11 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 			h.BacklogSeries = f.backlogSeries
 			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
 		}
-		if t <= h.Until-f.terms.Lateness && h.Until > now {
+		switch {
+		case t > h.Until-f.terms.Lateness || h.Until <= now:
+		case f.throttled:
+			tr.holdTenant(f, "overload", throttledDetail, false, now, max(h.Until, h.Longest))
+		default:
 			tr.late.add(f, h, now)
 		}
 	}
@@ -203,18 +215,24 @@ func (tr *tracker) fail(f *activeRequest, reason, detail string, now int64) {
 	tr.late.add(f, h, now)
 }
 
-// refusalEnd returns the end of the retry horizon, rounded up to a step on a phase of the tenant's own.
-func (tr *tracker) refusalEnd(now int64, t watermark.Terms) int64 {
+// roundUp rounds the end of a refusal's hold up to a step, on a phase of the tenant's own.
+func (tr *tracker) roundUp(until int64, t watermark.Terms) int64 {
 	step := max(t.Horizon/refusalSteps, 1)
 	if len(tr.refusals) <= fewRefusals {
 		step = max(t.Horizon/fineRefusalSteps, 1)
 	}
 	phase := int64(xxh3.HashString(t.Tenant) % uint64(step))
-	return (now+t.Horizon-phase+step-1)/step*step + phase
+	return (until-phase+step-1)/step*step + phase
 }
 
 // refuse is for a request that Tidemark could not take. It holds from the request's oldest point until now.
 func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
+	tr.holdTenant(f, reason, detail, f.covered, now, now+f.terms.Horizon)
+}
+
+// holdTenant makes the tenant's one hold for refusals last until at least the given time. It begins at the request's
+// oldest point if fromOldest is set, and otherwise wherever the watermark stands.
+func (tr *tracker) holdTenant(f *activeRequest, reason, detail string, fromOldest bool, now, until int64) {
 	r := tr.refusals[f.terms.Tenant]
 	if r == nil {
 		if f.partitions == nil && tr.unidentified >= maxUnidentified {
@@ -227,20 +245,20 @@ func (tr *tracker) refuse(f *activeRequest, reason, detail string, now int64) {
 		tr.unidentified++
 	}
 	r.last = now
-	until := tr.refusalEnd(now, f.terms)
+	until = tr.roundUp(until, f.terms)
 	from := now
-	if f.covered {
+	if fromOldest {
 		from = min(f.oldest, now)
 	}
 	pending := r.Seen > tr.released && (until <= r.Until || !r.delivered)
-	if pending && until <= r.Until && (r.Unread || (f.covered && from >= r.From)) {
+	if pending && until <= r.Until && (r.Unread || (fromOldest && from >= r.From)) {
 		return
 	}
 	if !pending {
 		r.From, r.Unread = from, false
 	}
 	r.From = min(r.From, from)
-	r.Unread = r.Unread || !f.covered
+	r.Unread = r.Unread || !fromOldest
 	if reason != r.Reason || now-r.described >= redescribe || r.Seen <= tr.released {
 		r.Detail = clip(detail)
 		r.described = now

@@ -306,6 +306,9 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return nil, in.overloaded(r)
 	}
 	r.queued = in.clock.Mono() - began
+	if permit.Throttled() {
+		r.watch.Throttled()
+	}
 	j := in.jobs.get(expected)
 	j.permit = permit
 	j.created = 0

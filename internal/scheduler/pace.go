@@ -5,6 +5,8 @@ import (
 	"time"
 )
 
+// This file measures what each tenant uses, and paces one that suddenly uses far more.
+
 const (
 	// Recent and usual usage are averages over these times.
 	recentPeriod, usualPeriod = 2 * time.Second, 20 * time.Second
@@ -16,6 +18,8 @@ const (
 	classShares = 4
 	// seldom is the usage of a tenant that works too seldom to have a usual rate.
 	seldom = 0.001
+	// dashboardShare is the part of a node that is divided between the tenants' dashboards by their series.
+	dashboardShare = 1.0 / 3
 	// No bound is divided by a pressure lower than minPressure.
 	minPressure = 1.0 / 256
 )
@@ -23,11 +27,8 @@ const (
 // usage is how many processors some work has kept busy, on average, recently and usually.
 type usage struct{ recent, usual float64 }
 
-// excess is the usage beyond twice the usual.
-func (u usage) excess() float64 { return u.recent - 2*u.usual }
-
-// isUsual allows a little more for a tenant that works too seldom to have a usual rate.
-func (u usage) isUsual() bool { return u.excess() <= seldom }
+// isUsual reports whether the usage is within twice the usual, or is too little to have a usual rate.
+func (u usage) isUsual() bool { return u.recent <= 2*u.usual+seldom }
 
 func (u usage) minus(other usage) usage {
 	return usage{recent: max(0, u.recent-other.recent), usual: max(0, u.usual-other.usual)}
@@ -43,6 +44,8 @@ type account struct {
 	learning float64
 	// debt is the processor time, in seconds, that has been used beyond the account's allowed rate.
 	debt, rate float64
+	// shareOfSeries is that of a flow's latest claim, or the largest that one of a class's flows has had lately.
+	shareOfSeries float64
 }
 
 // advance brings the account up to date. A flood becomes usual only slowly, and never while it saturates the node.
@@ -80,8 +83,58 @@ func (a *account) pause(cores int) time.Duration {
 	return time.Duration(math.Ceil(over / a.rate * float64(time.Second)))
 }
 
-// spare is how many processors a tenant may use beyond its entitlement: a share of them on a saturated node, and all
-// on an idle one. Since the tenant's own work raises the pressure, it ends up with about what nobody else wants.
-func spare(cores int, share, pressure float64) float64 {
-	return float64(cores) * share / max(pressure, minPressure)
+// A pacing says how a Queue slows down floods.
+type pacing struct {
+	// applies reports whether there is anybody to protect, given the usage of the other tenants' foreground work.
+	applies func(others usage) bool
+	// share is the part of a saturated node that a flood gets. It is divided by the pressure, and since the flood's own
+	// work raises that, the flood ends up with about what nobody else wants.
+	share float64
+	// together paces all foreground work as a whole too, as background work always is, since many modest tenants can
+	// make a flood between them.
+	together bool
 }
+
+// pause returns how long a flow must wait because it is paced.
+func (q *Queue) pause(f *flow) time.Duration {
+	if f.debt+f.class.debt == 0 || !q.isPaced(f) {
+		return 0
+	}
+	cores := q.scheduler.Cores()
+	forAll := f.class.pause(cores)
+	if forAll > 0 {
+		f.class.delayedUntil = q.now + recentPeriod
+	}
+	return max(f.pause(cores), forAll)
+}
+
+// isPaced reports whether a flow is paced just now, and if so sets the rates that it and its class are allowed.
+//
+// A tenant is entitled to twice its usual usage, and to a quarter of what all the others use together, so that none is
+// paced for being large. A node that has just started knows neither, so dashboards are also entitled to cores in
+// proportion to their tenant's series.
+func (q *Queue) isPaced(f *flow) bool {
+	others := q.foreground.usage
+	if !f.Background {
+		others = others.minus(f.usage)
+	}
+	if q.cfg.pacing == nil || !q.cfg.pacing.applies(others) {
+		return false
+	}
+	cores := float64(q.scheduler.Cores())
+	spare := overPressure(cores*q.cfg.pacing.share, q.pressure)
+	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4, cores*dashboardShare*f.shareOfSeries) + spare
+	f.class.rate = 2*f.class.usual + cores*dashboardShare*f.class.shareOfSeries + classShares*spare
+	return true
+}
+
+// noteDelay keeps what a flow uses from becoming usual at the ordinary rate, for so long.
+func (q *Queue) noteDelay(f *flow, d time.Duration) {
+	f.delayedUntil = max(f.delayedUntil, q.now+d)
+	if q.cfg.pacing == nil || !q.cfg.pacing.together {
+		f.class.delayedUntil = q.now + recentPeriod
+	}
+}
+
+// overPressure widens a bound for a saturated node, so that it all but vanishes on an idle one.
+func overPressure(bound, pressure float64) float64 { return bound / max(pressure, minPressure) }

@@ -57,14 +57,14 @@ func (q *Queue) admit(ctx context.Context, c Claim) (leave func(), err error) {
 	}, nil
 }
 
-// queryWindow bounds the queries that are starting. Most of a small query's work takes no turns, so without this an
+// queryPlaces bounds the queries that are starting. Most of a small query's work takes no turns, so without this an
 // overload of them would starve the logs, and no query would finish in time.
-func (s *Scheduler) queryWindow(float64) int64 {
-	return int64(max(2, float64(s.Cores())/4) / max(s.queries.pressure, minPressure))
+func (s *Scheduler) queryPlaces(q *Queue, _ *flow) int64 {
+	return int64(overPressure(max(2, float64(s.Cores())/4), q.pressure))
 }
 
-// ruleWindow does the same for groups, all of which come due at once when a failed node's senders have caught up. It is
+// rulePlaces does the same for groups, all of which come due at once when a failed node's senders have caught up. It is
 // wider, so that even a small node whose every window outlasts queryHold starts a hundred a second.
-func (s *Scheduler) ruleWindow(float64) int64 {
-	return int64(float64(max(4, s.Cores())) / max(s.rules.pressure, minPressure))
+func (s *Scheduler) rulePlaces(q *Queue, _ *flow) int64 {
+	return int64(overPressure(float64(max(4, s.Cores())), q.pressure))
 }

@@ -10,27 +10,9 @@ import (
 	"time"
 )
 
-const (
-	// maxWaiting bounds a Queue. Beyond it, only a tenant that has nothing waiting may join. One tenant may have a
-	// quarter of it.
-	maxWaiting = 8192
-	// For overloadedFor after a tenant has had a request refused, its others are refused once they have waited
-	// shortWait. Some will be refused in any case, and a long queue would only make the rest late as well.
-	overloadedFor, shortWait = 10 * time.Second, time.Second
-	// An Interactive flow is backed up once backedUp claims wait. Fewer may be only so many clients that each wait for
-	// their answer, whom serving the newest first would starve. Claims that have waited stale are then passed over, and
-	// from overdue on a newcomer has them refused.
-	backedUp, stale, overdue = 256, 250 * time.Millisecond, 2 * time.Second
-	// While both kinds wait, background work gets one part of the time, and other work backgroundWeight parts. It is
-	// never starved, or one tenant's dashboards could stop everyone's alerts.
-	backgroundWeight = 4
-	// favouredWindows is how many times as wide the window of favoursUsual is.
-	favouredWindows = 4
-	// For resumingFor after a Queue was last idle, its window is resumingWindows times as wide.
-	resumingFor, resumingWindows = 2 * usualPeriod, 3
-	// A Queue that has waiters looks at them at least this often, since room and pressure change unannounced.
-	reviewEvery = 25 * time.Millisecond
-)
+// maxWaiting bounds a Queue. Beyond it, only a tenant that has nothing waiting may join. One tenant may have a quarter
+// of it.
+const maxWaiting = 8192
 
 var (
 	// ErrFull refuses a request because a Queue is too long or too slow.
@@ -41,24 +23,20 @@ var (
 
 // A QueueConfig says how much a Queue lets be under way, in the units of its claims' sizes.
 type QueueConfig struct {
-	// Room is the most that all tenants may hold. A tenant may hold no more than it leaves free, so one gets half, two
-	// get a third each, and a newcomer always finds some. If Room is nil, there is no such bound.
+	// Room, unless nil, is the most that all tenants may hold. They share it by budget.Share, and all background work
+	// together gets half of it at most.
 	Room func() int64
 	// Places, unless it is 0, is a bound that any one tenant may fill.
 	Places int64
 
-	// window is a bound that any tenant may fill. It is told the size that has lately been released in each second.
-	window func(released float64) int64
-	// favoursUsual gives the tenants that are within their usual usage a window of their own, which is wider. So
-	// an overload falls on those who brought it. Background work then gets only what is left, and all of it
-	// together at most half of the room.
-	favoursUsual bool
-	// paces, unless nil, says whether a tenant is to be paced, given the usage of the other tenants' foreground work.
-	paces func(others usage) bool
-	// pacesAll paces all foreground work together too, as background work always is.
-	pacesAll bool
-	// spareShare is the share of a saturated node that a paced tenant gets.
-	spareShare float64
+	// places stands for Places in a queue whose bound changes. It is given the flow that is next.
+	places func(*Queue, *flow) int64
+	// order is lowest for the flow that goes first. Without one, that is the flow that has lately used least.
+	order func(*flow) float64
+	// backgroundLast gives background work only what is left over, and not a part of the time.
+	backgroundLast bool
+	// pacing, unless nil, slows down floods.
+	pacing *pacing
 }
 
 // A Flow is the claims in a Queue that are counted together and served in order.
@@ -89,8 +67,6 @@ type Claim struct {
 
 	// cost is the processor time that is charged when the claim is granted. 0 counts as one turn.
 	cost time.Duration
-	// patience is how long the claim waits once its flow is overloaded. 0 counts as shortWait.
-	patience time.Duration
 	// Within a flow, claims of a lower rank go first.
 	rank uint64
 	// shareOfSeries is the fraction of the node's series that are the tenant's, for a dashboard's turn.
@@ -113,10 +89,10 @@ type Queue struct {
 	blocked  map[*flow]struct{}
 	waiting  int
 	arrivals uint64
-	favoured int64   // the part of used that is in the window of favoursUsual
-	released float64 // size in each second
-	// resumingUntil is when the tenants' usual rates will be known again, after a start or a silence.
-	resumingUntil time.Duration
+	// released is the size that has lately been released in each second.
+	released float64
+	// idleAt is when the Queue last had had no foreground work for a while.
+	idleAt time.Duration
 
 	timer              *time.Timer
 	reviewAt           time.Duration // when the timer fires; 0 if it is not set
@@ -131,18 +107,15 @@ type class struct {
 	served time.Duration
 	// held is the room that all of its flows hold.
 	held int64
-	// shareOfSeries is the largest that one of its flows has had lately.
-	shareOfSeries float64
 }
 
 type flow struct {
 	Flow
 	account
-	class           *class
-	held            int64
-	shareOfSeries   float64 // that of its latest claim
-	waiters         waiterHeap
-	overloadedUntil time.Duration
+	class         *class
+	held          int64
+	waiters       waiterHeap
+	backedUpUntil time.Duration
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.
 	position int
 	priority float64
@@ -160,11 +133,13 @@ type waiter struct {
 
 // A Permit is a claim that has been granted. It must be released exactly once.
 type Permit struct {
-	queue          *Queue
-	flow           *flow
-	size, favoured int64
-	// late is the claim's context if it waited longer than shortWait, and otherwise nil.
+	queue *Queue
+	flow  *flow
+	size  int64
+	// late is the claim's context if it waited longer than longWait, and otherwise nil.
 	late context.Context
+	// unusual says that the tenant was using more than twice its usual processor time.
+	unusual bool
 }
 
 // NewQueue returns a Queue for something other than the processors themselves.
@@ -172,11 +147,11 @@ func (s *Scheduler) NewQueue(cfg QueueConfig) *Queue {
 	if cfg.Room == nil {
 		cfg.Room = unlimited
 	}
-	if cfg.Places > 0 {
-		cfg.window = func(float64) int64 { return cfg.Places }
+	if cfg.places == nil {
+		cfg.places = func(*Queue, *flow) int64 { return cmp.Or(cfg.Places, unlimited()) }
 	}
-	if cfg.window == nil {
-		cfg.window = func(float64) int64 { return unlimited() }
+	if cfg.order == nil {
+		cfg.order = func(f *flow) float64 { return f.recent }
 	}
 	return &Queue{scheduler: s, cfg: cfg, flows: map[Flow]*flow{}, blocked: map[*flow]struct{}{}}
 }
@@ -195,6 +170,7 @@ func (q *Queue) TryAcquire(c Claim) (Permit, bool) {
 }
 
 // Overloaded reports whether a claim of the flow would very likely be refused, so that nothing need be spent on it.
+// That is so if too many wait, or if the first of them has used up nine tenths of its time.
 func (q *Queue) Overloaded(key Flow) bool {
 	q.lock()
 	defer q.mu.Unlock()
@@ -202,12 +178,8 @@ func (q *Queue) Overloaded(key Flow) bool {
 	if f == nil || len(f.waiters) == 0 {
 		return false
 	}
-	tooSlow := q.now < f.overloadedUntil && q.now-f.waiters[0].since > cmp.Or(f.waiters[0].patience, shortWait)-shortWait/2
-	if tooSlow || q.tooLong(f, 0) {
-		f.overloadedUntil = q.now + overloadedFor
-		return true
-	}
-	return false
+	first := f.waiters[0]
+	return q.tooLong(f, first.MaxWaiting) || q.now-first.since > first.MaxWait/10*9
 }
 
 // Load returns the room that is held, and the number of claims that wait.
@@ -226,6 +198,9 @@ func (p Permit) Charge(cost time.Duration) {
 	defer p.queue.mu.Unlock()
 	p.queue.charge(p.flow, cost)
 }
+
+// Throttled reports whether the claim had to wait long, while its tenant was asking for far more than usual.
+func (p Permit) Throttled() bool { return p.late != nil && p.unusual }
 
 // settle releases the permit, and corrects what was charged for it.
 func (p Permit) settle(correction time.Duration) {
@@ -254,7 +229,7 @@ func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
 	q.dispatch()
 	waits := w.position >= 0
 	if waits {
-		q.noteDelay(f)
+		q.noteDelay(f, recentPeriod)
 	}
 	q.mu.Unlock()
 	if waits && c.BeforeWaiting != nil {
@@ -264,7 +239,7 @@ func (q *Queue) acquireAndUnlock(ctx context.Context, c Claim) (Permit, error) {
 		return Permit{}, err
 	}
 	permit := w.permit
-	if waits && q.scheduler.clock.Mono()-w.since > shortWait {
+	if waits && q.scheduler.clock.Mono()-w.since > longWait {
 		permit.late = ctx
 	}
 	return permit, nil
@@ -290,12 +265,7 @@ func (q *Queue) await(ctx context.Context, w *waiter) error {
 	q.lock()
 	defer q.mu.Unlock()
 	if w.position >= 0 {
-		// A client that gives up after a long wait is as much a sign of overload as a refusal. A few slow queries
-		// that wait only for each other are none, and keep their order.
-		waitedForItsOwn := w.Interactive && ctx.Err() == nil && w.flow.atLimit(&w.Claim)
-		if q.now-w.since > shortWait && !waitedForItsOwn {
-			w.flow.overloadedUntil = q.now + overloadedFor
-		}
+		q.noteFailure(w, ctx.Err() != nil)
 		q.answer(w, w.refusal())
 		q.reconsider(w.flow)
 		q.dispatch()

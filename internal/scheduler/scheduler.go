@@ -3,15 +3,15 @@
 // All work that a client asks for waits in a [Queue] before it starts. Every Queue follows the same rules:
 //
 //   - Order. Dashboards and live writes go before background work, which is rules and backfill. Within each of the
-//     two, the tenant that has lately used least goes first. Just after a start, writes that have waited long go
-//     before those that have not.
+//     two, the tenant that has lately used least goes first. Writes also count how long they have waited.
 //   - Room. A Queue lets only so much be under way, and a tenant may hold no more of that than it leaves free.
-//   - Refusal. A request that has waited too long is refused, and from then on its tenant's requests wait only briefly.
+//   - Refusal. A request that has waited its time is refused. Queries that are backed up go newest first (newest.go).
 //
 // That is not enough by itself, because a queue orders only its own process's work, while most of what a write costs is
 // spent later, by the logs of other nodes, which may even share these processors. So the scheduler measures one
 // signal, the pressure: the fraction of the time that runnable work has to wait for a processor (machine.go). The
-// pressure paces a tenant that uses far more than usual (usage.go), and bounds the writes under way (writes.go).
+// pressure paces a tenant that uses far more than usual (pace.go), and bounds the writes and the queries that may start
+// (writes.go, queries.go).
 //
 // The logs, heartbeats and the cluster's own upkeep wait for nothing here. docs/sharing.md says what users can rely on.
 package scheduler
@@ -31,8 +31,6 @@ const (
 	// These are the shares of a saturated node that a flood gets. That of writes is smaller, because a write is flushed
 	// together with its neighbours' and cannot yield to them.
 	readShare, writeShare = 1.0 / 64, 1.0 / 192
-	// dashboardShare is the part of a node that is divided between the tenants' dashboards by their series.
-	dashboardShare = 1.0 / 3
 )
 
 // A Scheduler shares one node's processors. It is safe for concurrent use.
@@ -57,20 +55,18 @@ type Scheduler struct {
 // need is only an estimate when it is admitted.
 func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s := &Scheduler{clock: c, machine: m}
-	writeBytes := func() int64 { return min(memoryForWrites()/4, maxWriteBytes) }
-	s.small = s.NewQueue(QueueConfig{
-		window: func(float64) int64 { return int64(m.Cores()) },
-		paces:  s.hasSeveralReaders, spareShare: readShare,
+	reads := &pacing{applies: s.hasSeveralReaders, share: readShare}
+	heavyReads := &pacing{applies: s.hasSeveralReaders, share: readShare, together: true}
+	s.small = s.NewQueue(QueueConfig{places: s.smallTurnPlaces, pacing: reads})
+	s.large = s.NewQueue(QueueConfig{places: s.largeTurnPlaces, pacing: heavyReads})
+	s.queries = s.NewQueue(QueueConfig{places: s.queryPlaces})
+	s.rules = s.NewQueue(QueueConfig{places: s.rulePlaces})
+	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
+	s.writes = s.NewQueue(QueueConfig{
+		Room:   func() int64 { return min(memoryForWrites()/4, maxWriteBytes) },
+		places: s.writePlaces, order: writeOrder, backgroundLast: true,
+		pacing: &pacing{applies: hasSettledWriters, share: writeShare},
 	})
-	s.large = s.NewQueue(QueueConfig{
-		window:   func(float64) int64 { return max(1, int64(m.Cores())-s.small.used.Load()) },
-		pacesAll: true,
-		paces:    s.hasSeveralReaders, spareShare: readShare,
-	})
-	s.queries = s.NewQueue(QueueConfig{window: s.queryWindow})
-	s.rules = s.NewQueue(QueueConfig{window: s.ruleWindow})
-	s.writes = s.NewQueue(QueueConfig{Room: writeBytes, window: s.writeWindow, favoursUsual: true, paces: hasSettledWriters, spareShare: writeShare})
-	s.alerts = s.NewQueue(QueueConfig{pacesAll: true, paces: s.hasSeveralReaders, spareShare: readShare})
 	return s
 }
 

@@ -77,6 +77,13 @@ func (j *Job) nextClaim() (*Queue, Claim) {
 	return j.scheduler.large, claim
 }
 
+func (s *Scheduler) smallTurnPlaces(*Queue, *flow) int64 { return int64(s.Cores()) }
+
+// largeTurnPlaces are the cores that small turns leave, and always one.
+func (s *Scheduler) largeTurnPlaces(*Queue, *flow) int64 {
+	return max(1, int64(s.Cores())-s.small.used.Load())
+}
+
 // A Turn is one goroutine's claim to a processor, for one turn after another.
 type Turn struct {
 	ctx context.Context

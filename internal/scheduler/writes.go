@@ -2,22 +2,28 @@ package scheduler
 
 import (
 	"context"
+	"math"
 	"time"
 )
 
 const (
-	// MaxWriteWait is about as long as a failover holds up the writes ahead.
-	MaxWriteWait = 5 * time.Second
-	// writePatience is how long the writes of an overloaded tenant wait. Waiting slows a sender at no cost, and refusing
-	// it costs a third of what storing does. This leaves a sender that gives up after 5 seconds time for its answer.
-	writePatience = 3 * time.Second
+	// MaxWriteWait is longer than a failover holds up the writes ahead, and leaves a sender that gives up after 5
+	// seconds time for its answer. Waiting slows a sender at no cost, and refusing it costs a third of what storing does.
+	MaxWriteWait = 4 * time.Second
+	// delayPerTenfold is how much later a write counts as having come if its tenant has lately used ten times as much.
+	delayPerTenfold = 500 * time.Millisecond
+
+	// A saturated node admits the writes that it finishes in writeDelay, and always minBytesPerCore of them for each
+	// core. That is about three hundred of an agent's requests.
+	writeDelay, minBytesPerCore = time.Second, 16 << 20
+	// A surge may fill surgeShare of that.
+	surgeShare = 1.0 / 4
+	// For settleTime after a start or a silence, no tenant has a usual rate yet, and each may have a backlog.
+	settleTime = 2 * usualPeriod
 
 	// A saturated node asks refused senders to come back at retriesPerCore a second, within maxRetryWait.
 	retriesPerCore, maxRetryWait = 250, 30 * time.Second
 
-	// A saturated node admits the writes that it finishes in writeDelay, and always minWindowPerCore bytes of them for
-	// each core. That is about a hundred of an agent's requests, or some tens of milliseconds of work.
-	writeDelay, minWindowPerCore = 250 * time.Millisecond, 4 << 20
 	// More than maxWriteBytes under way stores nothing sooner, however much memory there is.
 	maxWriteBytes = 256 << 20
 
@@ -31,7 +37,7 @@ const (
 // the write has its answer.
 func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool, bytes int) (Permit, error) {
 	return s.writes.Acquire(ctx, Claim{
-		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait, patience: writePatience,
+		Flow: Flow{Tenant: tenant, Background: backfill}, Size: int64(bytes), MaxWait: MaxWriteWait,
 		cost: costPerWrite + time.Duration(bytes)*costPerByte,
 	})
 }
@@ -52,13 +58,28 @@ func (s *Scheduler) BookRetry() time.Duration {
 // Writes returns the queue of AdmitWrite.
 func (s *Scheduler) Writes() *Queue { return s.writes }
 
-// writeWindow bounds the bytes of the writes under way. By Little's law, a saturated node that admits only what it
+// writePlaces bounds the bytes of the writes under way. By Little's law, a saturated node that admits only what it
 // finishes in writeDelay keeps writes that quick, whatever they cost, and the rest of an overload waits outside,
-// undecoded. The lower the pressure, the wider the window: writes that are slow while the processors are idle are
-// waiting for a failover, and keeping others out would not help them.
-func (s *Scheduler) writeWindow(releasedPerSecond float64) int64 {
-	floor := float64(minWindowPerCore * s.Cores())
-	return int64(max(floor, releasedPerSecond*writeDelay.Seconds()) / max(s.writes.pressure, minPressure))
+// undecoded. Writes that are slow while the processors are idle are waiting for a failover, and keeping others out would
+// not help them. Backfill and tenants far beyond their usual rates stop sooner, so that they slow the others less.
+func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
+	bytes := max(float64(minBytesPerCore*s.Cores()), q.released*writeDelay.Seconds())
+	if f.Background || (!f.isUsual() && q.now-q.idleAt > settleTime) {
+		bytes *= surgeShare
+	}
+	return int64(overPressure(bytes, q.pressure))
+}
+
+// writeOrder serves writes in the order in which they came, with two exceptions. Those of a tenant that is at its usual
+// rate go before all others, so an overload falls on those who brought it. And a write counts as having come a little
+// later, the more its tenant has lately used. So a backlog delays all tenants about equally, whatever their size, but if
+// some writes must be refused, they are those of the tenants that use the most.
+func writeOrder(f *flow) float64 {
+	order := f.waiters[0].since.Seconds() + delayPerTenfold.Seconds()*math.Log10(1+f.recent/seldom)
+	if f.isUsual() {
+		order -= time.Hour.Seconds()
+	}
+	return order
 }
 
 // hasSettledWriters reports whether other tenants are writing at about their usual rates. After a start or an outage

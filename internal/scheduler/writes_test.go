@@ -34,6 +34,8 @@ type mill struct {
 	done    map[string]int // bytes
 	waited  map[string]int // the most turns from a request's arrival to its entry
 	longest int            // likewise from its entry to its end
+
+	throttled map[string]bool
 }
 
 type job struct {
@@ -57,6 +59,7 @@ func grind(t *testing.T, speed int, test func(m *mill)) {
 func (m *mill) run(ticks int, loads ...load) {
 	m.done = map[string]int{}
 	m.waited = map[string]int{}
+	m.throttled = map[string]bool{}
 	m.longest = 0
 	for range ticks {
 		for _, l := range loads {
@@ -75,6 +78,9 @@ func (m *mill) run(ticks int, loads ...load) {
 		for len(m.entered) > 0 {
 			j := <-m.entered
 			j.entered, m.waited[j.tenant] = m.turn, max(m.waited[j.tenant], m.turn-j.arrived)
+			if j.Throttled() {
+				m.throttled[j.tenant] = true
+			}
 			if j.tenant != m.stalled {
 				m.jobs = append(m.jobs, j)
 			}
@@ -256,7 +262,7 @@ func TestAnOverloadedTenantsWritesStillWaitSomeSeconds(t *testing.T) {
 		flood := load{tenant: "flood", requests: 30, bytes: megabyte}
 		m.run(200, flood)
 		m.run(100, flood)
-		require.InDelta(t, 30, m.waited["flood"], 2)
+		require.InDelta(t, 40, m.waited["flood"], 2)
 		require.True(t, m.Writes().Overloaded(scheduler.Flow{Tenant: "flood"}))
 	})
 }
@@ -275,6 +281,23 @@ func TestASurgeDoesNotBecomeUsualByWaiting(t *testing.T) {
 		m.run(1, append(tenants(4, 100, megabyte), regular)...)
 		held, _ := m.Writes().Load()
 		require.Less(t, held, int64(8*megabyte), "the window for usual traffic would take twice that")
+	})
+}
+
+func TestOnlyASurgeThatWaitsLongIsThrottled(t *testing.T) {
+	grind(t, 10*megabyte, func(m *mill) {
+		regular := tenants(4, 2, megabyte)
+		m.run(450, regular...)
+		m.noise = 100
+		m.speed = 0
+		m.run(25, regular...)
+		m.speed = 10 * megabyte
+		m.run(200, regular...)
+		require.Greater(t, m.waited["surge-0"], 10, "as in a failover")
+		require.Empty(t, m.throttled)
+
+		m.run(100, append(regular, load{tenant: "flood", requests: 10, bytes: megabyte})...)
+		require.Equal(t, map[string]bool{"flood": true}, m.throttled)
 	})
 }
 
