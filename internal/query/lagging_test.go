@@ -1,10 +1,12 @@
 package query_test
 
 import (
+	"math"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -12,6 +14,24 @@ import (
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
+
+func TestTheNodesLearnThatARecordedSeriesIsIrreplaceable(t *testing.T) {
+	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {
+		const held, limit = epoch + 600_000, epoch + 700_000
+		s := model.Series{Labels: model.FromStrings("__name__", "recorded")}
+		for at := int64(held); at <= limit; at += 10_000 {
+			s.Points = append(s.Points, model.Point{T: at, V: 1})
+		}
+		s.Points[3].V = math.Float64frombits(value.StaleNaN)
+		w.Write("t", s)
+		for irreplaceable, lagging := range map[bool]int{false: 1, true: 0} {
+			outlook := watermark.Outlook{Tenant: held, Unseen: held, Limit: limit, Recorded: held, Irreplaceable: irreplaceable}
+			a, err := w.Nodes[0].Range(w.Context(), "t", "recorded", time.UnixMilli(held), time.UnixMilli(limit), 10*time.Second, query.Options{Outlook: &outlook})
+			require.NoError(w, err)
+			require.Len(w, a.Lagging, lagging)
+		}
+	})
+}
 
 func TestAnAnswerNamesTheSelectedSeriesThatLag(t *testing.T) {
 	simulateWith(t, 0, func(*tenant.Settings) {}, func(w world) {

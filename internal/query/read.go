@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -395,6 +396,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		WasQuick:      r.options.wasQuick,
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
+		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
 	}
 }
 

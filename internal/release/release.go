@@ -51,6 +51,8 @@ const (
 	SerialBatches Version = 2
 	// LaggingByTask lets a scan ask for the lagging series of each of its tasks apart, so that rules can be evaluated early together.
 	LaggingByTask Version = 2
+	// IrreplaceableSeries lets a scan say that a recorded series which has come back need not wait for one that may have replaced it.
+	IrreplaceableSeries Version = 2
 	// RuleFlows has the catalog say what each rule group reads and writes, so that only its leader need parse it.
 	RuleFlows Version = 2
 )

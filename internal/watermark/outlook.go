@@ -44,6 +44,8 @@ type Outlook struct {
 	Refusal string
 	// Recorded, if a rule sets it, is the time up to which the series that other rules record are known to be complete.
 	Recorded int64
+	// Irreplaceable, if a rule sets it, says that no other series could take the place of a recorded one in that rule. Append leaves it out.
+	Irreplaceable bool
 }
 
 // A Refusal is the watermark of the refused series that have all the labels of a pattern.

@@ -177,19 +177,19 @@ func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
 }
 
 // recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
-// But while it is stale, one that has never been seen may have taken its place, and may be written much later.
+// But while it is stale, one that has never been seen may have taken its place in a join, and may be written much later.
 func (o *Outlook) recordedSeries(e Evidence, spacing int64) (watermark int64, awaited bool) {
 	if len(e.Times) == 0 {
 		return o.Recorded, false
 	}
 	last := len(e.Times) - 1
 	for i, t := range e.Times {
-		if e.IsStale(i) && (i == last || e.Times[i+1] > o.Recorded) {
+		if !o.Irreplaceable && e.IsStale(i) && (i == last || e.Times[i+1] > o.Recorded) {
 			return min(max(o.Recorded, t-1), o.Limit), false
 		}
 	}
 	watermark = max(o.Recorded, e.Times[last]+spacing-1)
-	return min(watermark, o.Limit), watermark < o.Limit
+	return min(watermark, o.Limit), watermark < o.Limit && !e.IsStale(last)
 }
 
 // leastSpacing returns how soon after one point of a series the next can be. A point may come a quarter of an interval early.

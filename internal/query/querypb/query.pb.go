@@ -95,6 +95,8 @@ type ScanRequest struct {
 	WasQuick bool `protobuf:"varint,14,opt,name=was_quick,json=wasQuick,proto3" json:"was_quick,omitempty"`
 	// Asks for each task's lagging series in a result of their own. It may be set from cluster version 2 on.
 	LaggingByTask bool `protobuf:"varint,20,opt,name=lagging_by_task,json=laggingByTask,proto3" json:"lagging_by_task,omitempty"`
+	// Says that no other series could take the place of a recorded one. It may be set from cluster version 2 on.
+	Irreplaceable bool `protobuf:"varint,25,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *ScanRequest) GetWasQuick() bool {
 func (x *ScanRequest) GetLaggingByTask() bool {
 	if x != nil {
 		return x.LaggingByTask
+	}
+	return false
+}
+
+func (x *ScanRequest) GetIrreplaceable() bool {
+	if x != nil {
+		return x.Irreplaceable
 	}
 	return false
 }
@@ -407,7 +416,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xd6\x03\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xfc\x03\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -431,7 +440,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\rchanges_since\x18\f \x01(\x03R\fchangesSince\x12\x10\n" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +
-	"\x0flagging_by_task\x18\x14 \x01(\bR\rlaggingByTask\"\xb5\x03\n" +
+	"\x0flagging_by_task\x18\x14 \x01(\bR\rlaggingByTask\x12$\n" +
+	"\rirreplaceable\x18\x19 \x01(\bR\rirreplaceable\"\xb5\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +

@@ -54,6 +54,8 @@ type Request struct {
 	Outlook *watermark.Outlook
 	// LaggingByTask asks for one such result for each task instead. See release.LaggingByTask.
 	LaggingByTask bool
+	// Irreplaceable is what the node is told of Outlook.Irreplaceable. See release.IrreplaceableSeries.
+	Irreplaceable bool
 
 	// bytes is the memory that a decoded request holds. It can be large if the partners of a join are in it.
 	bytes int
@@ -110,7 +112,7 @@ func (q *Request) Results() int {
 func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
-		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask,
+		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
@@ -136,7 +138,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	}
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
-		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask,
+		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
@@ -146,6 +148,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	if len(m.Outlook) > 0 {
 		r := codec.NewReader(m.Outlook)
 		q.Outlook = new(watermark.ReadOutlook(r))
+		q.Outlook.Irreplaceable = m.Irreplaceable
 		if err := r.Finish(); err != nil {
 			return nil, err
 		}

@@ -153,6 +153,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
 	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
 	o.Recorded = e.State.Last
+	o.Irreplaceable = r.analysis.irreplaceable
 	return o, o.Recorded != 0 && !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed })
 }
 

@@ -111,6 +111,8 @@ type analysis struct {
 	influences []influence
 	// opaque says that the rule reads more than its selectors show, or means something else in a range query.
 	opaque bool
+	// irreplaceable says that the labels of an output name the very series that it is made from, so that no other could take their place.
+	irreplaceable bool
 }
 
 // analyse needs the rule's labels to have been compiled.
@@ -119,6 +121,10 @@ func analyse(r *Rule, expr parser.Expr) analysis {
 	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
 	a.walk(expr, influence{kept: labelFilter{names: replaced}})
+	a.irreplaceable = !slices.ContainsFunc(a.influences, func(in influence) bool {
+		namesMetric := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == model.MetricName })
+		return !namesMetric || in.kept.only || len(in.kept.names) > len(replaced)
+	})
 	if slices.ContainsFunc(r.labels, func(f field) bool { return strings.Contains(f.program, "query") }) {
 		a.opaque = true
 	}

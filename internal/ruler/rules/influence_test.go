@@ -207,6 +207,12 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 			unseen:  promql.Matrix{series(445_000, at, 1, "__name__", "recorded", "service", "a", "instance", "new")},
 			output:  model.FromStrings("service", "a", "host", "h"),
 		},
+		"a recorded series was replaced by one that differs in a label which the rule drops": {
+			expr:    `label_replace(recorded, "instance", "", "instance", ".*") > 0`,
+			arrived: promql.Matrix{returned},
+			unseen:  promql.Matrix{series(445_000, 450_000, 1, "__name__", "recorded", "service", "a", "instance", "new")},
+			output:  model.FromStrings("service", "a"),
+		},
 		"a recorded histogram lacks a bucket": {
 			expr: `histogram_quantile(0.99, recorded) > 1`,
 			arrived: promql.Matrix{
@@ -227,6 +233,34 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 			lagging := querytest.Lagging(&o, c.arrived, func(ls labels.Labels) bool { return ls.Get("__name__") == "recorded" })
 			assert.LessOrEqual(t, g.Rules[0].analysis.watermarks(&o, lagging).of(c.output), int64(at), name)
 		}
+	}
+}
+
+func TestARecordedSeriesThatHasComeBackDelaysOnlyRulesInWhichAnotherCouldTakeItsPlace(t *testing.T) {
+	const held, gap, at = 400_000, 450_000, 900_000
+	returned := promql.Series{Metric: labels.FromStrings("__name__", "recorded", "host", "h")}
+	for when := int64(200_000); when <= at; when += 10_000 {
+		p := promql.FPoint{T: when, F: 1}
+		if when == gap {
+			p.F = math.Float64frombits(value.StaleNaN)
+		}
+		returned.Floats = append(returned.Floats, p)
+	}
+	for expr, want := range map[string]int64{
+		`recorded > 0`:                      at,
+		`avg_over_time(recorded[1m]) > x`:   at,
+		`x > on (host) group_left recorded`: gap - 1,
+		`{__name__=~"recorded|other"} > 0`:  gap - 1,
+	} {
+		g := mustParse(t, "{alert: A, expr: '"+expr+"', labels: {severity: page}}")
+		pass := EarlyPass{
+			State: &rulestate.Group{Last: held}, Graph: NewGraph(map[uint64]Flow{1: mustParse(t, "{record: recorded, expr: y}").Flow()}),
+			Outlook: watermark.Outlook{Tenant: held, Unseen: at, Limit: at},
+		}
+		o, early := pass.outlookFor(g.Rules[0])
+		require.True(t, early, expr)
+		lagging := querytest.Lagging(&o, promql.Matrix{returned}, func(labels.Labels) bool { return true })
+		assert.Equal(t, want, g.Rules[0].analysis.watermarks(&o, lagging).of(model.FromStrings("host", "h")), expr)
 	}
 }
 

@@ -108,7 +108,8 @@ func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
 	for _, r := range replays {
 		s := r.span()
 		o := r.sinceBase()
-		if !r.batched && s.first <= s.last && o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded {
+		same := o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded && o.Irreplaceable == own.Irreplaceable
+		if !r.batched && s.first <= s.last && same {
 			r.batched = true
 			spans = append(spans, s)
 		}
