@@ -166,7 +166,7 @@ One more reader took `ruler/rules`, the query planner, pipeline and kernels, and
 
 That reader left three suspicions. A failing test proved each, and they are fixed.
 
-- **The early resolution remained for a recorded partner.** A recorded series now counts as complete only up to its first stale marker in the hold, even if it comes back. That delays the alerts on such a series until their group gets there. Keeping all joins with recorded series from being evaluated early would have delayed them in every hold.
+- **The early resolution remained for a recorded partner.** A recorded series now counts as complete only up to its first stale marker in the hold, even if it comes back. That delayed the alerts on such a series until their group got there, which [proved far too long](watermark-cases.md#a-late-page-that-no-test-saw), and now goes only for rules that drop some of its labels. Keeping all joins with recorded series from being evaluated early would have delayed them in every hold.
 - **A subquery's offset was set against that of an `@ end()` inside it,** which the engine does not do. `(x @ end() offset -5m)[5m:] offset 10m` read five minutes ahead and waited for none.
 - **`count(a + on (__name__, host) b)` answered where Prometheus finds two results alike.** A one-to-one join checked only that its keys were distinct. If the operator drops a part of the key, it now checks the results' labels, and leaves a clash to Prometheus's engine.
 - **A series that was stale for just one scrape left no gap,** so its late replacement was not awaited. The time from a stale marker to the next point is now always a gap, whoever's sender has failed.
@@ -180,14 +180,14 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 |---|---|---|---|
 | 1 | `scheduler.Queue` is two queues in one type. `favoursUsual` changes its order, its window and its room, and `dispatch.go` cannot be explained on a page. | Give writes their own policy. Measure whether the wider window after a start is needed. | 80 |
 | 2 | Work still takes turns outside the scheduler: `api/rulesapi/admission.go`, `api/rest/limiter.go`, `pager/receiver/sandbox.go`, and `groupParser` in `ruler/tenant_groups.go`. | Use a `scheduler.Queue` for each. | 200 |
-| 3 | `partition/metadata`, `dashboard`, `exemplars`, `usage` and `pager/remote.go` each find the tenant's first partition, call its replicas, and catch up before a read. Each has its own timeouts. | One client for that partition. | 300 |
-| 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. | Unknown |
+| 3 | `partition/metadata`, `dashboard`, `exemplars`, `usage` and `pager/remote.go` each find the tenant's first partition, call its replicas, and catch up before a read. Each has its own timeouts. | One client for that partition. **Done:** `partition/remote`. Five delays before a hedge became one, of 200 ms. | 300, and it saved 68 |
+| 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. **The tables are written,** and the code follows them. [No case could go](watermark-cases.md). | It grew by 115 |
 | 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
 | 6 | `backup/store.go` is a second `bucket`. `backup/resend.go` and `retry.go` repeat `transfer/cluster.go`. | Keep one of each. **Done** for the bucket and the retry, which also let a copy of over five minutes be tried again. The two senders stay, as one reads shards and the other Prometheus's series. | 170 |
-| 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. | 80 |
+| 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. **Not done:** `rpc` knows after some seconds whether a peer answers a ping. Those two must know at once that it has failed their own call, which a node with a stalled disk does while it answers pings. | 80 |
 | 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. | 120 |
 | 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
-| 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. | 150 |
+| 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. **Done** for the channel, which is `wakeup.Signal`, and for five of the `Network`s, which were `rpc.Caller` again. **Not** for backoff: each is one line of `min` and `max`, and configuring a library takes more. | 150, and those two saved 28 |
 | 11 | `blockstore/cache.go` shares fetches by hand. | `singleflight`. **Not done:** it does not tell a caller whether it has begun a fetch or joined one. Either those who join would hold the 64 places, or fetches would queue without a bound. | 40 |
 
 The large parts that are written by hand, which are the decoders, `rpc` and `transfer/promdir`, each give a reason. We would keep them.
@@ -207,3 +207,15 @@ The large parts that are written by hand, which are the decoders, `rpc` and `tra
 
 Private words that a newcomer must learn: *pressed*, *favoured* and *resuming* in the scheduler; *brief place* and *crowded* in queries; *outruns* and *overtakes* in the ruler; *witness*, *struck*, *relapse* and *doubt* in the watermark; and *judge* in `heartbeat/ingress`.
 The snapshot of a roll still calls its fields `Tail`, `Early` and `Stale`. The renaming also spoilt a few comments, such as "The numClasses" in `intake/forward/message.go` and "of *tally" in `intake/limits/limiter.go`.
+
+**Since then** the watermark's private words, *judge* and those fields have plain names, and the comments are mended. A doubt is a *lagging series*, a judge an *observer*, and `Layout.Handovers` is `FormerPartitions`.
+A chunk's epoch is its *base time*, a node's incarnation its *boot ID*, and a shard's generation a `periodHead`. A shard *reserves* memory, a resolution is *delayed*, and a rule *requests* state.
+`window` keeps its four meanings, since each is the field's own, and [Words](../docs/words.md) says where. `heartbeat.Sender`, `blockstore.Claim` and a pager's `Epoch` were not renamed.
+
+### What else a second tidying found
+
+- **Long functions.** Six were split, for about 40 more lines. Three are still over 55: `summarize`, `gather` and the forwarder's `dispatch`.
+- **Dead and repeated code.** `deadcode` finds nothing that neither a program nor a test reaches. A search for runs of seven like lines finds imports, declarations and boilerplate, and no logic worth sharing.
+- **`rpc`, read whole,** had one bug. A node chose its three candidates for a relay among all the peers that it had ever called, former members too. So after many replacements, a cut link could stay cut for long enough to freeze every watermark. That is fixed.
+  Its promise that messages arrive in order was also untrue across a reconnection. Nothing relies on that, and the comment now says so.
+- **CI** now installs its packages, lints, simulates and builds the raced binary side by side, and prints the time of each stage. We could not time it. The three stages that keep real time still run alone, so 15 minutes is unlikely.

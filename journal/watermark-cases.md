@@ -1,0 +1,51 @@
+# Which of the watermark's cases are needed?
+
+**Problem.** The code that decides how long to wait for late data was the hardest in the product. A trouble had 17 fields, its cases had been added one failing test at a time, and nobody could say which still mattered.
+We hoped to write them as a table, and to remove those that the simulation would not miss.
+
+**What came of it.** [The tables](../docs/watermark.md) exist, and the code follows them. **No case was removed,** and the package grew by 115 lines. But trying found that some pages had become a quarter of an hour late.
+
+## Rearranging without changing
+
+Troubles and losses are replicated state. Removing one of their cases changes what applying an entry does, so both ways would have to be kept until the cluster version allows the new one. Only the reader's side can simply change.
+
+So the first step changed no behaviour. A trouble now has its span, its sender, its `request`, its `backlog` and its `origin`. `Outlook.Series` was one loop of 65 lines, and is now a list of gaps and one `switch` over each.
+We ran the old package beside the new for 600,000 random ticks, and their snapshots, outlooks and causes were equal after every one. So were the watermarks of 6 million random series. That test needs both packages, and was not kept.
+
+## Switching each case off
+
+We put a switch on 47 conditions in the tables' code, and turned them off one at a time. The tests of `watermark` and `heartbeat` noticed 35. The other twelve:
+
+| Cases | With them off | Verdict |
+|---|---|---|
+| Ten that make a reader wait longer, or a trouble reach further | All ten together: 4,000 seeds of `TestSimulation` and 400 of `mixed` pass | Kept |
+| A hole waits only if the series' own sender may have failed | In `lagging-sender`, the slowest page of an arrived series took 106 s, and not 17 | Kept |
+| A backlog from over a horizon ago explains no holes | No figure changed in four scenarios | Kept |
+
+**The simulation is no reason to remove the ten.** For nine we could write down a history that the case alone gets right, such as a new series whose first points come last, or a restart that fails an older retry.
+They need three or four things to coincide, which random faults seldom arrange. The tenth, the end of a loss's span while its roll is open, changes no watermark, but decides whether a user is told that the series is awaited.
+The last row matters only where senders cannot be told apart, and every simulated agent reports for itself. Each of the twelve now has a test that fails without it.
+
+## A late page that no test saw
+
+The three long scenarios miss their target, so CI does not run them. [They had been](measuring-page-delay.md#the-last-measurements) at 107 s at p99, and 327 s at worst. Our run with nothing switched off was far slower.
+Nearly all its slow pages, 169, were of `peak > 0`, where `peak` is recorded, and each was for a healthy host that had been down for 25 s earlier in the hold.
+
+The cause was [a fix](taking-stock.md#in-the-rules) for joins (475fb11). A recorded series counted as complete only up to its first stale marker, since another might have replaced it. So one gap kept its alerts waiting for as long as any sender of the tenant was stuck.
+
+| Option | Verdict |
+|---|---|
+| Take that fix back, and never evaluate a join on recorded series early | No new field, but those joins would wait in every hold |
+| Tell the nodes whether a replacement could matter to the rule | **Chosen.** It cannot if each selector names its metric and no label is dropped. It is one more field of a scan, from cluster version 2 on |
+| Also send the names of the labels that the rule overwrites | Not built. It would close most of the gap below |
+
+| Seed 1, doubtful pages, p99 and worst in seconds | Before | After |
+|---|---|---|
+| `abandoning-sender` | 783, 942 | 107, 307 |
+| `lagging-sender` | 246, 320 | 107, 317 |
+
+The worst pages of arrived series rose from 17 s to 58 and 52, with p99 unchanged at 17. Other changes to the ruler lie between the two builds, and we did not trace that. Both scenarios still miss their 110 s.
+In the trace that we read, the other slow pages were of aggregates over the stuck sender, for windows just after its fault had ended.
+
+**This gives up a little.** An alert can resolve early if its recorded series is replaced by a late one that differs only in a label which the rule's own `labels` overwrite. That is a [known limit](../docs/known-limits.md).
+Counting those labels as dropped would have left every rule with a `severity` as slow as before.
