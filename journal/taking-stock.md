@@ -184,7 +184,7 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 | 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. **The tables are written,** and the code follows them. [No case could go](watermark-cases.md). | It grew by 115 |
 | 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
 | 6 | `backup/store.go` is a second `bucket`. `backup/resend.go` and `retry.go` repeat `transfer/cluster.go`. | Keep one of each. **Done** for the bucket and the retry, which also let a copy of over five minutes be tried again. The two senders stay, as one reads shards and the other Prometheus's series. | 170 |
-| 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. **Not done:** `rpc` knows after some seconds whether a peer answers a ping. Those two must know at once that it has failed their own call, which a node with a stalled disk does while it answers pings. | 80 |
+| 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. **Not done:** `rpc` knows after some seconds whether a peer answers a ping. Those two must know at once that it has failed their own call, which an overloaded node can do while it answers pings. | 80 |
 | 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. | 120 |
 | 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
 | 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. **Done** for the channel, which is `wakeup.Signal`, and for five of the `Network`s, which were `rpc.Caller` again. **Not** for backoff: each is one line of `min` and `max`, and configuring a library takes more. | 150, and those two saved 28 |

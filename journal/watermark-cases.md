@@ -9,7 +9,7 @@ We hoped to write them as a table, and to remove those that the simulation would
 
 Troubles and losses are replicated state. Removing one of their cases changes what applying an entry does, so both ways would have to be kept until the cluster version allows the new one. Only the reader's side can simply change.
 
-So the first step changed no behaviour. A trouble now has its span, its sender, its `request`, its `backlog` and its `origin`. `Outlook.Series` was one loop of 65 lines, and is now a list of gaps and one `switch` over each.
+So the first step changed no behaviour. A trouble now has its span, its sender, its `request`, its `backlog` and its `origin`. `Outlook.Series` was one function of 69 lines, and is now a list of gaps and one `switch` over each.
 We ran the old package beside the new for 600,000 random ticks, and their snapshots, outlooks and causes were equal after every one. So were the watermarks of 6 million random series. That test needs both packages, and was not kept.
 
 ## Switching each case off
@@ -22,14 +22,14 @@ We put a switch on 47 conditions in the tables' code, and turned them off one at
 | A hole waits only if the series' own sender may have failed | In `lagging-sender`, the slowest page of an arrived series took 106 s, and not 17 | Kept |
 | A backlog from over a horizon ago explains no holes | No figure changed in four scenarios | Kept |
 
-**The simulation is no reason to remove the ten.** For nine we could write down a history that the case alone gets right, such as a new series whose first points come last, or a restart that fails an older retry.
+**The simulation is no reason to remove the ten.** For nine there is a history that the case alone gets right, such as a new series whose first points come last, or a restart that fails an older retry.
 They need three or four things to coincide, which random faults seldom arrange. The tenth, the end of a loss's span while its roll is open, changes no watermark, but decides whether a user is told that the series is awaited.
 The last row matters only where senders cannot be told apart, and every simulated agent reports for itself. Each of the twelve now has a test that fails without it.
 
 ## A late page that no test saw
 
 The three long scenarios miss their target, so CI does not run them. [They had been](measuring-page-delay.md#the-last-measurements) at 107 s at p99, and 327 s at worst. Our run with nothing switched off was far slower.
-Nearly all its slow pages, 169, were of `peak > 0`, where `peak` is recorded, and each was for a healthy host that had been down for 25 s earlier in the hold.
+Nearly all its slow pages, 169, were of `peak > 0`, where `peak` is recorded. In that scenario a host is now and then down for 25 s, which leaves a stale marker in its `peak`.
 
 The cause was [a fix](taking-stock.md#in-the-rules) for joins (475fb11). A recorded series counted as complete only up to its first stale marker, since another might have replaced it. So one gap kept its alerts waiting for as long as any sender of the tenant was stuck.
 
