@@ -123,5 +123,5 @@ func TestABorrowerLeavesRoomForItsResultAndForOtherTenants(t *testing.T) {
 	require.EqualValues(t, 8<<20, m.Used())
 	_, _, err = greedy.Borrow(20<<20, 1<<40)
 	require.ErrorIs(t, err, budget.ErrExceeded)
-	require.False(t, greedy.Crowded(), "it would not fit on an idle node either")
+	require.False(t, greedy.Contended(), "it would not fit on an idle node either")
 }

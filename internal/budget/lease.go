@@ -25,15 +25,15 @@ type Lease struct {
 	asked        atomic.Int64
 
 	// Guarded by pool.mu:
-	held              int64
-	crowded, released bool
+	held                int64
+	contended, released bool
 }
 
 // Lease starts an empty Lease.
 func (p *Pool) Lease(tenant string) *Lease { return &Lease{pool: p, holder: Holder{Tenant: tenant}} }
 
 // Reserve starts an empty Lease outside the tenants' shares, which may take all that the node has free. A rule that
-// has been crowded out starts again with one, so that neither dashboards nor other rules can keep it from finishing.
+// has found its share taken starts again with one, so that neither dashboards nor other rules can keep it from finishing.
 // The caller must have waited its turn for that, and leave is called when the Lease is released.
 func (p *Pool) Reserve(leave func()) *Lease { return &Lease{pool: p, leaveReserve: leave} }
 
@@ -87,7 +87,7 @@ func (l *Lease) take(n int64) error {
 		p.reserved += n
 	default:
 		if err := p.share(l, n); err != nil {
-			l.crowded = true
+			l.contended = true
 			return err
 		}
 	}
@@ -132,11 +132,11 @@ func (p *Pool) share(l *Lease, n int64) error {
 		(l.held+n)>>20, (held-l.held)>>20, free>>20, needLess)
 }
 
-// Crowded reports whether the lease was refused what it would have got on an idle node.
-func (l *Lease) Crowded() bool {
+// Contended reports whether the lease was refused what it would have got on an idle node.
+func (l *Lease) Contended() bool {
 	l.pool.mu.Lock()
 	defer l.pool.mu.Unlock()
-	return l.crowded
+	return l.contended
 }
 
 // Release gives everything back for good.

@@ -171,7 +171,7 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 // awaitSandbox waits until the tenant has few enough children. The holder of the reserve does not wait, since
 // other tenants may be waiting for the reserve.
 func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
-	if r.reserved {
+	if r.lane != 0 {
 		return func() {}, nil
 	}
 	r.leaveAdmission()
@@ -180,15 +180,14 @@ func (r *read) awaitSandbox(ctx context.Context) (leave func(), err error) {
 	})
 }
 
-// awaitReserve gives the read a lease in one of the reserve's places.
-func (r *read) awaitReserve(ctx context.Context, brief bool) (err error) {
+// awaitReserve gives the read a lease in one of the reserve's lanes.
+func (r *read) awaitReserve(ctx context.Context, lane scan.Lane) (err error) {
 	defer r.timed(&r.stats.Queue)()
-	lease, err := r.reserve.Enter(ctx, r.id, r.options.wasQuick, brief)
+	lease, err := r.reserve.Enter(ctx, r.id, r.options.wasQuick, lane)
 	if err != nil {
 		return unavailableIfFull(err)
 	}
 	r.lease = lease
-	r.reserved = true
-	r.brief = brief
+	r.lane = lane
 	return nil
 }

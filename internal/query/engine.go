@@ -173,11 +173,7 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 			break
 		}
 		r = next
-		if r.brief {
-			err = scan.Briefly(ctx, func(ctx context.Context) error { return r.attempt(ctx, f) })
-		} else {
-			err = r.attempt(ctx, f)
-		}
+		err = r.lane.Run(ctx, func(ctx context.Context) error { return r.attempt(ctx, f) })
 	}
 	if err == nil && o.HoldMemory {
 		context.AfterFunc(ctx, r.lease.Release)
@@ -201,10 +197,10 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 		next.options.View = nil
 	case !r.options.Background:
 		return nil, err
-	case r.lease.Crowded():
-		return next, next.awaitReserve(ctx, true)
-	case errors.Is(err, scan.ErrNotBrief):
-		return next, next.awaitReserve(ctx, false)
+	case r.lease.Contended():
+		return next, next.awaitReserve(ctx, scan.FastLane)
+	case errors.Is(err, scan.ErrTooSlow):
+		return next, next.awaitReserve(ctx, scan.SlowLane)
 	case errors.Is(err, errTooMuchForANode) && min(r.partitionsPerRead, r.tenant.Layout.ShardSize()) > 1:
 		next.partitionsPerRead = max(1, min(r.partitionsPerRead, r.tenant.Layout.ShardSize())/8)
 	default:

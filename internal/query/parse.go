@@ -183,7 +183,7 @@ type Prepared struct {
 	plan *plan.Plan // nil if the expression needs the engine
 	// points is how many it read when it was last evaluated by itself.
 	points atomic.Int64
-	// wasQuick says that its last evaluation succeeded within scan.BriefStay.
+	// wasQuick says that its last evaluation succeeded within scan.FastLaneLimit.
 	wasQuick atomic.Bool
 }
 

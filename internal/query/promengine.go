@@ -255,7 +255,7 @@ func (r *read) classifySandboxError(text string, err error) error {
 		return err
 	}
 	// A query that lacked only what others held has not shown that it is too costly.
-	if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.NodeMemory || (r.options.Background && r.lease.Crowded())) {
+	if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.NodeMemory || (r.options.Background && r.lease.Contended())) {
 		return err
 	}
 	r.cfg.Logger.Warn("a query was stopped in its sandbox", "tenant", r.id, "rule", r.options.Background, "query", fmt.Sprintf("%.200s", text), "error", err)

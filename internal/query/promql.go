@@ -103,7 +103,7 @@ func (e *Engine) evaluateOnce(ctx context.Context, tenant string, p *Prepared, s
 		began := r.elapsed()
 		defer func() {
 			a.selectors = r.selectors
-			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.BriefStay)
+			p.wasQuick.Store(err == nil && r.elapsed()-began < scan.FastLaneLimit)
 		}()
 		if p.plan != nil && p.plan.Fits(s.grid()) {
 			err = r.evaluatePlan(ctx, p, s, a)

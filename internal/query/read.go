@@ -52,9 +52,8 @@ type read struct {
 	options           Options
 	began             time.Duration
 	lease             *budget.Lease
-	reserved          bool // whether the lease is of the reserve
-	brief             bool // whether it is of the reserve's brief place
-	partitionsPerRead int  // the most partitions to read at once
+	lane              scan.Lane // of the reserve, if the lease is of that
+	partitionsPerRead int       // the most partitions to read at once
 	// leaveAdmission lets the next query in the admission queue go on. It may be called more than once.
 	leaveAdmission func()
 	returnPermit   func() // nil without one

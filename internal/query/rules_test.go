@@ -191,7 +191,7 @@ func TestARuleThatWasQuickDoesNotWaitForTheReserveBehindManyTenants(t *testing.T
 		time.Sleep(500 * time.Millisecond)
 		began := time.Now()
 		evaluate()
-		assert.Greater(w, time.Since(began), time.Duration(0), "the rule was not crowded out")
+		assert.Greater(w, time.Since(began), time.Duration(0), "the rule found its share free")
 		assert.Less(w, time.Since(began), time.Second)
 		crowd.Wait()
 	})

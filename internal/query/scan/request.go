@@ -36,7 +36,7 @@ type Request struct {
 	// ShardSize is the number of partitions that the coordinator believes the tenant to have.
 	ShardSize  int
 	Background bool
-	// WasQuick says that the rule's last evaluation took less than BriefStay.
+	// WasQuick says that the rule's last evaluation took less than FastLaneLimit.
 	WasQuick bool
 	// Raw forbids reading downsampled points.
 	Raw bool

@@ -102,26 +102,21 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 		results, err = s.execute(ctx, q, partitions, lease, reply)
 		return err
 	}
-	enterReserve := func(brief bool) error {
+	executeInReserve := func(lane Lane) error {
 		lease.Release()
-		reserved, err := s.reserve.Enter(ctx, q.Tenant, q.WasQuick, brief)
-		if err == nil {
-			lease = reserved
+		reserved, err := s.reserve.Enter(ctx, q.Tenant, q.WasQuick, lane)
+		if err != nil {
+			return err
 		}
-		return err
+		lease = reserved
+		return lane.Run(ctx, execute)
 	}
 	err := execute(ctx)
-	if q.Background && lease.Crowded() {
-		if err := enterReserve(true); err != nil {
-			return nil, err
-		}
-		err = Briefly(ctx, execute)
+	if q.Background && lease.Contended() {
+		err = executeInReserve(FastLane)
 	}
-	if errors.Is(err, ErrNotBrief) {
-		if err := enterReserve(false); err != nil {
-			return nil, err
-		}
-		err = execute(ctx)
+	if errors.Is(err, ErrTooSlow) {
+		err = executeInReserve(SlowLane)
 	}
 	reply.Work.Behind = behind
 	reply.Err = err
