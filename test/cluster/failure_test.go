@@ -54,6 +54,18 @@ func TestOneThenTwoThenAllNodesAreKilled(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
+func TestANodeThatStallsWhileAnotherIsDeadMarksNoAnswer(t *testing.T) {
+	t.Parallel()
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3}), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	c.Nodes[0].Kill()
+	f.check(t, c.Nodes[2])
+
+	c.Nodes[1].Pause()
+	time.AfterFunc(1200*time.Millisecond, c.Nodes[1].Resume)
+	require.True(t, f.read(t, c.Nodes[2].URL))
+}
+
 func TestBadInputIsRefusedAndCostsNothing(t *testing.T) {
 	t.Parallel()
 	c, f := start(t, 1), &feed{tenant: "a"}
