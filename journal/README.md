@@ -71,6 +71,7 @@ the first commit or a quick trial, or was ruled out by argument and never built.
 | [And joins, subqueries and native histograms?](joins.md) | Broadcast the small side; otherwise join on all the coordinator's cores | Everything on one core (before b7cc083); a shuffle |
 | [Should a refreshed panel reuse its steps?](large-scans.md) | At first no, since it would gain a factor of 2.6 at most. [Later yes](dashboards-under-load.md#the-results-cache) | Computing every step again |
 | [Why are large panels slow on a busy cluster?](dashboards-under-load.md) | They were paced for lack of history, and hedged again and again. Cores are now shared by series | A fixed share for any tenant (613b5d4); sharing windows between series (77dc814) |
+| [What does a panel wait for?](waiting-for-cores.md) | The threads of larger panels, and hedges. Use fewer of both, and AVX2 | Long time slices; sharing windows again (c1ac886); no gzip |
 | [Must a graph and a rule agree to the bit?](exact-answers.md) | Yes: Prometheus's own arithmetic, and exact sums | A cheaper formula for graphs (before ec94c9c) |
 | [How are points compressed?](chunks.md) | As bit-packed decimals | XOR (c2daa27) |
 | [Where does the last hour live?](the-last-hour.md) | In files, read page by page | Mapped, or in memory (316fd7f) |

@@ -26,4 +26,4 @@ Asking two was a little faster when the machine had cores to spare, and much slo
 Hedging late stays.
 
 **Seen since.** When six nodes share one saturated machine, a node busy with its part of a large query does sometimes leave a probe unanswered for 10 ms, and is hedged though it has not stalled: up to one in seven of the 2,000- to 4,000-series
-queries in one run with a load average near 200. The budget bounds the harm. A test also found that a hedge for which there was no other replica was still paid for.
+queries in one run with a load average near 200. The budget bounds the harm, and [such a hedge now waits](waiting-for-cores.md#fewer-threads-fewer-hedges) until half of the other calls have ended. A test also found that a hedge for which there was no other replica was still paid for.

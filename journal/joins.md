@@ -62,6 +62,6 @@ A group is now ranked only once it has more than k.
 ## What is left
 
 - `a / b` is five times a ratio of sums, and is bounded by the coordinator's link and memory: 100,000 series on each side are 400 MB for an hour. Only a shuffle would cure that.
-- `quantile` and `label_replace` of many series still use one core. `stats` now calls all of these `gathered`.
+- `quantile` and `label_replace` of many series still use one core. `stats` now calls all of these `gathered`. [Both have been mended since](waiting-for-cores.md#label_replace-quantile-and-a--b).
 - 100,000 random queries, half of them on clusters where a node defers from its third series, found one difference from Prometheus. If a comparison with `bool` takes a name from its partner by `group_left (__name__)`,
   Prometheus remembers that the name was to be dropped, and drops it in a `last_over_time` of a subquery around that. We kept the name, and at first only took that shape out of the random test. Such a join is now left to Prometheus's engine, and the shape has a test of its own.

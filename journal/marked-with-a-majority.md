@@ -13,7 +13,7 @@ The runs kept no record of why, so we read the path of a query for every way in 
 | **A second node that stalls** | A probe gave up after 700 ms. With three replicas a stall is hidden. With one dead, it is the loss of the majority. |
 
 The last fits the figures. On twelve machines, about three tenants in ten have a partition on any given pair, which was 230 queries a second. So one stall of 0.8 s marks about 25 answers, all within a second.
-Those machines were losing cores to their host, and two lost packets in a row cost a connection 0.6 s. `TestAStallWhileAnotherNodeIsDeadCostsNothingButTime` reproduces it. **That it was the cause of those two runs is an inference.**
+Those machines were losing cores to their host, and two lost packets in a row cost a connection 0.6 s. `TestAStallWhileAnotherNodeIsDeadCostsNothingButTime` reproduces it, and a test of real processes fails five times in five without the change. **That it was the cause of those two runs is an inference.**
 
 ## Options
 
