@@ -19,6 +19,11 @@ import (
 
 // ClientConfig says where points go.
 type ClientConfig struct {
+	// UnderWay, if set, bounds the requests under way. The wait for a turn counts in a Reply's times, but not against
+	// its timeout. Without it, a backlog of many senders can use up the process's connections, and then most of the
+	// process's time goes to closing and opening them.
+	UnderWay int
+
 	// URLs are the addresses of remote write, one for each node, such as
 	// http://127.0.0.1:9400/api/v1/write. See Expand for what they may contain.
 	URLs []string
@@ -33,6 +38,7 @@ type ClientConfig struct {
 // A Client is the network between senders and nodes: a pool of connections, and a load
 // balancer that takes the nodes in turn. It is safe for concurrent use.
 type Client struct {
+	turns    chan struct{} // a token for each request under way, if they are bounded
 	cfg      ClientConfig
 	turn     atomic.Uint64
 	down     []atomic.Bool
@@ -43,10 +49,14 @@ type Client struct {
 
 // NewClient returns a Client that takes every node to be up. There must be a URL.
 func NewClient(cfg ClientConfig) *Client {
-	return &Client{
+	c := &Client{
 		cfg: cfg, down: make([]atomic.Bool, len(cfg.URLs)), pool: newPool(cfg.Connections),
 		encoders: sync.Pool{New: func() any { return NewEncoder() }},
 	}
+	if cfg.UnderWay > 0 {
+		c.turns = make(chan struct{}, cfg.UnderWay)
+	}
+	return c
 }
 
 // Queued counts the requests that found every connection in use. They
@@ -127,9 +137,15 @@ func (r Reply) Acknowledged() bool { return r.Status/100 == 2 }
 
 // Post makes one attempt at one node.
 func (c *Client) Post(ctx context.Context, node int, r Request) Reply {
+	reply := Reply{Node: node, Began: time.Now()}
+	if c.turns != nil {
+		if err := c.pool.await(ctx, c.turns); err != nil {
+			return Reply{Node: node, Began: reply.Began, Ended: time.Now(), Message: err.Error()}
+		}
+		defer func() { <-c.turns }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.Timeout)
 	defer cancel()
-	reply := Reply{Node: node, Began: time.Now()}
 	if err := c.post(ctx, r, &reply); err != nil {
 		reply.Ended = time.Now()
 		reply.Message = err.Error()

@@ -38,7 +38,7 @@ func newPool(size int) *pool {
 
 // exchange makes a request, and notes in reply what came of it.
 func (p *pool) exchange(r *http.Request, reply *Reply) (err error) {
-	if err := p.reserve(r.Context()); err != nil {
+	if err := p.await(r.Context(), p.busy); err != nil {
 		return err
 	}
 	defer func() { <-p.busy }()
@@ -62,15 +62,16 @@ func (p *pool) exchange(r *http.Request, reply *Reply) (err error) {
 	return err
 }
 
-func (p *pool) reserve(ctx context.Context) error {
+// await puts a token into a channel, and counts the request as queued if it has to wait for that.
+func (p *pool) await(ctx context.Context, tokens chan<- struct{}) error {
 	select {
-	case p.busy <- struct{}{}:
+	case tokens <- struct{}{}:
 		return nil
 	default:
 	}
 	p.queued.Add(1)
 	select {
-	case p.busy <- struct{}{}:
+	case tokens <- struct{}{}:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

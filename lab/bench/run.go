@@ -73,7 +73,7 @@ func benchmark(ctx context.Context, o options, log io.Writer) (rep *report, err 
 	defer func() { r.servers.stop(log, err == nil && rep.failure() == nil) }()
 	r.system = newSystem(o, r.servers.urls())
 	defer r.system.http.CloseIdleConnections()
-	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token})
+	r.client = agents.NewClient(agents.ClientConfig{URLs: r.system.writeURLs, Token: o.token, UnderWay: o.writers})
 	defer r.client.Close()
 	r.meter = &meter{pids: r.servers.pids, backlog: r.backlog, queued: r.client.Queued, spent: map[int]float64{}}
 
