@@ -105,3 +105,21 @@ func TestARequestIsSentOnlyIfItsBytesLeft(t *testing.T) {
 	require.Zero(t, sent)
 	require.EqualValues(t, rounds, arrived.Load())
 }
+
+func TestARequestWaitsForItsTurnIfThoseUnderWayAreBounded(t *testing.T) {
+	node := newSlowNode(t)
+	client := agents.NewClient(agents.ClientConfig{URLs: []string{node.URL}, UnderWay: 2})
+	defer client.Close()
+	var posts sync.WaitGroup
+	for range 5 {
+		posts.Go(func() {
+			assert.Equal(t, "busy", client.Post(t.Context(), 0, agents.Request{Tenant: &fleet.Tenant{}, Timeout: time.Minute}).Message)
+		})
+	}
+	require.Eventually(t, func() bool { return node.waiting.Load() == 2 && client.Queued() == 3 }, 20*time.Second, time.Millisecond)
+	for range 5 {
+		node.answer <- struct{}{}
+	}
+	posts.Wait()
+	require.EqualValues(t, 2, node.opened.Load())
+}
