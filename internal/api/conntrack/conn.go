@@ -119,7 +119,7 @@ func (c *conn) Write(p []byte) (int, error) {
 	sent := 0
 	// Whatever fails here fails again below, where it is reported.
 	_ = c.raw.Write(func(fd uintptr) bool {
-		n, _ := write(fd, p)
+		n, _ := syscall.Write(int(fd), p)
 		sent = max(n, 0)
 		return true
 	})
@@ -176,7 +176,7 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 		c.cleared.Store(round)
 	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
-		c.n, c.err = read(fd, c.buffer)
+		c.n, c.err = syscall.Read(int(fd), c.buffer)
 	}
 	if c.err != syscall.EAGAIN {
 		c.readInRound += max(c.n, 0)
@@ -192,7 +192,7 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 func (c *conn) hungUp() (gone bool) {
 	_ = c.raw.Control(func(fd uintptr) { // If this end is closed, its request has been cancelled.
 		var next [1]byte
-		n, err := peek(fd, next[:])
+		n, _, err := syscall.Recvfrom(int(fd), next[:], syscall.MSG_PEEK)
 		gone = (n == 0 && err == nil) || err == syscall.ECONNRESET
 		if n > 0 && c.secure { // TLS sends a last message before it closes.
 			socket := []unix.PollFd{{Fd: c.fd, Events: pollHungUp}}

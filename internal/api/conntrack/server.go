@@ -114,8 +114,8 @@ func MarkSeen(ctx context.Context) {
 	}
 }
 
-// CancelIfGone ends the request whose context this is, if the kernel knows that its client has hung up. The server
-// finds that out too, but in another goroutine, which a node that is short of processor time may run much later.
+// CancelIfGone ends the request whose context this is, if the kernel knows that its client has hung up. Package
+// writeloop never finds that out by itself, and net/http does in another goroutine, which a busy node may run much later.
 func CancelIfGone(ctx context.Context) {
 	if c, ok := ctx.Value(key{}).(*conn); ok && c.hungUp() {
 		(*c.cancel.Load())()
