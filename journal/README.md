@@ -129,6 +129,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [From 6 nodes to 1,000](scale.md): what gives way first at each size.
 - [Less work for each write](write-path.md): keeping a target's series together, and why there is no cache of requests and no HTTP/2.
 - [Harborlight on 96 cores](harborlight.md): how half of it did, and what stops the rest.
+- [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 
 ## Running it
 

@@ -59,7 +59,7 @@ On a busy machine, three runs each:
   At Harborlight that is ten more cores. It would also need a new proof that [no request lies unread](unread-requests.md), since Go's server starts a stream's handler without telling anyone, and a busy connection is never found empty. So it was not built,
   and a load balancer still needs a connection for each write under way.
 - **Not decoding a batch at the leader.** All four decodings, the leader's and three replicas', are 3.8% of a node. One of them is worth that: a batch that cannot be decoded halts every replica.
-- **Dense series numbers in the log.** Not built. A batch now costs one hash lookup for about 30 series, since the others follow in the next slots, so there is little left for numbers to save.
+- **Dense series numbers in the log.** Not built. A batch now costs one hash lookup for about 30 series, since the others follow in the next slots, so there is little left for numbers to save. ([That overlooked the bytes.](cheaper-ingest.md#serial-numbers-in-the-log))
 - **Taking turns among few leaders,** so that not every node is busy at once. Not tried.
 
 ## Resharding sooner
