@@ -91,6 +91,12 @@ The second to fourth rows gained nothing.
 **Wide answers** are most of the slowest panels of a tenant. A quarter of their processor time is gzip, half of that in the client. We had every second query ask for none: their median went from 46 to 38, and the p99 of all queries stayed at 142.
 That does not pay for guessing which clients are near, so answers are compressed as before.
 
+## Hosts by a prefix
+
+In a profile of all of Harborlight, finding series was 12% of a node, and 4.8 of that was reading the labels of candidates. `up{host=~"checkout-850-.*"}` did not use the [openings](dashboards-under-load.md#finding-series-and-their-rows) of the hosts' names,
+because there are as many names as the metric has series, and names were listed only if they were fewer. A prefix is now tried on up to eight times as many. In `BenchmarkMatch`, with 100,000 hosts, that took 3.3 ms to 0.27.
+A prefix that one host in eight has went from 3.2 to 4.2. We did not profile the cluster again.
+
 ## `label_replace`, `quantile` and `a / b`
 
 `label_replace` is now a stage of a pipeline (c823382). It can make two series alike on different nodes, which PromQL forbids, so it lists its results as [a join](joins.md) does. The stage is a new format, so until an upgrade is finalized the coordinator runs it as before.

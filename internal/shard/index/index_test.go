@@ -141,12 +141,15 @@ func BenchmarkMatch(b *testing.B) {
 			entries[i].Labels = model.FromStrings("__name__", fmt.Sprint("m", i/3), "code", fmt.Sprint(200+150*(i%3)),
 				"host", fmt.Sprintf("%s-%d", service, host), "job", "agent", "service", service, "zone", zone)
 		}
+		entries[0].Labels = model.FromStrings("__name__", "up", "host", fmt.Sprintf("%s-%d", service, host))
 		ix.Add(model.Partition(host%3), entries)
 	}
 	v := ix.View()
 	defer v.Close()
 	for name, selector := range map[string]string{
 		"hosts-by-prefix": `m1{host=~"checkout-850-.*"}`,
+		"one-for-each":    `up{host=~"checkout-850-.*"}`,
+		"one-of-a-kind":   `up{host=~"checkout-.*"}`,
 		"zone":            `m1{zone="3"}`,
 		"zone-and-kind":   `m1{zone="3",service=~"mailer-.*"}`,
 		"errors-of-zone":  `m1{zone="3",service=~"mailer-.*",code=~"5.."}`,

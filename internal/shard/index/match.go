@@ -146,8 +146,8 @@ func (s *Search) narrow(ctx context.Context) error {
 	}
 	for i := range s.terms {
 		// Listing ends once the lists are several times as long as the docs that they could rule out.
-		if t := &s.terms[i]; t.required && t.cost == unlisted && max(t.values, len(s.pairs)/4) < cheapest {
-			if err := s.listValues(ctx, t); err != nil {
+		if t := &s.terms[i]; t.required && t.cost == unlisted && len(s.pairs)/4 < cheapest {
+			if err := s.listValues(ctx, t, cheapest); err != nil {
 				return err
 			}
 			cheapest = min(cheapest, t.cost)
@@ -198,11 +198,21 @@ func (s *Search) keepOwned() {
 	}
 }
 
-// listValues tries a term on every value of its name.
-func (s *Search) listValues(ctx context.Context, t *term) error {
-	s.spare = s.readList(s.spare[:0], t.name)
+// listValues tries a term on every value of its name that it could accept. It leaves the term unlisted if that would be
+// more work than trying it on so many docs.
+func (s *Search) listValues(ctx context.Context, t *term, docs int) error {
+	// Ruling out so many values by their openings costs less than reading the labels of one doc.
+	const openingsPerDoc = 8
+	var want, mask opening
 	if t.matcher.Type == labels.MatchRegexp {
-		s.spare = s.view.keepPossible(s.spare, t.matcher.Prefix())
+		want, mask = openingOf([]byte(t.matcher.Prefix()))
+	}
+	if t.values >= docs && (mask == 0 || t.values/openingsPerDoc >= docs) {
+		return nil
+	}
+	s.spare = s.view.keepPossible(s.readList(s.spare[:0], t.name), want, mask)
+	if len(s.spare) >= docs {
+		return nil
 	}
 	start := len(s.pairs)
 	t.cost = 0
@@ -227,9 +237,8 @@ func (s *Search) listValues(ctx context.Context, t *term) error {
 	return nil
 }
 
-// keepPossible drops from some pairs most of those whose values lack a prefix.
-func (v View) keepPossible(pairs []uint32, prefix string) []uint32 {
-	want, mask := openingOf([]byte(prefix))
+// keepPossible drops from some pairs most of those whose values lack a prefix, given its opening.
+func (v View) keepPossible(pairs []uint32, want, mask opening) []uint32 {
 	kept := pairs[:0]
 	for some := range slices.Chunk(pairs, 32*seriesPerLock) {
 		v.ix.mu.RLock()
