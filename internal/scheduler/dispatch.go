@@ -84,7 +84,7 @@ func (f *flow) atLimit(c *Claim) bool { return c.Limit > 0 && f.held >= c.Limit 
 
 // grant charges a claim's cost in advance, so that room which falls free all at once does not all go to one tenant.
 func (q *Queue) grant(f *flow, c *Claim) Permit {
-	p := Permit{queue: q, flow: f, size: c.Size, unusual: !f.isUsual()}
+	p := Permit{queue: q, flow: f, size: c.Size, surging: q.isSurging(f)}
 	f.held += p.size
 	f.class.held += p.size
 	q.used.Add(p.size)
@@ -185,7 +185,7 @@ func (q *Queue) reconsider(f *flow) {
 	}
 	if len(f.waiters) > 0 {
 		f.advance(q.now, q.pressure)
-		f.priority = q.cfg.order(f)
+		f.priority = q.cfg.order(q, f)
 		heap.Push(&f.class.ready, f)
 	}
 }
@@ -260,7 +260,7 @@ func (q *Queue) review() {
 func (q *Queue) sort(ready *flowHeap) {
 	for _, f := range *ready {
 		f.advance(q.now, q.pressure)
-		f.priority = q.cfg.order(f)
+		f.priority = q.cfg.order(q, f)
 	}
 	heap.Init(ready)
 }

@@ -128,8 +128,15 @@ func (q *Queue) isPaced(f *flow) bool {
 	return true
 }
 
+// isSurging reports whether a flow is beyond its usual usage, or was when it lately had to wait. Waiting lowers its
+// recent usage, and must not get it the place of a tenant that asks for little.
+func (q *Queue) isSurging(f *flow) bool { return !f.isUsual() || q.now < f.surgingUntil }
+
 // noteDelay keeps what a flow uses from becoming usual at the ordinary rate, for so long.
 func (q *Queue) noteDelay(f *flow, d time.Duration) {
+	if !f.isUsual() {
+		f.surgingUntil = q.now + usualPeriod
+	}
 	f.delayedUntil = max(f.delayedUntil, q.now+d)
 	if q.cfg.pacing == nil || !q.cfg.pacing.together {
 		f.class.delayedUntil = q.now + recentPeriod

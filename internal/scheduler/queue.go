@@ -32,7 +32,7 @@ type QueueConfig struct {
 	// places stands for Places in a queue whose bound changes. It is given the flow that is next.
 	places func(*Queue, *flow) int64
 	// order is lowest for the flow that goes first. Without one, that is the flow that has lately used least.
-	order func(*flow) float64
+	order func(*Queue, *flow) float64
 	// backgroundLast gives background work only what is left over, and not a part of the time.
 	backgroundLast bool
 	// pacing, unless nil, slows down floods.
@@ -112,10 +112,10 @@ type class struct {
 type flow struct {
 	Flow
 	account
-	class         *class
-	held          int64
-	waiters       waiterHeap
-	backedUpUntil time.Duration
+	class                       *class
+	held                        int64
+	waiters                     waiterHeap
+	backedUpUntil, surgingUntil time.Duration
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.
 	position int
 	priority float64
@@ -138,8 +138,8 @@ type Permit struct {
 	size  int64
 	// late is the claim's context if it waited longer than longWait, and otherwise nil.
 	late context.Context
-	// unusual says that the tenant was using more than twice its usual processor time.
-	unusual bool
+	// surging says that its flow was when it was granted.
+	surging bool
 }
 
 // NewQueue returns a Queue for something other than the processors themselves.
@@ -151,7 +151,7 @@ func (s *Scheduler) NewQueue(cfg QueueConfig) *Queue {
 		cfg.places = func(*Queue, *flow) int64 { return cmp.Or(cfg.Places, unlimited()) }
 	}
 	if cfg.order == nil {
-		cfg.order = func(f *flow) float64 { return f.recent }
+		cfg.order = func(_ *Queue, f *flow) float64 { return f.recent }
 	}
 	return &Queue{scheduler: s, cfg: cfg, flows: map[Flow]*flow{}, blocked: map[*flow]struct{}{}}
 }
@@ -200,7 +200,7 @@ func (p Permit) Charge(cost time.Duration) {
 }
 
 // Throttled reports whether the claim had to wait long, while its tenant was asking for far more than usual.
-func (p Permit) Throttled() bool { return p.late != nil && p.unusual }
+func (p Permit) Throttled() bool { return p.late != nil && p.surging }
 
 // settle releases the permit, and corrects what was charged for it.
 func (p Permit) settle(correction time.Duration) {

@@ -64,7 +64,7 @@ func (s *Scheduler) Writes() *Queue { return s.writes }
 // not help them. Backfill and tenants far beyond their usual rates stop sooner, so that they slow the others less.
 func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 	bytes := max(float64(minBytesPerCore*s.Cores()), q.released*writeDelay.Seconds())
-	if f.Background || (!f.isUsual() && q.now-q.idleAt > settleTime) {
+	if f.Background || (q.isSurging(f) && q.now-q.idleAt > settleTime) {
 		bytes *= surgeShare
 	}
 	return int64(overPressure(bytes, q.pressure))
@@ -74,9 +74,9 @@ func (s *Scheduler) writePlaces(q *Queue, f *flow) int64 {
 // rate go before all others, so an overload falls on those who brought it. And a write counts as having come a little
 // later, the more its tenant has lately used. So a backlog delays all tenants about equally, whatever their size, but if
 // some writes must be refused, they are those of the tenants that use the most.
-func writeOrder(f *flow) float64 {
+func writeOrder(q *Queue, f *flow) float64 {
 	order := f.waiters[0].since.Seconds() + delayPerTenfold.Seconds()*math.Log10(1+f.recent/seldom)
-	if f.isUsual() {
+	if !q.isSurging(f) {
 		order -= time.Hour.Seconds()
 	}
 	return order

@@ -284,6 +284,22 @@ func TestASurgeDoesNotBecomeUsualByWaiting(t *testing.T) {
 	})
 }
 
+// Each tenant gets so little, and so seldom, that it looks quiet by the time that its next write is due.
+func TestASurgeOfManyTenantsDoesNotPassForQuietOnes(t *testing.T) {
+	grind(t, 4*megabyte, func(m *mill) {
+		regular := load{tenant: "regular", requests: 1, bytes: megabyte}
+		m.noise = 100
+		m.run(450, regular)
+		surge := tenants(100, 8, megabyte)
+		for turn := range 1000 {
+			m.run(1, surge[turn%len(surge)], regular)
+			if turn > 200 {
+				require.Less(t, m.longest, stuckTicks/2, "after %d ticks", turn)
+			}
+		}
+	})
+}
+
 func TestOnlyASurgeThatWaitsLongIsThrottled(t *testing.T) {
 	grind(t, 10*megabyte, func(m *mill) {
 		regular := tenants(4, 2, megabyte)
