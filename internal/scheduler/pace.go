@@ -10,8 +10,9 @@ import (
 const (
 	// Recent and usual usage are averages over these times.
 	recentPeriod, usualPeriod = 2 * time.Second, 20 * time.Second
-	// While a tenant's work is being delayed, what it uses becomes usual at most this fast, relative to usualPeriod.
-	delayedLearning = 1.0 / 8
+	// While a tenant's work is being delayed, what it uses becomes usual at most this fast, relative to usualPeriod, and
+	// not at all from a pressure of saturated on.
+	delayedLearning, saturated = 1.0 / 8, 0.9
 	// A tenant is paced only once it is burstPerCore, for each core, beyond its allowed rate.
 	burstPerCore = 100 * time.Millisecond
 	// A class that is paced as a whole has as much of the spare processor time as classShares tenants.
@@ -54,7 +55,7 @@ func (a *account) advance(now time.Duration, pressure float64) {
 	a.updated = now
 	a.learning = 1
 	if now < a.delayedUntil {
-		a.learning = delayedLearning * (1 - pressure)
+		a.learning = delayedLearning * max(0, 1-pressure/saturated)
 	}
 	if elapsed <= 0 {
 		return

@@ -23,13 +23,13 @@ const (
 type mill struct {
 	node
 	speed int
-	// noise is the pressure while the mill keeps up, in percent.
-	noise   int64
-	idling  time.Duration // for which a request lies before it is worked on
-	stalled string        // a tenant whose requests never end
-	turn    int
-	jobs    []job
-	entered chan job
+	// noise is the pressure while the mill keeps up, and peak while it does not, in percent.
+	noise, peak int64
+	idling      time.Duration // for which a request lies before it is worked on
+	stalled     string        // a tenant whose requests never end
+	turn        int
+	jobs        []job
+	entered     chan job
 
 	done    map[string]int // bytes
 	waited  map[string]int // the most turns from a request's arrival to its entry
@@ -53,7 +53,7 @@ type load struct {
 }
 
 func grind(t *testing.T, speed int, test func(m *mill)) {
-	withCores(t, 1, func(n node) { test(&mill{node: n, speed: speed, entered: make(chan job, 1<<16)}) })
+	withCores(t, 1, func(n node) { test(&mill{node: n, speed: speed, peak: 100, entered: make(chan job, 1<<16)}) })
 }
 
 func (m *mill) run(ticks int, loads ...load) {
@@ -103,7 +103,7 @@ func (m *mill) work() {
 	}
 	m.pressure.Store(m.noise)
 	if spare <= 0 {
-		m.pressure.Store(100)
+		m.pressure.Store(m.peak)
 	}
 }
 
@@ -297,6 +297,23 @@ func TestASurgeOfManyTenantsDoesNotPassForQuietOnes(t *testing.T) {
 				require.Less(t, m.longest, stuckTicks/2, "after %d ticks", turn)
 			}
 		}
+	})
+}
+
+// A saturated node's pressure is seldom quite 100%.
+func TestASurgeIsStillOneAfterHalfAnHour(t *testing.T) {
+	grind(t, 10*megabyte, func(m *mill) {
+		m.noise = 93
+		m.peak = 93
+		regular := load{tenant: "regular", requests: 1, bytes: megabyte}
+		m.run(450, regular)
+		surge := append(tenants(8, 1, 4*megabyte), regular)
+		m.run(18000, surge...)
+		m.speed /= 2
+		m.run(400, surge...)
+		m.run(100, surge...)
+		require.Len(t, m.throttled, 8)
+		require.Less(t, m.longest, stuckTicks)
 	})
 }
 
