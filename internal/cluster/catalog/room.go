@@ -10,12 +10,13 @@ import (
 // Every node holds the whole catalog, copies it several times over to save it, and gets it in one call when it joins
 // or is far behind. So all tenants together have a bounded room in it, and each may hold as much as it leaves free.
 const (
-	// maxRoom leaves a quarter of a call for the rest of the catalog, which only administrators can make larger.
+	// maxRoom and its reserve leave 40 MiB of a call for the rest of the catalog, which only administrators can make larger.
 	maxRoom = rpc.MaxBody / 4 * 3
 	// The room is one of so many parts of the smallest member's memory.
 	memoryParts = 16
-	// allowance is what a tenant may have however full the room is. It covers its settings and a small pager or a few rules.
-	allowance = 4 << 10
+	// A tenant that has no more than the allowance, as for its settings and a small pager or a few rules, may also
+	// use a reserve beyond the room. That is one of so many parts of the room.
+	allowance, reserveParts = 4 << 10, 8
 	// recordBytes is the JSON of a tenant, a group or a pager, without the parts that vary in length.
 	recordBytes = 384
 )
@@ -63,7 +64,10 @@ func (s *state) tenantBytes(id string) int {
 
 // measure notes how much of the room a tenant holds now.
 func (s *state) measure(id string) {
-	held := max(0, s.tenantBytes(id)-allowance)
+	held := 0
+	if _, exists := s.Tenants[id]; exists {
+		held = s.tenantBytes(id)
+	}
 	s.roomUsed += held - s.roomHeld[id]
 	s.roomHeld[id] = held
 	if held == 0 {
@@ -103,11 +107,11 @@ func (s *state) checkRoom(id string, growth, room int) error {
 	if room == 0 || growth <= 0 {
 		return nil
 	}
-	held := s.tenantBytes(id) + growth - allowance
-	free := room - (s.roomUsed - s.roomHeld[id]) - held
-	if held > max(0, free) {
+	held := s.roomHeld[id] + growth
+	free := room - s.roomUsed - growth
+	if held > free && (held > allowance || -free > room/reserveParts) {
 		return invalid("the text of tenant %s's rules and pager would take %d bytes of the cluster's catalog, which is over its share of the %d "+
-			"that all tenants have there. Delete or shorten groups, or ask an administrator", id, held+allowance, room)
+			"that all tenants have there. Delete or shorten groups, or ask an administrator", id, held, room)
 	}
 	return nil
 }

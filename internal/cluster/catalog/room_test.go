@@ -57,7 +57,7 @@ func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T)
 	for i := range tenants {
 		id := fmt.Sprint("t", i)
 		require.NoError(t, s.propose(configure(id, `{}`)))
-		require.NoError(t, s.propose(textGroup(id, "small", make([]byte, 1000))), "however full the room is")
+		require.NoError(t, s.propose(textGroup(id, "small", make([]byte, 1000))), "there is a reserve for small tenants")
 		for n := range 100 {
 			escaped := fmt.Sprint(n, strings.Repeat("<", 250))
 			_ = s.propose([]Change{
@@ -69,7 +69,7 @@ func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T)
 	}
 	data, err := json.Marshal(s.Snapshot)
 	require.NoError(t, err)
-	require.Less(t, len(data)-len(empty), room+tenants*allowance)
+	require.Less(t, len(data)-len(empty), room+room/reserveParts)
 	require.ErrorContains(t, s.propose(textGroup("t0", "more", make([]byte, 1000))), "over its share")
 	require.NoError(t, s.propose(textGroup("t0", "small", make([]byte, 999))), "a group may always shrink")
 
@@ -81,6 +81,19 @@ func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T)
 		require.NoError(t, err)
 		require.Equal(t, restarted.roomUsed, s.roomUsed, "replicas must agree")
 	}
+}
+
+func TestManySmallTenantsTogetherStayWithinTheRoomAndItsReserve(t *testing.T) {
+	const room = 1 << 20
+	s := roomyState(t, release.BoundedCatalog, room*memoryParts)
+	for i := range 500 {
+		id := fmt.Sprint("t", i)
+		require.NoError(t, s.propose(configure(id, `{}`)), "a new tenant is never refused")
+		_ = s.propose(textGroup(id, "g", make([]byte, 2400))) // The later ones are refused.
+	}
+	data, err := json.Marshal(s.RuleGroups)
+	require.NoError(t, err)
+	require.Less(t, len(data), room+room/reserveParts)
 }
 
 func TestTheRoomIsNotWrittenBeforeTheClusterVersionAllowsIt(t *testing.T) {
