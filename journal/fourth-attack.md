@@ -55,3 +55,21 @@ We suspected that a new leader resolves `TidemarkRuleSetAside` while it counts a
 A node that dies between a receiver's answer and its record leaves nobody who knows the outcome, so only the receiver can drop the repeat. Webhooks and mails now carry an ID that follows from the log, and so is the same under the next leader.
 It changes after each recorded failure. That lets a repeat after a timeout through, but a server that stores its answer to a key would otherwise give the same error for ever, and the page would be lost.
 Having a new leader ask the old one what it has under way would help only when that node lives on, and only with receivers that take over a second. We did not build it.
+
+## Two that we left
+
+**A flood of handshakes from an address that tenants use** still makes `absent` alerts wait. If a flood can keep an agent out, that agent and a dead one look the same, so a node can only hold or risk a false page.
+A design must therefore tell an agent's connection from a stranger's before the signature, or bound who can have been kept out. We looked at these, and built none.
+
+| Idea | Why not |
+|---|---|
+| Serve resumed sessions first | Go's TLS client resumes none unless it is given a cache, and a restarted agent has none |
+| Hold only the tenants that have lost a connection | It may have been another node's. And a host that dies loses its connection too, so real pages would still wait |
+| Hold only the tenants that were seen at the address | A load balancer can bring any tenant's agent to this node for the first time. The flood also fills the accept queue for all other addresses |
+| Date the heartbeat back by the handshakes' wait, and hold nothing | That delays every alert by the wait, and a few times as many connections bring the hold back |
+| Drop a first message that has been seen before | It would beat our test, and no attacker who changes one byte |
+| Read the PROXY protocol | This works behind a load balancer, where the stranger then has an address of its own. It is a new setting and a new parser before authentication, and ending TLS at that balancer does as much |
+
+**A late tenant's pager still has only an eighth of an equal share.** If room is never taken back, the k-th tenant's floor of a share adds up to the logarithm of their number: seven times the memory for a thousand. So an eighth is about the most that is safe.
+A whole share needs eviction. That would drop alerts that were acknowledged and had paged, whose incidents nobody would then close, and hostile neighbours could bring it on an honest tenant in a storm.
+A refusal is at least told to the sender, and pages as `TidemarkPagerFull`.

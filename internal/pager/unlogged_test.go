@@ -57,9 +57,10 @@ func TestAnAlertAboutAnOutagePagesWithoutALog(t *testing.T) {
 		Config: `{route: {receiver: a, group_wait: 0s, group_interval: 1s}, receivers: [{name: a, webhook_configs: [{url: "` + hook.URL + `"}]}]}`,
 	}.Encode()}}
 	plenty := func() int64 { return 1 << 30 }
+	turns := scheduler.New(clock.System(), scheduler.Idle(4), plenty)
 	s := New(Config{
-		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(1, 64<<20, nil),
-		Scheduler: scheduler.New(clock.System(), scheduler.Idle(4), plenty), Memory: budget.New(clock.System(), plenty(), plenty).Notifications,
+		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(turns, 1, 64<<20, nil),
+		Scheduler: turns, Memory: budget.New(clock.System(), plenty(), plenty).Notifications,
 		ExternalURL: func(string) string { return "" }, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 	})
 	go s.Run(t.Context())

@@ -17,7 +17,7 @@ func (n *node) assemblePagers() *pager.Service {
 	children := min(max(2, n.scheduler.Cores()/4), int(n.cfg.MemoryBytes/memoryPerTemplateChild))
 	// A child counts for all that it may take, and a small node that is counted as full refuses everyone's new series.
 	childMemory := min(max(n.cfg.MemoryBytes/16, 24<<20), 64<<20)
-	sandbox := receiver.NewSandbox(max(1, children), childMemory, n.memory.AccountChildren)
+	sandbox := receiver.NewSandbox(n.scheduler, max(1, children), childMemory, n.memory.AccountChildren)
 	pagers := pager.New(pager.Config{
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),

@@ -18,10 +18,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 func TestMain(m *testing.M) {
@@ -30,7 +32,7 @@ func TestMain(m *testing.M) {
 }
 
 func newSandbox(t testing.TB) *Sandbox {
-	s := NewSandbox(1, 64<<20, func(int64) {})
+	s := NewSandbox(scheduler.New(clock.System(), scheduler.Idle(4), func() int64 { return 1 << 30 }), 1, 64<<20, func(int64) {})
 	t.Cleanup(s.Close)
 	return s
 }

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"html"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/harborlight/tidemark/internal/query/sandbox"
+	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 const (
@@ -30,33 +28,32 @@ type Invalid struct{ Reason string }
 
 func (e *Invalid) Error() string { return e.Reason }
 
-// A Sandbox does in child processes the work whose cost a tenant chooses. A tenant has one child at a time for its notifications, and
-// they are served in the order in which they come. Those that prove costly start again in a lane that has half of the children at
-// most, so a quick one waits for little of them. Documents are checked in one more child. It is safe for concurrent use.
+// A Sandbox does in child processes the work whose cost a tenant chooses. A tenant has one child at a time for its notifications,
+// and the one that has used least goes first. Those that prove costly start again in a lane that has half of the children at most, so a
+// quick one waits for little of them. Documents are checked in one more child. It is safe for concurrent use.
 type Sandbox struct {
-	childMemory                      int64
-	pool                             *sandbox.Pool
-	expanding, costlyLane, accepting *semaphore.Weighted
-
-	mu sync.Mutex
-	// turns has a channel for each turn that is taken, which is closed when it ends.
-	turns map[turn]chan struct{}
+	childMemory int64
+	pool        *sandbox.Pool
+	// turns has one place for each tenant and kind of work. The others have a place for each child.
+	turns, expanding, costlyLane, accepting *scheduler.Queue
 }
 
-type turn struct {
-	tenant   string
-	children *semaphore.Weighted
-}
+// The kinds of work, which are a tenant's groups in the queue of turns.
+const (
+	expanding = iota
+	accepting
+)
 
 // NewSandbox returns a Sandbox that expands in so many children at once, of so much memory each. account is as in sandbox.Config.
-func NewSandbox(children int, childMemory int64, account func(bytes int64)) *Sandbox {
+func NewSandbox(s *scheduler.Scheduler, children int, childMemory int64, account func(bytes int64)) *Sandbox {
+	places := func(n int) *scheduler.Queue { return s.NewQueue(scheduler.QueueConfig{Places: int64(n)}) }
 	return &Sandbox{
 		childMemory: childMemory,
 		pool:        sandbox.NewPool(sandbox.Config{Kind: sandboxKind, ReusedMemory: childMemory, MaxIdle: children, Account: account}),
-		expanding:   semaphore.NewWeighted(int64(children)),
-		costlyLane:  semaphore.NewWeighted(int64(max(1, children/2))),
-		accepting:   semaphore.NewWeighted(1),
-		turns:       map[turn]chan struct{}{},
+		turns:       s.NewQueue(scheduler.QueueConfig{}),
+		expanding:   places(children),
+		costlyLane:  places(max(1, children/2)),
+		accepting:   places(1),
 	}
 }
 
@@ -73,7 +70,7 @@ type Accepted struct {
 // Accept checks a posted document. stored is what the catalog has now, or nil.
 // The error is an *Invalid if the document is at fault.
 func (s *Sandbox) Accept(ctx context.Context, tenant string, posted, stored []byte) (Accepted, error) {
-	a, err := s.ask(ctx, turn{tenant, s.accepting}, func() request { return request{Stored: stored, Posted: posted} })
+	a, err := s.ask(ctx, scheduler.Flow{Tenant: tenant, Group: accepting}, func() request { return request{Stored: stored, Posted: posted} })
 	return a.Accepted, err
 }
 
@@ -83,7 +80,7 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 	if len(m.Integration.Templates) == 0 && len(m.Group.Route.Labels) == 0 {
 		return e, nil
 	}
-	a, err := s.ask(ctx, turn{m.Tenant, s.expanding}, func() request { return request{Stored: m.Stored, Content: new(m.content())} })
+	a, err := s.ask(ctx, scheduler.Flow{Tenant: m.Tenant, Group: expanding}, func() request { return request{Stored: m.Stored, Content: new(m.content())} })
 	if invalid, ok := errors.AsType[*Invalid](err); ok {
 		text := m.content().fallback(invalid.Reason)
 		e.expansion.Text = slices.Repeat([]string{text}, len(m.Integration.Templates))
@@ -97,16 +94,17 @@ func (s *Sandbox) Expand(ctx context.Context, m Message) (Expanded, error) {
 }
 
 // ask makes its request only once a child is free, so that work which waits takes no memory.
-func (s *Sandbox) ask(ctx context.Context, t turn, makeRequest func() request) (a answer, _ error) {
-	endTurn, err := s.awaitTurn(ctx, t)
+func (s *Sandbox) ask(ctx context.Context, flow scheduler.Flow, makeRequest func() request) (a answer, _ error) {
+	claim := scheduler.Claim{Flow: flow, Limit: 1}
+	turn, err := s.turns.Acquire(ctx, claim)
 	if err != nil {
 		return a, err
 	}
-	used, err := s.run(ctx, t.children, func(conn *sandbox.Conn) error { return exchange(conn, makeRequest(), &a) })
+	used, err := s.run(ctx, claim, func(conn *sandbox.Conn) error { return exchange(conn, makeRequest(), &a) })
 	if used > costly {
-		time.AfterFunc(restFactor*used, endTurn)
+		time.AfterFunc(restFactor*used, turn.Release)
 	} else {
-		endTurn()
+		turn.Release()
 	}
 	switch {
 	case errors.Is(err, sandbox.ErrMemory) || errors.Is(err, errTooMuchText):
@@ -122,26 +120,30 @@ func (s *Sandbox) ask(ctx context.Context, t turn, makeRequest func() request) (
 }
 
 // run returns the processor time of the last child that it gave the work to.
-func (s *Sandbox) run(ctx context.Context, children *semaphore.Weighted, talk func(*sandbox.Conn) error) (time.Duration, error) {
-	runFor := func(limit time.Duration) (time.Duration, error) {
-		if err := children.Acquire(ctx, 1); err != nil {
+func (s *Sandbox) run(ctx context.Context, claim scheduler.Claim, talk func(*sandbox.Conn) error) (time.Duration, error) {
+	runFor := func(children *scheduler.Queue, limit time.Duration) (time.Duration, error) {
+		child, err := children.Acquire(ctx, claim)
+		if err != nil {
 			return 0, err
 		}
-		defer children.Release(1)
-		return s.pool.Run(ctx, sandbox.Limits{Memory: s.childMemory, CPUTime: limit}, talk)
-	}
-	if children == s.accepting {
-		return runFor(childCPUTime)
-	}
-	if used, err := runFor(costly); !errors.Is(err, sandbox.ErrCPUTime) {
+		defer child.Release()
+		used, err := s.pool.Run(ctx, sandbox.Limits{Memory: s.childMemory, CPUTime: limit}, talk)
+		child.Charge(used)
 		return used, err
 	}
-	if err := s.costlyLane.Acquire(ctx, 1); err != nil {
+	if claim.Group == accepting {
+		return runFor(s.accepting, childCPUTime)
+	}
+	if used, err := runFor(s.expanding, costly); !errors.Is(err, sandbox.ErrCPUTime) {
+		return used, err
+	}
+	lane, err := s.costlyLane.Acquire(ctx, claim)
+	if err != nil {
 		return 0, err
 	}
-	used, err := runFor(childCPUTime)
+	used, err := runFor(s.expanding, childCPUTime)
 	// The lane rests for as long as it has worked, so that it leaves quick work some time even if there is only one child.
-	time.AfterFunc(used, func() { s.costlyLane.Release(1) })
+	time.AfterFunc(used, lane.Release)
 	return used, err
 }
 
@@ -165,29 +167,4 @@ func exchange(conn *sandbox.Conn, r request, a *answer) error {
 		return err
 	}
 	return json.Unmarshal(message, a)
-}
-
-func (s *Sandbox) awaitTurn(ctx context.Context, t turn) (end func(), _ error) {
-	for {
-		s.mu.Lock()
-		ended, taken := s.turns[t]
-		if !taken {
-			ended = make(chan struct{})
-			s.turns[t] = ended
-		}
-		s.mu.Unlock()
-		if !taken {
-			return func() {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				delete(s.turns, t)
-				close(ended)
-			}, nil
-		}
-		select {
-		case <-ended:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
 }
