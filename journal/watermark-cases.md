@@ -42,10 +42,11 @@ The cause was [a fix](taking-stock.md#in-the-rules) for joins (475fb11). A recor
 | Seed 1, doubtful pages, p99 and worst in seconds | Before | After |
 |---|---|---|
 | `abandoning-sender` | 783, 942 | 107, 307 |
+| The same, on a later commit with and without the change | 784, 963 | 106, 259 |
 | `lagging-sender` | 246, 320 | 107, 317 |
 
-The worst pages of arrived series rose from 17 s to 58 and 52, with p99 unchanged at 17. Other changes to the ruler lie between the two builds, and we did not trace that. Both scenarios still miss their 110 s.
-In the trace that we read, the other slow pages were of aggregates over the stuck sender, for windows just after its fault had ended.
+In the first and the last row, the worst page of an arrived series rose from 17 s to 58 and 52, with p99 unchanged at 17. In the middle row it stayed at 17, and we did not trace the others. Both scenarios still miss their 110 s, in the middle row by one page of 1,757.
+In the traces that we read, the remaining slow pages were of aggregates over the stuck sender, for windows just after its fault had ended.
 
 **This gives up a little.** An alert can resolve early if its recorded series is replaced by a late one that differs only in a label which the rule's own `labels` overwrite. That is a [known limit](../docs/known-limits.md).
 Counting those labels as dropped would have left every rule with a `severity` as slow as before.
