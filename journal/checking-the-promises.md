@@ -191,6 +191,8 @@ The cause is only partly known. In the first run the nodes had about one core ea
 A node gains about 200 blocks a minute here, and the checker reads the whole run's range after each deletion, so each minute costs more than the last. We did not tell waiting for a processor from being paced.
 Blocks of 30 s on 2 cores are far from the defaults, but the promise has no such exception.
 
+The cause [was found later, and mended](deleting.md#deleting-without-pause): purging kept the blocks from being merged.
+
 ### C on larger nodes
 
 C had never read all its points back, so nothing showed that sealing into S3 survives power cuts. One of Tidemark's authors therefore ran the same checker, seed and faults on 1865872, which has all the fixes, with 8 cores for each node and not 2.

@@ -35,6 +35,41 @@ so that memory is now by generation.
 
 On three nodes with a bucket, deleting series took 5 ms and deleting a tenant 1.5 s, of which one second is a deliberate wait. A scan of every file for the deleted label values found none in the caches after 11 s, none in the bucket after 71 s, and none anywhere, write-ahead logs included, after 302 s.
 
+## Deleting without pause
+
+**Problem.** [The fault check's third cluster](checking-the-promises.md#cs-largest-tenants-still-wait-over-10-s) slowed down for as long as it ran. We reproduced that on one machine, with each node limited to two threads:
+
+    tidemark-lab verify --seed 320412 --nodes 4 --scale 0.018 --series 91000 --speed 2 --varied --panels --delete \
+        --bucket --block-duration 30s --items --faults none --duration 24m
+
+The policy allows a window 48 blocks, but after 19 minutes each replica had 350, and a query of the whole run opened them all. Three things fed each other.
+
+- Each deletion makes a block in each of its tenant's partitions, and a compactor takes one step a second for a partition.
+- Purging came before merging, and took a step for each block with deleted points. Once that used all the steps, nothing was merged again, and each deletion had more blocks to rewrite than the last.
+- The list called a deletion purged only when no block needed rewriting for *any* deletion. So tombstones piled up too, and every series that was read or sealed was matched against each.
+
+**What changed.** Merging comes first, since there is an end to it, and a merge purges too. The blocks of one window that have deleted points are rewritten as one, which costs no more than rewriting each.
+The window that has waited longest goes first, and every new list says how far all its blocks are purged. Reads and seals skip the tombstones that this covers. No format changed, and no constant was added.
+
+| Minutes | Blocks on a node, before; after | Tombstones on a node | Processor seconds a minute, all nodes | MB of blocks written a minute |
+|---|---|---|---|---|
+| 2 to 4 | 1,009; 516 | 673; 634 | 82; 79 | 73; 66 |
+| 7 to 9 | 2,062; 466 | 1,169; 933 | 100; 93 | 92; 83 |
+| 12 to 14 | 3,061; 531 | 1,659; 921 | 133; 89 | 108; 105 |
+| 17 to 19 | 3,977; 497 | 2,173; 911 | 167; 93 | 106; 125 |
+| 22 to 24 | Stopped; 792 | Stopped; 900 | Stopped; 91 | Stopped; 138 |
+
+That is one run of each, of 2e47e97 and of d156821, on a machine with a load average of 50 to 130. The old one had 137 `not-visible` in its 15th minute. The new one kept every promise, but its slowest query took 7.9 s.
+A run without the skipping of tombstones went beside the old one, minute for minute. It kept every promise too, with 76 processor seconds a minute at first and up to 114 later, and a slowest query of 5.4 s.
+The same load on d156821 with 46 faults of all kinds in 15 minutes also kept every promise.
+
+**What still grows** is the last column. The checker deletes ranges from all over its run, and a deletion must rewrite every window that it touches. That is bounded only by the compactor, which builds on one core and one more for every eight.
+
+**A run that showed nothing.** We also put all four nodes on two processors, which other work shared. That is a quarter of what the third cluster had. Both builds were overloaded from the first minute, with thousands of `not-visible` and `writes-stalled`, and we stopped them after three.
+**The third cluster itself has not been run again.**
+
+We did not build two other ideas. A partition without a matching series need not end its period, which would save seven blocks in eight here, but it would have to search the bucket before it answers. And purges could wait to be batched, at the price of a timer.
+
 ## Stored bytes
 
 The quota could be checked by each partition against its share, or by the quota owner on each write. The first is wrong for a tenant that has been resharded, and the second puts a call on the path of every write for a number that moves in minutes.
