@@ -48,5 +48,13 @@ The cause was [a fix](taking-stock.md#in-the-rules) for joins (475fb11). A recor
 In the first and the last row, the worst page of an arrived series rose from 17 s to 58 and 52, with p99 unchanged at 17. In the middle row it stayed at 17, and we did not trace the others. Both scenarios still miss their 110 s, in the middle row by one page of 1,757.
 In the traces that we read, the remaining slow pages were of aggregates over the stuck sender, for windows just after its fault had ended.
 
-**This gives up a little.** An alert can resolve early if its recorded series is replaced by a late one that differs only in a label which the rule's own `labels` overwrite. That is a [known limit](../docs/known-limits.md).
-Counting those labels as dropped would have left every rule with a `severity` as slow as before.
+**As first built, this gave up a promise.** An alert could resolve early if its recorded series was replaced by a late one that differed only in a label which the rule's own `labels` overwrite. A second reader would not have that.
+
+| Option | Verdict |
+|---|---|
+| Count the overwritten labels as dropped | Safe, but every alert overwrites `alertname`, so all would be as slow as before |
+| Send their names, and look for them on the series that ended | Misses a replacement that has gained such a label |
+| Ask the recording rule which labels its series can have | **Chosen.** `max by (host)` can have no `severity`. A group's flow now lists the labels, so nothing more is parsed or sent with a scan |
+
+The scenarios above record `max by (host)`, and so keep their gain. An alert on a recorded `rate(x[5m])`, which may have any label, waits again. Nine cases of `TestARecordedSeriesThatHasComeBack…` failed before this change.
+The labels are those of the recording rules as they are now. If an edit takes such a label away during a hold, the old series' end and the new one's start are in one write, but may reach their partitions a moment apart.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	prommodel "github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -153,7 +155,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
 	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
 	o.Recorded = e.State.Last
-	o.Irreplaceable = r.analysis.irreplaceable
+	o.Irreplaceable = r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
 	return o, o.Recorded != 0 && !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed })
 }
 
@@ -189,4 +191,14 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 // seesRecorded reports whether a selector could read what some rule records. One that names no metric is taken to.
 func (g *Graph) seesRecorded(s selector) bool {
 	return len(g.records[s.name]) > 0 || (s.name == "" && len(g.records) > 0)
+}
+
+// mayOverwriteRecorded reports whether a rule sets a label that a recorded series which it reads by name may have.
+// Two such series would give the same output if they differed only in that.
+func (g *Graph) mayOverwriteRecorded(r *Rule) bool {
+	overwritten := []string{anyLabel, prommodel.AlertNameLabel}
+	r.Labels.Range(func(l labels.Label) { overwritten = append(overwritten, l.Name) })
+	return slices.ContainsFunc(r.reads, func(s selector) bool {
+		return slices.ContainsFunc(overwritten, func(label string) bool { return g.recordedLabels[metricLabel{s.name, label}] })
+	})
 }

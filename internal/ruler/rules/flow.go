@@ -2,20 +2,28 @@ package rules
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
-const flowVersion = 1
+const (
+	flowVersion = 2
+	// anyLabel stands, in a list of label names, for all those that a rule's text does not show.
+	anyLabel = ""
+)
 
 // A Flow is what a group reads and writes: all that other groups need to know of it.
 type Flow struct {
 	Interval        time.Duration
 	records, alerts []string
+	// labels has, for each rule in records, the names of the labels that its series may have.
+	labels [][]string
 	// keys are those of the rules in records, and then in alerts.
 	keys []rulestate.RuleKey
 	// reads say which rules' output the group can see, but not for what times.
@@ -30,6 +38,7 @@ func (g *Group) Flow() Flow {
 	for _, r := range g.Rules {
 		if r.Recording {
 			f.records = append(f.records, r.Name)
+			f.labels = append(f.labels, r.recordedLabels)
 			f.keys = append(f.keys, r.Key)
 		} else {
 			f.alerts = append(f.alerts, r.Name)
@@ -49,10 +58,46 @@ func (g *Group) Flow() Flow {
 	return f
 }
 
+// recordedLabels returns the names of the labels that the series of a recording rule may have.
+func recordedLabels(r *Rule, expr parser.Expr) []string {
+	names := appendResultLabels(nil, expr)
+	if slices.Contains(names, anyLabel) {
+		return []string{anyLabel}
+	}
+	r.Labels.Range(func(l labels.Label) { names = append(names, l.Name) })
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// appendResultLabels errs towards anyLabel. Only an aggregate that groups by some labels, and adds none, rules out others.
+func appendResultLabels(names []string, node parser.Node) []string {
+	switch n := node.(type) {
+	case *parser.VectorSelector:
+		return append(names, anyLabel)
+	case *parser.AggregateExpr:
+		// The operators with a parameter pick whole series or add a label, all but quantile.
+		if n.Without || (n.Param != nil && n.Op != parser.QUANTILE) {
+			return append(names, anyLabel)
+		}
+		return append(names, n.Grouping...)
+	case *parser.Call:
+		if slices.Contains([]string{"label_replace", "label_join", "histogram_quantiles", "info"}, n.Func.Name) {
+			return append(names, anyLabel)
+		}
+	}
+	for child := range parser.ChildrenIter(node) {
+		names = appendResultLabels(names, child)
+	}
+	return names
+}
+
 // Encode returns the flow as the catalog keeps it. docs/formats/data-folder.md describes the bytes.
 func (f Flow) Encode() []byte {
 	b := binary.AppendVarint([]byte{flowVersion}, int64(f.Interval))
 	b = codec.AppendList(b, f.records, codec.AppendString)
+	for _, names := range f.labels {
+		b = codec.AppendList(b, names, codec.AppendString)
+	}
 	b = codec.AppendList(b, f.alerts, codec.AppendString)
 	for _, key := range f.keys {
 		b = binary.LittleEndian.AppendUint64(b, uint64(key))
@@ -72,6 +117,9 @@ func DecodeFlow(b []byte) (Flow, error) {
 	r.Version(flowVersion)
 	f := Flow{Interval: time.Duration(r.Varint())}
 	f.records = codec.ReadList(r, (*codec.Reader).Text)
+	for range f.records {
+		f.labels = append(f.labels, codec.ReadList(r, (*codec.Reader).Text))
+	}
 	f.alerts = codec.ReadList(r, (*codec.Reader).Text)
 	for range len(f.records) + len(f.alerts) {
 		f.keys = append(f.keys, rulestate.RuleKey(r.Uint64()))

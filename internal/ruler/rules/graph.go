@@ -138,6 +138,8 @@ type Graph struct {
 	// readByName are the metrics that any group names, and broadReads the selectors that name none or can see ALERTS.
 	readByName map[string]bool
 	broadReads []selector
+	// recordedLabels are those that the series of each recorded metric may have.
+	recordedLabels map[metricLabel]bool
 
 	mu           sync.Mutex
 	dependencies map[uint64][]Dependency
@@ -148,10 +150,13 @@ type Graph struct {
 	cycles    cycles
 }
 
+type metricLabel struct{ metric, label string }
+
 // NewGraph indexes the groups, which are keyed by ID.
 func NewGraph(flows map[uint64]Flow) *Graph {
 	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, dependencies: map[uint64][]Dependency{}}
 	g.readByName = map[string]bool{}
+	g.recordedLabels = map[metricLabel]bool{}
 	for id, f := range flows {
 		for _, s := range f.reads {
 			if s.name == "" || s.seesAlerts() {
@@ -160,8 +165,11 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 				g.readByName[s.name] = true
 			}
 		}
-		for _, name := range f.records {
+		for i, name := range f.records {
 			g.records[name] = append(g.records[name], id)
+			for _, label := range f.labels[i] {
+				g.recordedLabels[metricLabel{name, label}] = true
+			}
 		}
 		for _, name := range f.alerts {
 			g.alerts[name] = append(g.alerts[name], id)

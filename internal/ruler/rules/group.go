@@ -67,6 +67,7 @@ type Rule struct {
 
 	labels, annotations []field
 	reads               []selector
+	recordedLabels      []string
 	analysis            analysis
 	pinned              int64
 	line                int // of the expression
@@ -202,6 +203,9 @@ func (g *Group) add(node *yaml.Node, groupLabels map[string]string, twins map[ru
 	}
 	r.Expr = query.PrepareParsed(written.Expr, expr)
 	r.analysis = analyse(r, expr)
+	if r.Recording {
+		r.recordedLabels = recordedLabels(r, expr)
+	}
 	patternBytes := patternCharge(expr)
 	resolveDurations(expr)
 	var ahead time.Duration

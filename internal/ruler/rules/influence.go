@@ -111,8 +111,8 @@ type analysis struct {
 	influences []influence
 	// opaque says that the rule reads more than its selectors show, or means something else in a range query.
 	opaque bool
-	// irreplaceable says that the labels of an output name the very series that it is made from, so that no other could take their place.
-	irreplaceable bool
+	// keepsLabels says that each selector names its metric, and that the expression drops no other label of its series.
+	keepsLabels bool
 }
 
 // analyse needs the rule's labels to have been compiled.
@@ -121,7 +121,7 @@ func analyse(r *Rule, expr parser.Expr) analysis {
 	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
 	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
 	a.walk(expr, influence{kept: labelFilter{names: replaced}})
-	a.irreplaceable = !slices.ContainsFunc(a.influences, func(in influence) bool {
+	a.keepsLabels = !slices.ContainsFunc(a.influences, func(in influence) bool {
 		namesMetric := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == model.MetricName })
 		return !namesMetric || in.kept.only || len(in.kept.names) > len(replaced)
 	})

@@ -246,21 +246,38 @@ func TestARecordedSeriesThatHasComeBackDelaysOnlyRulesInWhichAnotherCouldTakeIts
 		}
 		returned.Floats = append(returned.Floats, p)
 	}
-	for expr, want := range map[string]int64{
-		`recorded > 0`:                      at,
-		`avg_over_time(recorded[1m]) > x`:   at,
-		`x > on (host) group_left recorded`: gap - 1,
-		`{__name__=~"recorded|other"} > 0`:  gap - 1,
+	const byHost = `{record: recorded, expr: max by (host) (y)}`
+	for _, c := range []struct {
+		expr, recorders string
+		want            int64
+	}{
+		{`recorded > 0`, byHost, at},
+		{`avg_over_time(recorded[1m]) > x`, byHost, at},
+		{`recorded > 0`, `{record: recorded, expr: 100 * abs(sum by (host) (y) / sum by (host) (z)), labels: {team: a}}`, at},
+		{`x > on (host) group_left recorded`, byHost, gap - 1},
+		{`{__name__=~"recorded|other"} > 0`, byHost, gap - 1},
+		// The replacement may differ only in a label that the alert overwrites.
+		{`recorded > 0`, `{record: recorded, expr: y}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: 'max by (host, severity) (y)'}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: 'max by (host, alertname) (y)'}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: max without (cpu) (y)}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: 'topk by (host) (1, y)'}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: 'count_values by (host) ("severity", y)'}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: max by (host) (y) * on (host) group_left (severity) z}`, gap - 1},
+		{`recorded > 0`, `{record: recorded, expr: 'label_join(max by (host) (y), "severity", "", "host")'}`, gap - 1},
+		{`recorded > 0`, byHost + `, {record: recorded, expr: max by (host) (z), labels: {severity: low}}`, gap - 1},
 	} {
-		g := mustParse(t, "{alert: A, expr: '"+expr+"', labels: {severity: page}}")
+		g := mustParse(t, "{alert: A, expr: '"+c.expr+"', labels: {severity: page}}")
+		flow, err := DecodeFlow(mustParse(t, c.recorders).Flow().Encode())
+		require.NoError(t, err)
 		pass := EarlyPass{
-			State: &rulestate.Group{Last: held}, Graph: NewGraph(map[uint64]Flow{1: mustParse(t, "{record: recorded, expr: y}").Flow()}),
+			State: &rulestate.Group{Last: held}, Graph: NewGraph(map[uint64]Flow{1: flow}),
 			Outlook: watermark.Outlook{Tenant: held, Unseen: at, Limit: at},
 		}
 		o, early := pass.outlookFor(g.Rules[0])
-		require.True(t, early, expr)
+		require.True(t, early, c)
 		lagging := querytest.Lagging(&o, promql.Matrix{returned}, func(labels.Labels) bool { return true })
-		assert.Equal(t, want, g.Rules[0].analysis.watermarks(&o, lagging).of(model.FromStrings("host", "h")), expr)
+		assert.Equal(t, c.want, g.Rules[0].analysis.watermarks(&o, lagging).of(model.FromStrings("host", "h")), c)
 	}
 }
 
