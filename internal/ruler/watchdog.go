@@ -42,15 +42,16 @@ type verdict struct {
 	notice *announce.Notice
 	// unknown says that none was, but no replica answered for one that may be.
 	unknown bool
+	// raised says that the announcer still has the alert. The checks go on until it is resolved, since another delay may begin first.
+	raised bool
 }
 
 func (w *watchdog) run(ctx context.Context) {
 	announcer := announce.New(w.cfg.Notifier, w.cfg.Clock, func(n announce.Notice) announce.Role {
-		switch v := w.verdicts[n.Tenant]; {
-		case v != nil && v.unknown:
-			return announce.Blind
-		case v != nil && v.notice != nil && !v.fresh:
-			return announce.Witness // Another node may have resolved it since.
+		v := w.verdicts[n.Tenant]
+		v.raised = true
+		if v.unknown || !v.fresh {
+			return announce.Blind // Since an old check, another node may have raised or resolved it.
 		}
 		return announce.Speaker
 	})
@@ -87,10 +88,11 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 			w.metrics.delayed.WithLabelValues(id).Set(1)
 		case !v.unknown:
 			w.metrics.delayed.DeleteLabelValues(id)
-			if !suspects[id] {
+			if !suspects[id] && !v.raised {
 				delete(w.verdicts, id)
 			}
 		}
+		v.raised = false
 	}
 	return notices
 }
@@ -125,7 +127,7 @@ func (w *watchdog) suspects() (suspects map[string]bool) {
 // check judges by all of a tenant's groups and all their replicas, so that a
 // replica that merely lags raises nothing, and none resolves what another still sees.
 func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
-	raised := v.notice != nil || v.unknown
+	wasLate := v.notice != nil || v.unknown
 	v.notice = nil
 	v.unknown = false
 	t, ok := w.cfg.Catalog.Tenant(id)
@@ -138,12 +140,12 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	unknown := slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late := slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	if len(late) == 0 {
-		v.unknown = raised && unknown
+		v.unknown = v.raised && unknown
 		return
 	}
 
 	worst := slices.MaxFunc(late, func(a, b GroupStatus) int { return cmp.Compare(a.Behind, b.Behind) })
-	if !raised {
+	if !wasLate {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
 	v.notice = &announce.Notice{Tenant: id}

@@ -166,3 +166,23 @@ func TestANewLeaderResolvesWhatEndedBeforeItLed(t *testing.T) {
 		require.False(t, w.pager.fires(setAsideAlert))
 	})
 }
+
+// The first node still owes one Alertmanager a resolution when a delay begins that its own replicas do not show.
+func TestAnOldResolutionDoesNotEndANewDelay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a", "http://b")
+		w.load("{name: g, interval: 10s, rules: [{alert: A, expr: load}]}", 0)
+		w.runTo(60)
+		w.fail("b", true)
+		w.fail("agents", true)
+		require.Contains(t, w.runTo(450), "fires")
+		w.fail("agents", false)
+		require.Contains(t, w.runTo(540), "resolved")
+
+		w.elect(0, 1, false)
+		w.fail("first node's replicas", true)
+		w.fail("agents", true)
+		require.Contains(t, w.runTo(930), "fires")
+		require.NotContains(t, w.runTo(1200), "resolved")
+	})
+}
