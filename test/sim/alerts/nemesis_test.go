@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 	"github.com/harborlight/tidemark/test/sim"
@@ -103,15 +104,26 @@ func (w *world) awaitsRollCall() (excused bool) {
 
 // awaitsPodWithOneAddress is for a cluster that began as one node, and has removed a node soon after it grew. A pod that ended
 // about then has left the same record as a sender that knows only the removed node, and such a sender is promised ten minutes.
-// The wait must be the watermark's, and the groups have their usual time to catch up from its end.
+// The wait must be a roll call's, and the groups have their usual time to catch up from its end.
 func (t *team) awaitsPodWithOneAddress() bool {
 	const promised = 10 * time.Minute
 	w := t.w
-	if time.Duration(w.clock()-t.watermark())*ms > t.widest.Settings.Lateness()+onTime {
+	if time.Duration(w.clock()-t.watermark())*ms > t.widest.Settings.Lateness()+onTime && t.isHeldByRollCall() {
 		t.lastSeenHeld = w.Now
 	}
 	return w.removedNode && t.endedWithOneAddress != 0 && w.Now < t.lastSeenHeld+catchUpTime &&
 		w.Now < t.endedWithOneAddress+watermark.Recent*ms+promised+catchUpTime
+}
+
+// isHeldByRollCall reports whether a roll call is what keeps the tenant's watermark where it is.
+func (t *team) isHeldByRollCall() bool {
+	explains := func(c watermark.Cause) bool {
+		return c.Reason == watermark.ReasonRollCall && c.Ceiling <= t.watermark()
+	}
+	return slices.ContainsFunc(t.widest.Layout.Partitions(), func(p model.Partition) bool {
+		r := t.w.logs[p].furthest()
+		return r != nil && slices.ContainsFunc(r.machine.Watermark().Explain(t.widest), explains)
+	})
 }
 
 func incident(w *world) {
