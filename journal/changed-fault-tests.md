@@ -553,11 +553,10 @@ The node that takes `stall_partition` now tells each replica when the stall is o
 One that is reached later stalls for what is left, and by then the node has waited the 2 s, so the checker's record of the fault lasts at least as long. No check, limit or seed changed, and `stall-partition` may be mixed with splits again.
 
 The end is read on the machines' own clocks, which the fault `clock_step_seconds` does not touch. A machine whose real clock is over 2 s ahead would stall for less. `TestALateOrderStallsOnlyUntilItsEnd` has the cases.
-The cure is to give the order a time at which it ends.
 
 ## The engine's batches
 
-None of these failed. They changed because the engine's `View` no longer reads ahead, and `EvaluateBatch` does. **They await a second reader.**
+None of these failed. They changed because the engine's `View` no longer reads ahead, and `EvaluateBatch` does.
 
 - **The alert simulation** had no reading ahead at all. Its engine now answers a batch by making the old queries one after another. A range query without an outlook is new. It must pass the check for an early window at its last step, and may be as slow as an instant query. A run must reach that case. No limit or seed was changed.
 - **The ruler's scenarios** have such an engine too. It leaves out the costly and the slow queries, so that they are made one at a time as before. No expected output was changed.
@@ -565,10 +564,24 @@ None of these failed. They changed because the engine's `View` no longer reads a
 
 ## A lone node that is removed
 
-**This one did fail, and awaits a second reader.** Batches changed the simulation's random draws, and seed 26 of `mixed` became a new story that failed `alerts stalled`. The cluster is one node. A second joins, and within 30 s the first is drained and stopped,
+**This one did fail.** Batches changed the simulation's random draws, and seed 26 of `mixed` became a new story that failed `alerts stalled`. The cluster is one node. A second joins, and within 30 s the first is drained and stopped,
 while three pods end. Their series are 2 of the 13 that a partition last had through that node. The roll call waits ten minutes for them, and the test allowed two. Every group had done all that its watermark allowed.
 
 **The test was wrong.** Those series had had no chance to show a second address, so their record is that of a sender which knows only that node, and [such a sender is promised ten minutes](../docs/guarantees.md). No system can keep both.
 
 The wait is now excused if a pod ended before the cluster had had a second node for a minute, a node was removed, and it is the watermark that waits. That must end within the promised time, and the groups then have their usual 120 s. All of that is taken from the simulation's own record.
 Clusters that begin with more nodes are judged as before. No seed, load or timing was changed. The delay is in [the known limits](../docs/known-limits.md).
+
+## The second reading of those three
+
+The reader wrote none of them, and read every change to the simulations, `test/faults`, `lab/verify` and the fault endpoint since 2e47e97.
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| An order to stall has an end | Yes: it made a fault that was not on its record | Yes. A replica that is reached in time stalls for all its seconds. The checker waits them out after the answer, and never sends 0, which a late order would no longer carry out |
+| The engine's batches | None had failed | Yes. With the ruler made to read ahead of the watermark, `early window` failed in 6 of 61 seeds. A batch's real code does not run in the simulation, only in the tests of `query` and of clusters |
+| A lone node that is removed | Yes. Replayed on the commit before, seed 26 waits for nothing but the roll calls of two removed nodes, and its three pods ended without stale markers. Live senders that knew one address would have left the same record | **Not as written.** It excused any wait of the watermark for 13 minutes, whatever its cause. A roll call must now be what holds it. Seed 26 passes that too |
+
+Nothing was changed without being listed, apart from names. `lab/verify` and `test/faults` are untouched.
+
+No simulated write is ever throttled. In one trial all were, and 600 seeds broke no check of watermarks or pages.
