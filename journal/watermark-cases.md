@@ -56,5 +56,5 @@ In the traces that we read, the remaining slow pages were of aggregates over the
 | Send their names, and look for them on the series that ended | Misses a replacement that has gained such a label |
 | Ask the recording rule which labels its series can have | **Chosen.** `max by (host)` can have no `severity`. A group's flow now lists the labels, so nothing more is parsed or sent with a scan |
 
-The scenarios above record `max by (host)`, and so keep their gain. An alert on a recorded `rate(x[5m])`, which may have any label, waits again. Nine cases of `TestARecordedSeriesThatHasComeBack…` failed before this change.
+The scenarios above record `max by (host)`, and so keep their gain: seed 1 of `abandoning-sender` gives 107 s at p99, and 259 at worst. An alert on a recorded `rate(x[5m])`, which may have any label, waits again. Nine cases of `TestARecordedSeriesThatHasComeBack…` failed before this change.
 The labels are those of the recording rules as they are now. If an edit takes such a label away during a hold, the old series' end and the new one's start are in one write, but may reach their partitions a moment apart.
