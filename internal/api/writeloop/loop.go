@@ -48,8 +48,15 @@ func (l *loop) run(conn net.Conn, buffers *bufio.ReadWriter, first *http.Request
 	l.body = body{from: buffers.Reader, broken: cancel}
 	l.answer.header = http.Header{}
 	blank := (&http.Request{RemoteAddr: first.RemoteAddr, TLS: first.TLS}).WithContext(ctx)
-	for r := first.WithContext(ctx); l.serve(r) && l.awaitRequest(); {
+	r := first.WithContext(ctx)
+	// net/http has no more use for the request, but keeps it until the loop ends, and its head may take megabytes.
+	*first = http.Request{}
+	for l.serve(r) {
 		*r = *blank
+		l.answer.reset()
+		if !l.awaitRequest() {
+			return
+		}
 		buffered, _ := buffers.Peek(buffers.Reader.Buffered())
 		size, plain := l.head.parse(buffered, r)
 		if !plain || !l.server.isSmallWrite(r) {
@@ -68,7 +75,6 @@ func (l *loop) serve(r *http.Request) bool {
 	if int64(l.buffers.Reader.Buffered()) < r.ContentLength {
 		_ = l.conn.SetReadDeadline(time.Now().Add(l.server.ReadTimeout)) // If it is closed, the read says so.
 	}
-	l.answer.reset()
 	l.server.handler.ServeHTTP(&l.answer, r)
 	if l.body.err != nil || l.server.stopping.Load() {
 		l.answer.header.Set("Connection", "close")

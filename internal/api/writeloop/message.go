@@ -16,6 +16,9 @@ import (
 // of a body that its handler has no use for.
 const maxBodyBytes = 64 << 10
 
+// maxHeaders bounds the memory that a head keeps between requests. An agent behind a proxy sends half as many.
+const maxHeaders = 32
+
 // isSmallWrite reports whether a request is a write of a known, small length that asks nothing special of the connection.
 func (s *Server) isSmallWrite(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.Proto == "HTTP/1.1" && !r.Close && r.Header["Expect"] == nil &&
@@ -33,7 +36,8 @@ type head struct {
 
 // parse fills r from the start of buffered, and returns how many bytes that took. It knows only the plainest form of a
 // POST, in which no two parsers can disagree on where the body ends: every line is printable ASCII and ends with CRLF,
-// no header comes twice, and there is a Content-Length. For anything else, or if the head is not all there, it reports false.
+// the headers are few, none comes twice, and there is a Content-Length. For anything else, or if the head is not all there,
+// it reports false.
 func (h *head) parse(buffered []byte, r *http.Request) (size int, plain bool) {
 	end := bytes.Index(buffered, []byte("\r\n\r\n"))
 	if end < 0 || !bytes.HasPrefix(buffered, []byte("POST /")) {
@@ -69,12 +73,13 @@ func (h *head) parseHeaders(lines string) bool {
 		h.header = http.Header{}
 	}
 	clear(h.header)
+	clear(h.values) // Each keeps the whole of its head.
 	h.values = h.values[:0]
 	for lines != "" {
 		var line string
 		line, lines, _ = strings.Cut(lines, "\r\n")
 		name, value, found := strings.Cut(line, ":")
-		if !found || !consistsOf(name, "-_") || !printable(value) {
+		if !found || !consistsOf(name, "-_") || !printable(value) || len(h.values) == maxHeaders {
 			return false
 		}
 		name = http.CanonicalHeaderKey(name)

@@ -8,6 +8,7 @@
 // Invariants:
 //   - Only net/http ever calls a request malformed. Whatever is not plainly a small write reaches it untouched.
 //   - The handler and the ConnState hook are called for each request, just as net/http would call them.
+//   - An idle connection keeps a few kilobytes of its requests' headers at most, since conntrack charges it a fixed amount.
 //   - A write's context does not end when its client hangs up after the body. Its handler must ask: see
 //     conntrack.CancelIfGone.
 package writeloop

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -123,6 +124,48 @@ func TestAConnectionGoesToAndFroAndLosesNothing(t *testing.T) {
 			require.Equal(t, steps[i%len(steps)][1], c.answer())
 		}
 	})
+}
+
+// Package conntrack charges an idle connection a fixed amount, whatever it has sent before.
+func TestAnIdleConnectionKeepsNoLargeHead(t *testing.T) {
+	withLines := func(n int, last string) string {
+		var lines strings.Builder
+		for i := range n {
+			fmt.Fprintf(&lines, "%x:\r\n", i)
+		}
+		return withHeader(lines.String() + "Last:" + last)
+	}
+	liveBytes := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	long := strings.Repeat("x", 60_000)
+	var shrinking []string
+	for n := 20; n > 0; n-- {
+		shrinking = append(shrinking, withLines(n, long[:3500]))
+	}
+	for name, requests := range map[string][]string{
+		"many lines at first":   {withLines(5000, "")},
+		"many lines later":      {smallWrite, withLines(600, "")},
+		"fewer lines each time": shrinking,
+		"a long answer":         {withHeader("X-Scope-OrgID: " + long)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const conns, bytesEach = 50, 40 << 10 // That is for both ends.
+			s, address := start(t, echo)
+			before := liveBytes()
+			for range conns {
+				c := dial(t, address)
+				for _, request := range requests {
+					require.Contains(t, c.send(request).answer(), "200")
+				}
+			}
+			assert.Less(t, (liveBytes()-before)/conns, int64(bytesEach))
+			require.NoError(t, s.Shutdown(t.Context()))
+		})
+	}
 }
 
 func TestWritesGoOnOverTLS(t *testing.T) {
