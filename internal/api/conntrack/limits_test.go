@@ -135,6 +135,16 @@ func TestManyAnonymousClientsGetOneAnswerEach(t *testing.T) {
 	require.True(t, keptAlive(t, send(t, in, ""), "honest"))
 }
 
+func TestARequestWithALongFirstLineIsTheLastOnItsConnection(t *testing.T) {
+	in := crowded(t, limitsOf(1000, 1<<30))
+	long := strings.Repeat("X", 60_000)
+	for _, text := range []string{get("shop", "/?"+long), long + get("shop", "/"), get("anonymous", "/?"+long)} {
+		answer, err := http.ReadResponse(bufio.NewReader(send(t, in, text)), nil)
+		require.NoError(t, err)
+		require.True(t, answer.Close)
+	}
+}
+
 func TestWhatAClientMakesTheNodeHoldIsCharged(t *testing.T) {
 	for name, text := range map[string]string{
 		"unfinished headers": "GET / HTTP/1.1\r\n" + strings.Repeat("a:\r\n", 16<<10),

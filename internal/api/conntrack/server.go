@@ -44,7 +44,7 @@ func ConfigureServer(server *http.Server) {
 		if c.justAnswered.Load() {
 			runtime.Gosched()
 		}
-		c.setKeepAlive(w)
+		c.setKeepAlive(w, r)
 		handler.ServeHTTP(w, r)
 		c.cleared.Store(c.listener.round.Load())
 		c.seen.Store(false)
@@ -68,9 +68,10 @@ func headerBytes(r *http.Request) int64 {
 	return int64(bytes)
 }
 
-// setKeepAlive decides whether the answer is the last on its connection.
-func (c *conn) setKeepAlive(w http.ResponseWriter) {
-	if c.listener.mayKeepAlive(c.tenant) {
+// setKeepAlive decides whether the answer is the last on its connection. While a connection is idle, net/http keeps the
+// first line of its last request. It is not charged for that, so the line must be short.
+func (c *conn) setKeepAlive(w http.ResponseWriter, r *http.Request) {
+	if len(r.Method)+len(r.RequestURI) <= largestWriteHeader && c.listener.mayKeepAlive(c.tenant) {
 		w.Header().Del("Connection")
 	} else {
 		w.Header().Set("Connection", "close")
@@ -94,7 +95,7 @@ func Identify(w http.ResponseWriter, r *http.Request, tenant string) {
 		c.listener.count(c, 1)
 	}
 	c.listener.mu.Unlock()
-	c.setKeepAlive(w)
+	c.setKeepAlive(w, r)
 }
 
 // ChargeBody counts the body of a request against its connection, for a handler that reads it as a form.
