@@ -365,7 +365,7 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 		if due < l.outlook.Tenant && j.work.early.farBehind(due) {
 			l.catchingUp = j
 		}
-		if st.streak.batch != nil {
+		if st.streak.batch != nil && due < l.outlook.Tenant {
 			s.start(ctx, j, st)
 		}
 	}
