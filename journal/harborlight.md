@@ -100,5 +100,5 @@ In a test of 100 callers, that took the changes sent from 5,055 to under 300. In
 
 1. Weigh a partition by its series as soon as the difference is plain, and not over half an hour. The fullest node has 1.4 times the mean, and it sets the limit.
 2. Find a resharding that does not make every series at once, so that no partition need have millions.
-3. Batch the queries of early evaluation, as those of a group's window are.
+3. Batch the queries of early evaluation, as those of a group's window are. That [has been done](rules-after-a-failure.md), and showed that only a quarter of these rules can be evaluated early at all.
 4. Make a request cheaper. HTTP and the intake are the largest part of the profile, and a real network would give back a seventh of each machine.

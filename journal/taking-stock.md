@@ -179,7 +179,7 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 | | What is wrong | What to do | Lines |
 |---|---|---|---|
 | 1 | `scheduler.Queue` is two queues in one type. `favoursUsual` changes its order, its window and its room, and `dispatch.go` cannot be explained on a page. | Give writes their own policy. Measure whether the wider window after a start is needed. | 80 |
-| 2 | Work still takes turns outside the scheduler: `api/rulesapi/admission.go`, `api/rest/limiter.go`, `pager/receiver/sandbox.go`, and `groupParser` in `ruler/tenant_groups.go`. | Use a `scheduler.Queue` for each. | 200 |
+| 2 | Work still takes turns outside the scheduler: `api/rulesapi/admission.go`, `api/rest/limiter.go`, `pager/receiver/sandbox.go`, and `groupParser` in `ruler/tenant_groups.go`. | Use a `scheduler.Queue` for each. **Done** for the rules, in the API and in the ruler. | 200 |
 | 3 | `partition/metadata`, `dashboard`, `exemplars`, `usage` and `pager/remote.go` each find the tenant's first partition, call its replicas, and catch up before a read. Each has its own timeouts. | One client for that partition. **Done:** `partition/remote`. Five delays before a hedge became one, of 200 ms. | 300, and it saved 68 |
 | 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. **The tables are written,** and the code follows them. [No case could go](watermark-cases.md). | It grew by 115 |
 | 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
@@ -209,7 +209,7 @@ Private words that a newcomer must learn: *pressed*, *favoured* and *resuming* i
 The snapshot of a roll still calls its fields `Tail`, `Early` and `Stale`. The renaming also spoilt a few comments, such as "The numClasses" in `intake/forward/message.go` and "of *tally" in `intake/limits/limiter.go`.
 
 **Since then** the watermark's private words, *judge* and those fields have plain names, and the comments are mended. A doubt is a *lagging series*, a judge an *observer*, and `Layout.Handovers` is `FormerPartitions`.
-A chunk's epoch is its *base time*, a node's incarnation its *boot ID*, and a shard's generation a `periodHead`. A shard *reserves* memory, a resolution is *delayed*, and a rule *requests* state.
+A group that was outrun is *far behind*. A chunk's epoch is its *base time*, a node's incarnation its *boot ID*, and a shard's generation a `periodHead`. A shard *reserves* memory, a resolution is *delayed*, and a rule *requests* state.
 `window` keeps its four meanings, since each is the field's own, and [Words](../docs/words.md) says where. `heartbeat.Sender`, `blockstore.Claim` and a pager's `Epoch` were not renamed.
 
 ### What else a second tidying found
