@@ -25,7 +25,20 @@ A window that was on time already queried its small rules together. Early passes
 **Early evaluation was not falling behind.** The large run had it reach a third of the rules, and we took that for a shortage. But only a quarter of the benchmark's rules can be decided early after a node is lost.
 The others are `absent` or aggregates over a service, which [wait for series that have never been seen](../docs/rules.md#while-a-tenant-is-held). Before and after the change, 1,400 rules a second were evaluated early, of 5,000 that come due. Batches make that cheaper, and bring no page sooner.
 
-KILLTABLE
+    tidemark-lab bench --scale 0.2 --rules 150000 --qps 200 --fill 6m --range 5m --cpus 20-27 --warmup 50s --duration 30s \
+        --scenario kill --scenario-duration 120s --recovery 15s
+
+| | While held: cores | Calls to nodes a second | Catching up: rules a second | For about | Dashboard p99, ms: steady, and with the node dead |
+|---|---|---|---|---|---|
+| Before (2e47e97) | 4.3 | 4,600 | 17,000 to 21,000 | not seen to its end | spoilt by steps of the machine's clock |
+OLD3| Batches (215c2ab) | 3.0 | 1,850 | 28,000 to 45,000 | 18 s | 69, 420 |
+| And flows (7f6e4de) | 3.6 | 1,900 | 45,000 to 62,000 | 10 s | 279, 274 |
+| **The same, on a quieter machine** (0cbe6aa) | **3.4** | **1,800** | **up to 89,000** | **7 s** | **34, 61** |
+
+The usual rate is 5,000 rules a second, on 3.5 to 3.8 cores. In the last run the worst 15 s were those of the catching up, with a p99 of 119. Another run of the old build was starved by other programs before its fault began, and is left out. No run had a false or missed page.
+
+**What is left** is the retries. A rule whose series are awaited is looked at again every 3 s, so when a whole cluster's writes are late, early passes cost as much as the windows would have: a tenth of an overloaded cluster of twelve machines.
+Trying less often would miss the 110 s for pages about hosts that have died.
 
 In the simulation, 2 of 600 seeds of `mixed` had a group with slow queries that had not caught up after 120 s. Now none of 600 has, though the same seeds tell other stories. One more seed [showed a wrong demand of the test](changed-fault-tests.md#a-lone-node-that-is-removed).
 
@@ -47,7 +60,7 @@ What is left is a node's own groups, and those are now parsed in the scheduler's
 ## Saving the catalog
 
 With that gone, one spike was left, about a minute after the load. That is when every node saves its copy of the catalog. It marshalled over 100 MB of JSON at once, and synced it in one piece. Any change of the catalog costs that again, at most once a minute.
-Now the same JSON is written a group at a time, and synced every 4 MiB (SAVEHASH). `BenchmarkSaveCatalog`, in three alternating pairs:
+Now the same JSON is written a group at a time, and synced every 4 MiB (0cbe6aa). `BenchmarkSaveCatalog`, in three alternating pairs:
 
 | | Seconds | Allocated |
 |---|---|---|
@@ -58,11 +71,18 @@ Now the same JSON is written a group at a time, and synced every 4 MiB (SAVEHASH
 
     tidemark-lab bench --scale 1 --rules 400000 --qps 100 --fill 6m --range 5m --incidents 4 --warmup 50s --duration 30s
 
-LOADTABLE
+| Dashboard p99, ms | First 15 s | Next 15 | Next 15 | Around the save | Steady | Cores in the first 30 s | Steady cores |
+|---|---|---|---|---|---|---|---|
+| No rules | 34 | | | | 28 | about 4 | 3.9 |
+| Before (fc7556a) | 58 | 64 | 72 | 200 | 47 | about 10.5 | 6.5 |
+| With flows (7f6e4de) | 40 | 45 | the save | 359 | 39 | about 6.3 | 6.5 |
+| **And the new save** | **39** | **34** | **32** | **25** | **30** | **about 6.2** | **6.4** |
+
+Each row is one run. The machine was quieter in the last, which explains its better steady figure and perhaps part of the rest.
 
 The benchmark asks nothing while it posts the rules, so the first column begins when the last has been accepted.
 
-**Evaluating them takes 2.6 cores, as before, so the target of 2 is still missed.** A profile of 100,000 rules was [as flat as the last](cost-of-a-rule.md). Of 115 µs for a rule, 42 went on reading its series, 20 on selecting them, 16 on merging the nodes' rows and 5 on decoding tasks.
+**Evaluating them takes 2.5 to 2.6 cores, as before, so the target of 2 is still missed.** A profile of 100,000 rules was [as flat as the last](cost-of-a-rule.md). Of 115 µs for a rule, 42 went on reading its series, 20 on selecting them, 16 on merging the nodes' rows and 5 on decoding tasks.
 The network and Go's scheduler come on top of that. We found nothing that was worth over a few percent, and changed none of it.
 
 ## Late pages in a storm

@@ -187,7 +187,7 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 | 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. **Not done:** `rpc` knows after some seconds whether a peer answers a ping. Those two must know at once that it has failed their own call, which an overloaded node can do while it answers pings. | 80 |
 | 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. **Done:** [`ruler/announce`](fourth-attack.md#tidemarks-own-alerts). | 120, and it saved none |
 | 9 | Four loops decide when a write is flushed, in `intake/forward/policy.go` and `multiraft/flush.go`. | Measure what each still gains. | 100 |
-| 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. **Done** for the channel, which is `wakeup.Signal`, and for five of the `Network`s, which were `rpc.Caller` again. **Not** for backoff: each is one line of `min` and `max`, and configuring a library takes more. | 150, and those two saved 28 |
+| 10 | Nine packages compute their own backoff, and eight their own wake-up channel. `ruler/queue.go` repeats the heap of `scheduler/heap.go`. Eight packages declare a `Network`. | A backoff library, and one of each of the others. **Done** for the channel, which is `wakeup.Signal`, and for five of the `Network`s, which were `rpc.Caller` again. **Not** for backoff: each is one line of `min` and `max`, and configuring a library takes more. The heap is now `scheduler/indexheap`. | 150, and those two saved 28 |
 | 11 | `blockstore/cache.go` shares fetches by hand. | `singleflight`. **Not done:** it does not tell a caller whether it has begun a fetch or joined one. Either those who join would hold the 64 places, or fetches would queue without a bound. | 40 |
 
 The large parts that are written by hand, which are the decoders, `rpc` and `transfer/promdir`, each give a reason. We would keep them.
