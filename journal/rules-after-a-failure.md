@@ -31,11 +31,11 @@ The others are `absent` or aggregates over a service, which [wait for series tha
 | | While held: cores | Calls to nodes a second | Catching up: rules a second | For about | Dashboard p99, ms: steady, and with the node dead |
 |---|---|---|---|---|---|
 | Before (2e47e97) | 4.3 | 4,600 | 17,000 to 21,000 | not seen to its end | spoilt by steps of the machine's clock |
-OLD3| Batches (215c2ab) | 3.0 | 1,850 | 28,000 to 45,000 | 18 s | 69, 420 |
+| Batches (215c2ab) | 3.0 | 1,850 | 28,000 to 45,000 | 18 s | 69, 420 |
 | And flows (7f6e4de) | 3.6 | 1,900 | 45,000 to 62,000 | 10 s | 279, 274 |
 | **The same, on a quieter machine** (0cbe6aa) | **3.4** | **1,800** | **up to 89,000** | **7 s** | **34, 61** |
 
-The usual rate is 5,000 rules a second, on 3.5 to 3.8 cores. In the last run the worst 15 s were those of the catching up, with a p99 of 119. Another run of the old build was starved by other programs before its fault began, and is left out. No run had a false or missed page.
+The usual rate is 5,000 rules a second, on 3.5 to 3.8 cores. In the last run the worst 15 s were those of the catching up, with a p99 of 119. Another run of the old build was starved by other programs before its fault began, and is left out. So the old build has no latencies here to compare with. No run had a false or missed page.
 
 **What is left** is the retries. A rule whose series are awaited is looked at again every 3 s, so when a whole cluster's writes are late, early passes cost as much as the windows would have: a tenth of an overloaded cluster of twelve machines.
 Trying less often would miss the 110 s for pages about hosts that have died.
