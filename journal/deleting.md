@@ -62,6 +62,7 @@ The window that has waited longest goes first, and every new list says how far a
 That is one run of each, of 2e47e97 and of d156821, on a machine with a load average of 50 to 130. The old one had 137 `not-visible` in its 15th minute. The new one kept every promise, but its slowest query took 7.9 s.
 A run without the skipping of tombstones went beside the old one, minute for minute. It kept every promise too, with 76 processor seconds a minute at first and up to 114 later, and a slowest query of 5.4 s.
 The same load on d156821 with 46 faults of all kinds in 15 minutes also kept every promise.
+So did seven minutes with each node pinned to two processors, ahead of the machine's other work, where the slowest query took 520 ms. That is too short for the old build to have failed.
 
 **What still grows** is the last column. The checker deletes ranges from all over its run, and a deletion must rewrite every window that it touches. That is bounded only by the compactor, which builds on one core and one more for every eight.
 
