@@ -114,6 +114,25 @@ An exact `quantile` needs every value in one place, but the steps are now divide
 | The reserve | Without it a rule's window would depend on what else is running. Its *brief place* is now the *fast lane*, and a *crowded* lease is *contended*. |
 | How late a tenant writes | Not measured. |
 
+## Where it ended
+
+A sixth of Harborlight with an hour of history needs more disk than we could have. So this is the stand-in on 16 cores, and then with **a sixth of Harborlight's points, but only 10 million series**. It is one run of 079d58c, in which the cache was on for three fifths of the time.
+
+    tidemark-lab bench --cpus 0-15 --no-cache --fill 55m --qps 150 --mix host=600,service=295,tenant=100,largest=5,million=2 \
+        --duration 75s --scenario agents=1200000 --scenario-duration 100s
+
+| | Cache | All but the million, p99 | One host, p99 | A tenant, p99 | 100,000 series, p50 and worst | A million, p50 and worst |
+|---|---|---|---|---|---|---|
+| 300,000 points a second, on 6.7 cores | no | 51 | 13 | 91 | 86, 347 | 773, 1,879 |
+| | yes | 36 | 11 | 68 | 45, 148 | 338, 950 |
+| 1.5 million, on 12.3 cores | no | 122 | 59 | 164 | 289, 675 | 1,577, 2,758 |
+| | yes | 81 | 50 | 133 | 71, 237 | 667, 1,731 |
+
+The last two rows leave out the first 20 s, in which five million series were made. With those, the p99 of all queries was 243. None of 28,931 answers was wrong.
+
+**The targets are still missed:** a p99 of 50 under that load, 20 on the stand-in, and a million series in 500. 100,000 series meet their 200 at the median, except under load without the cache. This run has three times the stand-in's queries, and
+panels of a million series, which the usual mix lacks, so it cannot be compared with the stand-in's earlier 28. That was not measured again.
+
 ## Not built
 
 Dividing one partition between its three replicas would use more machines for a large panel. But each would search the index again, and 8 partitions already reach 8 machines. On one machine it adds no cores at all.
