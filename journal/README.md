@@ -145,6 +145,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A second attack on the safety fixes](second-attack.md), by someone who had not written them.
 - [A third attack](third-attack.md), on the cache of results, pairs, the pager and the new routes.
 - [Pages that are held up, and a second reading of the pager](fourth-attack.md): one alert that is never taken, and ten more ways for one client to hurt the rest.
+- [A fifth attack](fifth-attack.md), on the write loop, serial numbers and the other rewritten defences: five things that an idle connection kept.
 - [Fault tests that were changed after they failed](changed-fault-tests.md), and what a second reader made of each change.
 - [A newcomer follows the docs](newcomer.md): what tripped a first reader, and how the pages were rearranged.
 - [Taking stock](taking-stock.md): how much the code has grown, its feedback loops, and what its next maintainer should simplify first.
