@@ -585,3 +585,17 @@ The reader wrote none of them, and read every change to the simulations, `test/f
 Nothing was changed without being listed, apart from names. `lab/verify` and `test/faults` are untouched.
 
 No simulated write is ever throttled. In one trial all were, and 600 seeds broke no check of watermarks or pages.
+
+## The second reading of the tightened excuse
+
+The reader of 462202d wrote neither the simulation nor the change. **It is stricter, and changes nothing else.** It adds one condition to when a wait is excused, and draws no random number, so every seed tells the story that it told before.
+
+| Seed 26 of `mixed` | Result |
+|---|---|
+| As it is | Passes |
+| Without the excuse | `alerts stalled` |
+| With the watermark made to give another reason for the same wait | `alerts stalled` |
+| The same, with the test as it was before 462202d | Passes |
+
+Two things are still loose. The new condition is the watermark's own explanation, and not the simulation's record, so a wrong wait that called itself a roll call would be excused. And it may be any node's roll call, not only the removed one's.
+Both matter only in a cluster that began alone, and for the 13 minutes that were excused before.

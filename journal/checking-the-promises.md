@@ -205,3 +205,26 @@ Its audit found every one of 3,494,163 points, after 398 deletions. All 949 real
 
 During B's split and after its power cuts, replicas logged 94 times that they could not fetch a block that the log had named, in some cases because no other replica had a copy. They keep their own files until they can.
 The failures stopped by themselves, and the audit found every point. We did not trace where those blocks had gone.
+
+## The promises, listed once more
+
+About a hundred commits later, another reader who had written none of Tidemark listed the promises from the brief, the README and the documents, and then compared them with [the table above](#the-promises-and-what-judges-each).
+The brief's promises and the six guarantees are all in it. These are new, or were left out.
+
+| Promise | Judged under faults and load by |
+|---|---|
+| A pair's series with uneven times loses no point | `short-answer`, with `--pairs --varied` |
+| Deleting without pause does not slow queries more and more | `not-visible`, with `--delete` and small blocks, and only at 10 s |
+| The log's new entries, compressed snapshots and the rules' batches change no answer | Every check, since a new cluster starts at version 2 |
+| A tenant is held while it is throttled, so its late writes page nobody | `false-page`, but only if a `flood` or `burst` saturates a node. No run reports whether one did |
+| A stall of up to 4 s beside a dead node marks no answer | **Nothing.** The checker excuses marks when two nodes are out |
+| A write has its answer within 9 or 10 s | `writes-stalled`, but only with a majority |
+| A repeated notification has the same `Idempotency-Key` or `Message-Id` | **Nothing.** The checker does not record headers |
+| One alert that a receiver refuses holds up no other | **Nothing.** Its receivers take all or nothing |
+| Tidemark's own alerts outlast an outage of an hour, and their resolutions are sent until taken | **Nothing.** `silent-delay` asks only that the tenant is told |
+| A block that the bucket has lost is put back from a replica | **Nothing.** No fault removes an object |
+| A backup takes nothing from a damaged file; a restore from the bucket gives a later tenant nothing of a deleted one | **Nothing** on separate machines. `lost-from-backup` reads only points, and only from a backup |
+| The catalog always fits a node, and can be sent to one that joins | **Nothing.** The checker has 15,000 rules |
+| A node that began alone learns of its peers from its bucket | **Nothing.** The checker's clusters begin whole |
+
+Most of those that nothing judges have a test of their own, of which this reader saw only the name. The earlier list of what no record judges still stands.
