@@ -47,6 +47,17 @@ A second run, with cheaper ingest and a quieter machine, showed less in health a
 
 The middle row is worse. Its new policy happened to get ten of the largest panels and the old one three, so we cannot say how much of that is real. The largest panel's median in health was 274 with the old policy and 310 with the new.
 
+## A call for each partition
+
+Eight partitions on six nodes leave two nodes with two. Those got no more workers than the others, so they took twice as long, and were often hedged as late. A large read now makes one call for each partition where most nodes have only one.
+
+| Before, after | All queries, p99 | One host, p99 | A service, p99 | A tenant, p99 | The largest, p50 |
+|---|---|---|---|---|---|
+| Without the cache | 123, **97** | 28, 28 | 35, 36 | 221, **157** | 325, **278** |
+| With it | 85, **73** | 25, 30 | 28, 42 | 137, **118** | 159, **127** |
+
+Two more threads cost the small panels a little, and the p99 of all still gains. This came after [the last run](#where-it-ended).
+
 ## Long slices, which lost
 
 Linux 6.12 lets a thread ask for its own time slice, and one with a shorter slice may preempt it at once. That looked like a way to give a large job its fair share and let small work through, in place of `sched_yield`. It did neither.

@@ -404,7 +404,8 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, timeout time.Duration) fanout.Job[*scan.Reply] {
 	cost := r.costs.get(shapeOf(r.id, tasks))
 	var replicas fanout.Replicas = alive
-	if cost >= largeQuery {
+	large := cost >= largeQuery
+	if large {
 		// A small part of the cost is spent on waiting for nodes, so as to use them all.
 		replicas = alive.Patient(ctx, min(cost/32, firstCatchUpTimeout))
 		timeout = min(max(timeout, cost/16), laterCatchUpTimeout)
@@ -416,7 +417,7 @@ func (r *read) job(ctx context.Context, tasks []scan.Task, alive *probe.Result, 
 	request := r.request(tasks)
 	request.CatchUpTimeout = timeout
 	return fanout.Job[*scan.Reply]{
-		Replicas: replicas, Cost: cost, Background: r.options.Background,
+		Replicas: replicas, Cost: cost, Large: large, Background: r.options.Background,
 		Do: func(ctx context.Context, c fanout.Call) (*scan.Reply, []model.Partition, error) {
 			q := request
 			q.Sources = make([]scan.Source, len(c.Partitions))

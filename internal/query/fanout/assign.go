@@ -59,6 +59,17 @@ func assignEvenly(choices []choice) (calls []Call) {
 	return calls
 }
 
+// oneForEachPartition splits calls. If most nodes have one partition, those with two take twice as long, since a call
+// gets the same few of a busy node's cores however much it has to read.
+func oneForEachPartition(calls []Call) (split []Call) {
+	for _, c := range calls {
+		for one := range slices.Chunk(c.Partitions, 1) {
+			split = append(split, Call{Node: c.Node, Partitions: one})
+		}
+	}
+	return split
+}
+
 // assignToFewest covers the partitions greedily with few nodes. This node comes first,
 // since a call to it costs no round trip.
 func assignToFewest(choices []choice, self rpc.NodeID) (calls []Call) {

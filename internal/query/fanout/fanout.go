@@ -63,6 +63,8 @@ type Job[R any] struct {
 	Replicas Replicas
 	// Cost is the processor time that all of it is expected to take.
 	Cost time.Duration
+	// Large says that the cost is no guess, and is far more than that of the calls.
+	Large bool
 	// Background says that no person is waiting, so that a hedge is seldom worth its cost.
 	Background bool
 	// Do makes a call, and stops when ctx ends. Its reply covers the call's
@@ -112,6 +114,9 @@ func (r *run[R]) assign(partitions []model.Partition, tried []rpc.NodeID, why Wh
 	choices, unserved := choose(r.job.Replicas, partitions, tried)
 	if r.job.Cost > spreadAbove {
 		calls = assignEvenly(choices)
+		if r.job.Large && len(choices) < 2*len(calls) {
+			calls = oneForEachPartition(calls)
+		}
 	}
 	if calls == nil || r.job.Cost < time.Duration(len(calls))*minCostPerCall {
 		calls = assignToFewest(choices, r.cfg.Self)

@@ -114,6 +114,19 @@ func TestAJobIsNotSpreadThinnerThanACallIsWorth(t *testing.T) {
 	}
 }
 
+func TestNoCallOfALargeJobHasTwiceTheWorkOfAnother(t *testing.T) {
+	for partitions, calls := range map[int]int{8: 8, 12: 6} {
+		result := fanout.Run(t.Context(), newFanout(alive), job{
+			Replicas: ring(6), Cost: time.Second, Large: true,
+			Do: func(_ context.Context, c fanout.Call) (_, _ []model.Partition, _ error) {
+				return c.Partitions, nil, nil
+			},
+		}, upTo(partitions))
+		require.Len(t, result.Replies, calls)
+		require.ElementsMatch(t, upTo(partitions), slices.Concat(result.Replies...))
+	}
+}
+
 func TestLateHedgesAddATenthOfTheWorkWhenOnlyLargeCallsAreSlow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const large, smallPerLarge = 300, 9
