@@ -1,0 +1,89 @@
+# Ten minutes of overload, and a smaller scheduler
+
+**Problem.** Offered three times what it could take, a cluster stored 53 to 81% as much in its worst half-minute as in its best, and we had [never run ten minutes](backlogs-and-overload.md#why-an-overload-of-small-requests-sank).
+Meanwhile `scheduler.Queue` had become [two queues in one type](taking-stock.md#what-to-simplify-most-useful-first).
+
+**Every figure is one run**, of three nodes that share two cores, or one where it says so, on a machine whose other cores were crowded. The fleet is a tenth of the stand-in, and 50 more tenants bring the overload.
+The WAL's limit was cut to 384 MiB to save disk, so snapshots come more often than they would. A fixed piece of work, timed beside the nodes, took from 2.2 to 3.7 ms as the machine's other load came and went,
+and usually longer on one pair of cores than on the other. So differences of a fifth between two runs mean little.
+
+## Where the cores went
+
+| Of one node, 150 s into an overload | Small requests | Large requests |
+|---|---|---|
+| Holds of the watermark: proposing and applying them | **27%** | 7% |
+| HTTP and the intake, refusals included | 24% | 17% |
+| Applying points | 13% | 20% |
+| Snapshots | under 2% | **27%** |
+| The collector | 9% | 5% |
+
+We had expected refusals, and work for writes that then time out. But only one small request in five was refused, and hardly any failed once admitted.
+
+The holds were those of backlogs. In an overload every sender falls behind, and each intake reported that every second, by tenant, age and sender, to all of the tenant's partitions. A refusal's hold covers these only if it lasts as long,
+and after a slow answer they last a whole horizon, so it seldom did. This cost does not depend on what is stored, so it also deepened every dip.
+
+**Now a throttled tenant has one hold** (d09bf02). If a surging tenant's write has waited over a second, what it would have held goes into the tenant's hold for refusals, which is stricter, and is sent once in 1.5 s.
+Side by side, small requests stored 256,000 points a second with that and 187,000 without, and the holds were under 2% of the node. A test has log entries of 77 bytes where they had 3,067.
+
+The price is paid by that tenant. Its senders are not told apart, and it is held for up to 45 s after its last late write, where a sender's next request could have ended the hold after 10. A failover does not throttle a tenant at its usual rate.
+We rejected keeping such holds back at the intake, since they would be lost with it, and rounding them, which changes what a sender with a slow clock holds.
+
+## What the scheduler lost, and what it kept
+
+A `Queue` no longer knows of writes. It is given two functions, for its order and its number of places, and an optional pacing. `dispatch.go` went from 380 lines to 266. Newest-first and pacing each have a file, and so the package is hardly shorter.
+*Pressed*, *favoured* and *resuming* are gone, and [one page](../docs/sharing.md) has the rules.
+
+| Mechanism | | Why |
+|---|---|---|
+| First place for writes that had waited a second, for 40 s after a start, unless just refused | Removed | One order serves at all times: by arrival, and half a second later for each tenfold of usage. A backlog is then served about in order, and a lasting overload still refuses the heaviest. The old tests of both pass. |
+| Waiting 5 s, and 3 s for 10 s after a refusal | Removed | A write always waits 4 s. Only queries still have a state of being backed up. |
+| Three windows of writes, one with its own count of bytes | Now one, and a quarter of it for surges | |
+| A narrower window for surges | Kept | At a fixed 8 and 32 MiB for each core, the same was stored. But the fleet's writes took 950 and 2,650 ms at p99 in small requests, and one host's panel 290 and 740. |
+| A window that follows what is finished | Kept, by a model only | With a fixed 16 MiB, the tests of a node that returns to a slow cluster lost a third and more of its writes, and 32 MiB is the slow case above. We did not run that on a cluster. |
+| Booking retries | Kept | On one core, starting 2 million series at twice its capacity, the cluster settled at 75,000 points a second with it. Without, it collapsed to under 11,000. |
+| Pacing, newest-first, the bounds on starting queries and rules, delayed refusals | Kept | They have their [earlier measurements](scheduler.md), and were not measured again. |
+
+So there is one feedback loop fewer in the scheduler, not several. The fixed windows differed by one line, and were not committed.
+
+Requests to pagers and deletions now wait in a `Queue`, and `rest.Limiter` is gone. The portions of memory are one table in `budget`, and "no more than it leaves free" is one function, `budget.Share`.
+We did not make the portions add up to `--memory`. Those for work shrink with what is free. The others bound what tenants keep, so lowering them would refuse rules and alerts that fit today.
+
+## Two ways in which a surge passed for usual traffic
+
+Both gave it the wide window and the first place, which are meant to protect the others. The old code had them too, and only runs of minutes showed them.
+
+1. **Waiting made it look quiet.** A tenant that gets one large request through every few seconds has almost no recent usage by the time that the next is due. A surging tenant that waits now stays surging for 20 s (8fe4d1e).
+   On one core, in large requests, the fleet's writes then took 624 ms at p99 and none failed. The old code beside it had 5,275, and 65 failed.
+2. **A saturated node's pressure is 0.93 to 0.99**, and a delayed tenant's usual rate grew in proportion to what was missing from 1. Over ten minutes that adds up. It now stops growing from 0.9 on (05f34fd).
+
+## Ten minutes
+
+TENMINUTES
+
+## Neighbours
+
+The fleet needs half of the two cores, and asks 40 queries a second. Each cell has the p99 in ms of two runs, between which old and new swapped cores.
+
+| | Queries: old | New | Writes: old | New |
+|---|---|---|---|---|
+| Steady | 45, 56 | 47, 48 | 71, 97 | 75, 80 |
+| `flood-queries` | 63, 73 | 65, 54 | 95, 84 | 100, 84 |
+| `flood-unlimited` | 62, **108** | 66, **80** | **187, 177** | **156, 197** |
+| `burst-unlimited` | 30, 44 | 39, 45 | 64, 87 | 75, 78 |
+| `flood-rules` | 42, 38 | 55, 32 | **118**, 68 | **136**, 61 |
+
+Old and new cannot be told apart. Both miss 1.2 times the steady figure and 10 ms under a flood of points, which they [met on five cores](backlogs-and-overload.md#neighbours).
+
+## A cold start, and every agent at once
+
+**This is still missed** whenever the backlog is more than about ten seconds of the cluster's work. Each attempt has its answer within 10 s, but a write that is refused twice has stalled, and with more senders than can be served in 4 s some are.
+
+| | Old | New |
+|---|---|---|
+| 600,000 series start on two cores | Nothing refused | Nothing refused |
+| 900,000 start on most of one core, which is less than they need afterwards | 35,846 stalled, of 47,403 refused | 49,611, of 47,313 refused and those that timed out |
+| 25,000 agents return after a minute, to two cores: refused, and the slowest attempt | 14,318, 7.0 s | 24,581, 6.8 s, on the slower cores |
+| 17,000 return to most of one core | Collapsed for minutes, on the slower core | Caught up in a minute |
+
+The last two rows disagree, each in favour of the faster cores, so we claim no gain. In a collapse nearly half of a node goes to connections and refusals, and every step of an admitted write waits behind them.
+The new code also collapsed when a second cluster took half of its core.
