@@ -178,11 +178,11 @@ The savings are estimates, and come to about 1,300 lines. So the size is in the 
 
 | | What is wrong | What to do | Lines |
 |---|---|---|---|
-| 1 | `scheduler.Queue` is two queues in one type. `favoursUsual` changes its order, its window and its room, and `dispatch.go` cannot be explained on a page. | Give writes their own policy. Measure whether the wider window after a start is needed. | 80 |
+| 1 | `scheduler.Queue` is two queues in one type. `favoursUsual` changes its order, its window and its room, and `dispatch.go` cannot be explained on a page. | Give writes their own policy. Measure whether the wider window after a start is needed. **[Done](long-overloads.md)**, but the wider window stays, and was not measured apart. | 80 |
 | 2 | Work still takes turns outside the scheduler: `api/rulesapi/admission.go`, `api/rest/limiter.go`, `pager/receiver/sandbox.go`, and `groupParser` in `ruler/tenant_groups.go`. | Use a `scheduler.Queue` for each. **Done** for the rules, in the API and in the ruler. | 200 |
 | 3 | `partition/metadata`, `dashboard`, `exemplars`, `usage` and `pager/remote.go` each find the tenant's first partition, call its replicas, and catch up before a read. Each has its own timeouts. | One client for that partition. **Done:** `partition/remote`. Five delays before a hedge became one, of 200 ms. | 300, and it saved 68 |
 | 4 | `watermark/trouble.go`, `loss.go` and `Outlook.Series` are the hardest code to follow. A trouble has 17 fields, and its cases correct each other. | Write the cases as a table first. Remove those that the simulation does not miss. **The tables are written,** and the code follows them. [No case could go](watermark-cases.md). | It grew by 115 |
-| 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. | 100 |
+| 5 | "Hold no more than you leave free" is written in `budget`, `scheduler/dispatch.go`, `partition/set.go`, `pager/remote.go`, `ruler/quota.go`, `ruler/node_quota.go` and `cluster/catalog/change.go`. The shares are set in several packages, and add up to nearly twice `--memory`. | Put every share in `budget`. **Done** for the rule and the large shares. Their sum is as it was. | 100 |
 | 6 | `backup/store.go` is a second `bucket`. `backup/resend.go` and `retry.go` repeat `transfer/cluster.go`. | Keep one of each. **Done** for the bucket and the retry, which also let a copy of over five minutes be tried again. The two senders stay, as one reads shards and the other Prometheus's series. | 170 |
 | 7 | A peer's health is kept seven times: in `multiraft/core`, `rpc`, `intake/forward`, `intake/limits`, `query/probe`, `heartbeat` and `cluster/balancer`. | Let `intake/forward` and `intake/limits` ask `rpc`. **Not done:** `rpc` knows after some seconds whether a peer answers a ping. Those two must know at once that it has failed their own call, which an overloaded node can do while it answers pings. | 80 |
 | 8 | `ruler/watchdog.go`, `ruler/setaside.go` and `ruler/serieslimit` each raise, repeat and resolve an alert of Tidemark's own. | One announcer. **Done:** [`ruler/announce`](fourth-attack.md#tidemarks-own-alerts). | 120, and it saved none |
@@ -205,7 +205,7 @@ The large parts that are written by hand, which are the decoders, `rpc` and `tra
 | replica | Of a partition; one of a pair, in `ha_replica_label` |
 | epoch, generation, incarnation | Each counts the lives of two or three different things |
 
-Private words that a newcomer must learn: *pressed*, *favoured* and *resuming* in the scheduler; *brief place* and *crowded* in queries; *outruns* and *overtakes* in the ruler; *witness*, *struck*, *relapse* and *doubt* in the watermark; and *judge* in `heartbeat/ingress`.
+Private words that a newcomer must learn: *pressed*, *favoured* and *resuming* in the scheduler, which have since gone; *brief place* and *crowded* in queries; *outruns* and *overtakes* in the ruler; *witness*, *struck*, *relapse* and *doubt* in the watermark; and *judge* in `heartbeat/ingress`.
 The snapshot of a roll still calls its fields `Tail`, `Early` and `Stale`. The renaming also spoilt a few comments, such as "The numClasses" in `intake/forward/message.go` and "of *tally" in `intake/limits/limiter.go`.
 
 **Since then** the watermark's private words, *judge* and those fields have plain names, and the comments are mended. A doubt is a *lagging series*, a judge an *observer*, and `Layout.Handovers` is `FormerPartitions`.
