@@ -95,7 +95,7 @@ There were four. One cluster of six nodes carried the stand-in, and a scratch bu
 - **The leader's guess is gone** (ed5dc4d). Lingering saves a tenth of the cluster, but sensing the load, the bursts and the overlaps adds nothing to that. It took six constants with it. On an idle cluster a saved dashboard or a rule's outcome now waits 20 ms too. The catalog's changes, and a lone write, do not.
 - **The interval still follows the rate.** From 24 flushes a second to 16 saves 5%, and from there to 8 another 10%. But 8 would put the stand-in's p99 over 100 ms, and a quiet cluster has nothing to save.
 - **Sending at once to senders that wait for their answers stays.** Four such senders to one node of three got 1,575 and 1,540 requests a second with it, and 97 both times without. Eight got 2,363 and 2,200, against 192 and 194.
-- **Leaders still take turns in a large cluster,** on the strength of [the runs on 48 and 1,000 nodes](scale.md#6-to-48-nodes).
+- **Leaders still take turns in a large cluster,** on the strength of [the runs on 48 and 1,000 nodes](scale.md#6-to-48-nodes). We tried to measure it again with 24 nodes and half the stand-in. That showed nothing, and writes took 30 ms either way, so the turns had not begun: a flush reached too few leaders.
 
 ## Writes around a frozen node
 
@@ -130,6 +130,8 @@ The stand-in, with two minutes of history and the cache on, for 30 s. The first 
 The aim was 3.9, with an hour of history, which makes queries dearer than here. **So it is close, and not shown to be met.**
 
 **A sixth of Harborlight on 11 cores is not shown either.** Our one run had its 16 cores on a machine whose load average was over 100. It never worked off the backlog of its start, and used about 14 cores.
+A quarter of that load, on three nodes with 256 partitions and with its rules and queries, ran with both builds side by side for 90 s. It took **3.76 cores before and 2.82 after**, and 5.3 GiB against 5.5.
+Three quarters of the 12.6 cores would be 9.5, but four times 2.82 is 11.3.
 
 On twelve machines of 8 cores, dd208c4 stored all of Harborlight's 8.2 million points a second on 43 cores, without rules or dashboards. Before, 56 cores had stored 6.5 million. That build also deals the series out more evenly, so not all of the gain is this page's.
 There the requests' goroutines took 44% of the time, applying 19%, and snapshots 5%. About 3% went on opening and closing connections, which we have not looked into.
