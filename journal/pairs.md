@@ -77,6 +77,8 @@ We first narrowed the promise, and then looked for a rule that tells the two kin
 In 60,000 random histories of an uneven series, with halves that die and deliver backlogs, it hid no point at any moment. The old merge failed that test at once.
 The price is one extra point, now and then, at the newest end of a pair whose halves both scrape late and at nearly the same moment. Two points that are closer than a tenth of an interval still count as one.
 
+The checker then ran the seed that had failed, for six minutes without faults, and found no short answer. That run broke another promise: writes stalled for 15 s while the crowded machine stood still, and the checker's own scrapes were late too.
+
 Looking around every gap made an hour's graph of a pair take 107 to 109 ms where it had taken 54 to 58. Now the usual gap, which is like the one before it, is recognised first.
 That gives 39 to 46 ms against 56 to 60, and 14 to 15 against 16 to 17 for a rule's window (`BenchmarkPairs`, three alternating runs on a busy machine).
 
