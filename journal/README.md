@@ -130,7 +130,8 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A surge of writes](peak-ingest.md): why readers felt it, and why the page cache was not to blame (8e9a76c).
 - [From 6 nodes to 1,000](scale.md): what gives way first at each size.
 - [Less work for each write](write-path.md): keeping a target's series together, and why there is no cache of requests and no HTTP/2.
-- [Harborlight on 96 cores](harborlight.md): how half of it did, and what stops the rest.
+- [Harborlight on 96 cores](harborlight.md): how two thirds of it did, and what stops the rest.
+- [The first attempt at that](harborlight-at-half.md), which held half.
 - [Cheaper ingest](cheaper-ingest.md): a request without a second goroutine, serial numbers in the log, half as many snapshots, and one feedback loop fewer.
 
 ## Running it

@@ -278,7 +278,7 @@ The rate followed the speed of the shared machine, and [allowing for that](overl
 
 ## On separate machines
 
-One run each, on noisy virtual machines of 8 cores. [Capacity](../docs/capacity.md#harborlight) has half of Harborlight, and [the journal](scale.md#the-tables) the tables of the runs below. **Two runs of 1,000 nodes, on seven overloaded machines, did page falsely.**
+One run each, on noisy virtual machines of 8 cores. [Capacity](../docs/capacity.md#harborlight) has two thirds of Harborlight, and [the journal](scale.md#the-tables) the tables of the runs below. **Two runs of 1,000 nodes, on seven overloaded machines, did page falsely.**
 In the second, every such page [was traced](scale.md#tracing-the-false-pages) to writes that the benchmark itself had queued, and that reached no node. With its pool of connections mended, a third such run had no false or missed page, though some were 11 minutes late, and a fifth of its writes still waited for a connection.
 
 | | Query p99 | |

@@ -1,6 +1,6 @@
 # Even nodes from the start
 
-**Problem.** With [Harborlight on twelve machines](harborlight.md), the fullest node had 1.4 times the mean of series, and every write waits for its slowest leader. The largest tenant had 3.75 million series in each of 8 partitions.
+**Problem.** With [Harborlight on twelve machines](harborlight-at-half.md), the fullest node had 1.4 times the mean of series, and every write waits for its slowest leader. The largest tenant had 3.75 million series in each of 8 partitions.
 The balancer's first move came after 20 minutes, and after an hour it would have resharded that tenant, which makes all its 30 million series again under 503s.
 
 ## How wide a large tenant should be
@@ -33,6 +33,8 @@ It smoothed each partition's *distance from the mean* over half an hour, startin
 
 Now it smooths the series themselves, over the time for which it has watched them, up to half an hour, and takes only their proportions. Those are right from the first poll. A burst in an old cluster is damped as before, and in a young one less.
 An empty partition weighs as much as 10,000 series, where it used to be half of the mean load at any size.
+
+On the twelve machines, the fullest node then had 1.05 times the mean by the time that the measuring began, at 100 million series. At 150 million it had 1.03 to 1.08.
 
 ## Leaders that came straight back
 

@@ -1,6 +1,6 @@
 # Answers that were marked while a majority lived
 
-**Problem.** With one machine of twelve dead, [two runs](harborlight.md#what-is-left-at-half) had 24 and 27 answers marked incomplete, most of them within one second. Two replicas of everything were alive.
+**Problem.** With one machine of twelve dead, [two runs](harborlight-at-half.md#what-is-left-at-half) had 24 and 27 answers marked incomplete, most of them within one second. Two replicas of everything were alive.
 The runs kept no record of why, so we read the path of a query for every way in which it can give up.
 
 | Suspect | What we found |
