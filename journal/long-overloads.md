@@ -77,6 +77,25 @@ An earlier run of small requests, before the two fixes above, fell to 36% in its
 
 When the overload of small requests ended, 8,000 senders hung up at once, and the fleet's writes took up to 4.5 s for 15 s. We suspect the holds, since one that hangs up while it waits in the queue still gets its own. That is the next thing to try.
 
+### Again, on machines that ran nothing else
+
+**We had blamed the crowded machine too much.** Each run was repeated on 48443bc, on a virtual machine of its own, with the usual limit on the WAL. The ratios were no better.
+
+    tidemark-lab bench --nodes 3 --fill 3m --range 2m --warmup 35s --duration 30s --scenario-duration 10m --recovery 60s \
+        --scale 0.1 --cpus 0-1 --scenario agents=1.1e6    # or: --scale 0.05 --partitions 128 --cpus 0 --scenario ingest=2.8e6
+
+| | Small requests | Large requests |
+|---|---|---|
+| Points offered, and stored, in a second | 1,100,000 and 202,000 | 2,810,000 and 892,000 |
+| The best half-minute, and the worst | 258,000 and 104,000: **40%** | 1,819,000 and 439,000: **24%** |
+| The fleet's writes: p99 in ms, and how many failed | 812, none of 285,175 | 675, none of 142,656 |
+| Afterwards | Writes took 4.6 s for 15 s, and four timed out. Then p99 was about 250 ms, against 100 before. | No backlog, but p99 was 230 to 420 ms for the minute that we watched, against 58 before. |
+| Wrong answers, and false or missed pages | None | None |
+
+Neither rate sinks for good. In small requests, which were five times what these slower cores could take, the worst half-minute was the first, in which the series are made. After it the rate stayed around 200,000.
+In large requests the best was the first, and after a minute and a half the rate went to and fro between about 1.1 and 0.4 million. That fits the snapshots that the profile above shows, which begin once the WAL has filled and come in waves.
+We took no profile of these runs. If it is so, the early peak is work put off, and the cure for the waves is to spread the snapshots evenly.
+
 ## Neighbours
 
 The fleet needs half of the two cores, and asks 40 queries a second. Each cell has the p99 in ms of two runs, between which old and new swapped cores.
