@@ -50,6 +50,7 @@ type cluster struct {
 	nodes   []*node
 	write   func(w http.ResponseWriter, r *http.Request, tenant string)
 	used    atomic.Int64
+	version atomic.Uint64 // of the catalog
 	clock   steppedClock
 	machine watchedMachine
 
@@ -61,6 +62,8 @@ type cluster struct {
 	unsynced *tenant.Tenant
 	lookUp   time.Duration // how long the catalog takes to tell of unsynced
 }
+
+func (c *cluster) Version() uint64 { return c.version.Load() }
 
 type steppedClock struct {
 	clock.Clock

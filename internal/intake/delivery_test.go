@@ -48,6 +48,23 @@ func TestKnownSeriesTravelAsHashesAndALoneRequestAtOnce(t *testing.T) {
 	})
 }
 
+// Nodes that restart have the catalog that they last saved, in which a deleted tenant may still live.
+func TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		const deletedAt = 5
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		for p, leader := range c.leaders {
+			replica, _ := c.nodes[leader-1].set.Get(model.Partition(p))
+			require.NoError(t, replica.DeleteTenant(t.Context(), "team", deletedAt))
+		}
+		c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 503, "has been deleted")
+
+		c.version.Store(deletedAt + 1) // A later tenant has the name.
+		c.post("team", hosts("up", 0, 60, time.Now(), 3)).is(t, 204, "")
+		c.expect("team", 60, 3)
+	})
+}
+
 func TestRequestsShareMessages(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")

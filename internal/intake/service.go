@@ -82,7 +82,7 @@ func New(cfg Config) *Service {
 	})
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
-		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
+		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, CatalogVersion: cfg.Catalog.Version,
 		Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
 	})
 	return s

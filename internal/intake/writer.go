@@ -26,6 +26,7 @@ var errStale = errors.New("the tenant is being resharded")
 // Catalog is what the write path needs to know of the cluster.
 type Catalog interface {
 	limits.Placement
+	Version() uint64
 	Tenant(id string) (*tenant.Tenant, bool)
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -53,6 +54,8 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 // DeleteTenant proposes to delete what the partition has of a tenant that a version of the catalog has deleted, and
 // waits until that is applied. It may be called again with the same version at any time.
 func (r *Replica) DeleteTenant(ctx context.Context, id string, catalogVersion uint64) error {
+	// A write that is admitted from now on would follow the deletion in the log.
+	r.knownDeletions.note(id, catalogVersion)
 	entry, err := encodeEntry(kindDeleteTenant, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: catalogVersion})
 	if err == nil {
 		_, err = r.proposeAndWait(ctx, entry)
@@ -67,6 +70,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 	}
 	if e.CatalogVersion > r.deletedTenants[e.Tenant] {
 		r.deletedTenants[e.Tenant] = e.CatalogVersion
+		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
 		r.shard.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)
@@ -76,6 +80,28 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.exemplars.DeleteTenant(e.Tenant)
 	}
 	return nil
+}
+
+// DeletedAt returns the version of the catalog that last deleted a tenant of this name, or 0 if the replica knows of none.
+func (r *Replica) DeletedAt(id string) uint64 {
+	r.knownDeletions.mu.RLock()
+	defer r.knownDeletions.mu.RUnlock()
+	return r.knownDeletions.versions[id]
+}
+
+// knownDeletions has the catalog version of each name's latest deletion, whether it is applied or only proposed.
+type knownDeletions struct {
+	mu       sync.RWMutex
+	versions map[string]uint64
+}
+
+func (d *knownDeletions) note(id string, version uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.versions == nil {
+		d.versions = map[string]uint64{}
+	}
+	d.versions[id] = max(d.versions[id], version)
 }
 
 func (r *Replica) snapshotDeletedTenants() (all []*partitionpb.DeleteTenantEntry) {

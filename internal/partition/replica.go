@@ -60,6 +60,7 @@ type Replica struct {
 	pagers    pagerstate.State
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
+	knownDeletions knownDeletions
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 
@@ -323,6 +324,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.fences.restore(snapshot.Fences)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
+		r.knownDeletions.note(d.Tenant, d.CatalogVersion)
 	}
 	if err := r.usage.Restore(snapshot.Usage); err != nil {
 		return nil, err

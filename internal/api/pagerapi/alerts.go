@@ -219,7 +219,8 @@ func (l *listing) wantsRoute(ctx context.Context, route *amconfig.Route) bool {
 
 // describe returns an alert as it is listed, unless the filters leave it out. mutedBy names the time intervals that mute its group.
 func (l *listing) describe(ctx context.Context, a *plan.Alert, mutedBy []string) (d Alert, wanted bool) {
-	if ctx.Err() != nil || !a.FiresAt(l.now) || !l.labels.Accepts(ctx, a.Labels) {
+	// The leader that resolved it may have a clock that is a little ahead of this node's.
+	if ctx.Err() != nil || !a.FiresAt(max(l.now, a.UpdatedAt)) || !l.labels.Accepts(ctx, a.Labels) {
 		return d, false
 	}
 	d.PostableAlert = PostableAlert{

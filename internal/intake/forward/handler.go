@@ -38,10 +38,12 @@ type AppendHandlerConfig struct {
 	Network  Network
 	Replicas *partition.Set
 	// Tenant looks a tenant up without waiting.
-	Tenant    func(id string) (*tenant.Tenant, bool)
-	Scheduler *scheduler.Scheduler
-	Memory    *budget.Budget
-	Metrics   prometheus.Registerer // optional
+	Tenant func(id string) (*tenant.Tenant, bool)
+	// CatalogVersion is that of the copy in which Tenant looks.
+	CatalogVersion func() uint64
+	Scheduler      *scheduler.Scheduler
+	Memory         *budget.Budget
+	Metrics        prometheus.Registerer // optional
 }
 
 // An AppendHandler is the leader's end of the write path. It takes messages from the Forwarders of all nodes, checks
@@ -277,6 +279,9 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	if err := p.Decode(data); err != nil {
 		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
+	if h.isDeleted(replica, p.Tenant) {
+		return admittedBatch{}, &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has been deleted, and the node that took this write had not heard; send it again", p.Tenant)}
+	}
 	var unknown []int
 	s.serials = s.serials[:0]
 	if !p.Empty() {
@@ -303,6 +308,20 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		h.countLate(replica, p)
 	}
 	return t, nil
+}
+
+// isDeleted reports whether the partition has deleted a tenant, and no later one of the name is known to exist. An intake
+// with an old copy of the catalog still sends its points. No query would read them, until a later tenant found them.
+func (h *AppendHandler) isDeleted(replica *partition.Replica, id string) bool {
+	deletedAt := replica.DeletedAt(id)
+	if deletedAt == 0 {
+		return false
+	}
+	if h.cfg.CatalogVersion() < deletedAt {
+		return true
+	}
+	_, exists := h.cfg.Tenant(id)
+	return !exists
 }
 
 // mayStoreLabels judges new series again once their labels have come, if those are far longer than usual. The first time, only their number was known.
