@@ -31,6 +31,18 @@ So the list records how far it is purged, and a replica never adopts one that is
 Two things would have leaked into the later tenant. Removing a rule group writes stale markers for its outputs, so the partition drops the rule state itself. Intakes remember for an hour which metadata they have stored,
 so that memory is now by generation.
 
+**Inheriting the layout was not enough.** We had reasoned that a node with an old catalog would simply write the later tenant's points. But that assumes that there is a later tenant. In a fault test, a tenant was deleted just before the power was cut,
+and a node came back with the catalog that it had last saved. It acknowledged a write, and created no tenant, since it knew one. Every other node knew none, and gave empty answers as complete, until the next write made the name again and the point appeared.
+
+| Option | Verdict |
+|---|---|
+| A node takes no writes until it has reached the catalog | It covers a restart, but not a pause or a cut link, and all writes would then need the catalog's majority. |
+| Every batch carries its tenant's generation, and is checked as it is applied | It is exact, but changes the log's format. |
+| The leader refuses a name that its partition has deleted, until its own catalog has a later tenant of the name | Kept (a064b88). It changes no format. The sender gets a 503, and its retry creates the tenant. |
+
+The leader counts a deletion from the moment that it proposes it. A write that was admitted just before, and still waits to be proposed, can follow it in the log. So a write that overlaps the request to delete can still be left for the later tenant.
+Once a later tenant exists, a node that has not heard that the old one's tokens are revoked writes into the later one.
+
 ## Measured
 
 On three nodes with a bucket, deleting series took 5 ms and deleting a tenant 1.5 s, of which one second is a deliberate wait. A scan of every file for the deleted label values found none in the caches after 11 s, none in the bucket after 71 s, and none anywhere, write-ahead logs included, after 302 s.

@@ -144,6 +144,23 @@ The last two rows leave out the first 20 s, in which five million series were ma
 **The targets are still missed:** a p99 of 50 under that load, 20 on the stand-in, and a million series in 500. 100,000 series meet their 200 at the median, except under load without the cache. This run has three times the stand-in's queries, and
 panels of a million series, which the usual mix lacks, so it cannot be compared with the stand-in's earlier 28. That was not measured again.
 
+### A sixth of Harborlight
+
+There was disk for it later. This is one run of ace454d, with the servers on 16 cores and 42 GiB, an hour of history and the cache on. Nothing else ran on the machine.
+
+    tidemark-lab bench --scale 5 --cpus 0-15 --serve-arg=--memory=7GiB --mix host=600,service=295,tenant=100,large=5 \
+        --warmup 40s --duration 60s --scenario largest=0.5,kill --scenario-duration 25s --recovery 10s
+
+| 25 million series, 1.5 million points a second, 75,000 rules | Cores | All queries, p99 | 50,000 to 100,000 series, p50 and worst | Writes, p99 |
+|---|---|---|---|---|
+| Steady | 9.5 | 48 | 83, 193 | 170 |
+| With a panel of 500,000 series every 2 s, which took 243 at the median and 739 at worst | 10.4 | 212 | 60, 261 | 180 |
+| One node of six killed | 9.6 | 65 | 72, 110 | 573 |
+| While it returns | 14.2 | **143** | 173, 689 | 308 |
+
+**So the targets of 11 cores, 50 ms, and 100 ms with a node dead are met, in this one run, and the 100 ms are missed while the node catches up.** The usual mix would have had its heaviest panel at 500,000 series, and a p99 nearer to the second row's.
+Memory peaked at 21.4 GiB. None of 9,265 answers was wrong, and all 105 pages came, the latest after 117 s, with no false one. The benchmark made 7,986 of some 4 million writes wait for a connection.
+
 ## Not built
 
 Dividing one partition between its three replicas would use more machines for a large panel. But each would search the index again, and 8 partitions already reach 8 machines. On one machine it adds no cores at all.
