@@ -143,7 +143,7 @@ The machines' network took some of their processor time, about a quarter of the 
 | C, **stopped as its audit began** | 475fb11 | 3,905,937 | Not counted | **2 `short-answer`, 160 `not-visible`** |
 
 About a dozen fixes came between eda6ddd and 475fb11, among them the cache's, so the same seeds were run again. Time ran out for two of them. Their answers and pages were judged as they came,
-but neither read its points back, and B never got to the judging of missed pages. Their longest delays of a window were 420 and 233 s. Later commits have had only [one run of C on larger nodes](#c-on-larger-nodes).
+but neither read its points back, and B never got to the judging of missed pages. Their longest delays of a window were 420 and 233 s. Later commits had [one run of C on larger nodes](#c-on-larger-nodes), and then [all three again](#the-check-repeated).
 
 These are the pages' delays in seconds, as the median, the 99th percentile and the longest. B and C had a fault every half minute or so, which no target covers.
 
@@ -228,3 +228,45 @@ The brief's promises and the six guarantees are all in it. These are new, or wer
 | A node that began alone learns of its peers from its bucket | **Nothing.** The checker's clusters begin whole |
 
 Most of those that nothing judges have a test of their own, of which this reader saw only the name. The earlier list of what no record judges still stands.
+
+## The check repeated
+
+That reader then ran the three clusters again, on separate machines of the same sizes and with the same power cuts and splits. A and B had new seeds, and C the one that had failed. The checker's judgement had not changed.
+The scripts that start the nodes had to be written again, from the earlier runs' logs. The one known difference is that C's nodes had their metrics read every 10 s.
+
+**A and C kept every promise. B broke the first, through two bugs,** which a064b88 mends. Every run read all its points back, and none had a false or a missed page.
+
+| Run; seed | Commit | Points | Real pages; items | Broke |
+|---|---|---|---|---|
+| A; 420410 | ace454d | 260,798,760 | 8,072; none | |
+| B; 420411 | ace454d | 393,048,780 | 13,843; 1,938 | **6 `lost-item`, all one point; 82 `stray-item`** |
+| C; 320412 | ace454d | 3,575,661 | 919; 2,119 | |
+
+| Run | Pages whose points had arrived | Doubtful pages | Caught up | Slowest write and query with a majority | A fixed delay's false pages |
+|---|---|---|---|---|---|
+| A on ace454d | 16.5, 19.4, 105 | 16.7, 122, 199 | 92 | 1.6, 0.4 | 34 |
+| B on ace454d | 16.2, 80, 256 | 102, 350, 417 | 94 | 2.1, 1.6 | 314 |
+| C on ace454d | 9.5, 67, 141 | 45, 198, 215 | 37 | 1.4, 8.0 | 60 |
+
+Those are seconds, and the delays are the median, the 99th percentile and the longest. Nodes were unready only for a planned fault, and no checker's machine took a scrape late.
+
+### An acknowledged point of a deleted tenant was in no answer
+
+A tenant was deleted at 661.5 s, and the power of all was cut two seconds later. At 682.2 s, before any node was ready, one acknowledged a point for that name. All six then gave complete answers without it, and a request to delete the tenant found nothing to do.
+The next write created the name again, and the point appeared in the new tenant, which is 6 of the `stray-item`. Without that write it would have stayed hidden.
+
+The node had started from its saved catalog, in which the tenant still lived. That was inferred from the record and the code, and then reproduced on one machine: kill a node, delete 30 tenants, kill and start all, and write to each at that node at once.
+On ace454d, 4 and 17 of the 30 acknowledged points were missing. With [the fix](deleting.md#a-later-tenant-of-the-name), none was in 11 tries.
+
+### A node whose clock was behind listed a resolved alert
+
+The other 76 were alerts that had been resolved, and were still listed as firing, for 24 ms at most. A resolution counts from when the leader took it, by the leader's clock, and the node that was asked compared that with its own.
+The node that gave 52 of them was about 12 ms behind the checker. A clock that is seconds behind would have made it seconds. Silences already allowed for this. On one machine all nodes share a clock, so no run there had shown it.
+
+### C passes, with little to spare
+
+A node now has 1,100 blocks open at most and ends with about 550, and the run no longer slows down as it goes. From minute 12 to 14, after the power cuts, no complete answer took over half a second.
+But around the faults the largest tenant's took up to 9.2 s, and the others' up to 5.2. During the pause some took 11.8 s, which the checker excuses, since its 10 s start again with each fault.
+
+**A rehearsal of C did fail.** It ran on one machine with a load average of over 50, with two threads for each node (1a4689e, seed 4). Half a minute after all nodes had been killed, the largest tenant had 5 `not-visible`, and the others waited up to 5.7 s.
+We did not tell waiting for a processor from being paced, and did not run it again. So when cores are scarce, the largest tenant can still wait over 10 s.
