@@ -143,6 +143,7 @@ These follow a measurement, and each led to several smaller decisions. They are 
 
 - [Fault testing](fault-testing.md): a checker written from the promises alone, the runs on real machines, and what they found.
 - [Checking the promises again](checking-the-promises.md): each promise beside its check, and new checks of the pager, dashboards, usage and retention.
+- [Hours of faults](long-runs.md): two hours of them kept every promise, and pages came up to 16 minutes late.
 - [The log's simulation](simulation.md) and [that of the way from agent to page](alert-simulation.md): thousands of seeds, each of which can be replayed.
 - [A second attack on the safety fixes](second-attack.md), by someone who had not written them.
 - [A third attack](third-attack.md), on the cache of results, pairs, the pager and the new routes.

@@ -141,6 +141,22 @@ Every run behind [that table](earlier-benchmarks.md#against-victoriametrics-clus
 | 3 | VictoriaMetrics | 7.7 / 255 | 1,170 / 1,797 | 6.0 | 15.44 | 35.24 |
 | | `b763ee3` | 3.8 / 29 | 49 / 96 | 148 | 6.55 | 6.80 |
 
+## Cheaper writes and queries, on the stand-in
+
+`2e47e97` and `7faf5d8` ran in turns on one machine that ran nothing else, with `--no-cache --incidents 0 --warmup 25s --duration 45s --scenario stutter --scenario-duration 20s`. Times are in milliseconds.
+
+| Pair | | Query p50 / p99 | Host and tenant p99 | Largest, p50 / worst | Write p99 | Cores | GiB | Query p99 while a node stutters |
+|---|---|---|---|---|---|---|---|---|
+| 1 | `2e47e97` | 4.2 / 36 | 10, 76 | 68 / 121 | 76 | 5.27 | 6.98 | 32 |
+| | `7faf5d8` | 3.7 / 30 | 7, 72 | 45 / 76 | 74 | 4.14 | 7.11 | 26 |
+| 2 | `2e47e97` | 4.0 / 38 | 8, 84 | 67 / 129 | 75 | 5.10 | 6.74 | 33 |
+| | `7faf5d8` | 3.6 / 29 | 7, 68 | 47 / 83 | 74 | 4.12 | 7.20 | 23 |
+| 3 | `2e47e97` | 3.8 / 29 | 8, 66 | 62 / 105 | 75 | 4.81 | 6.72 | 26 |
+| | `7faf5d8` | 3.4 / 26 | 7, 65 | 42 / 56 | 73 | 4.00 | 7.11 | 19 |
+
+The new code took 0.79 to 0.83 of the cores, and **2 to 7% more memory**. Its p99 was lower in each pair, but its median lies within the old code's range. The host withheld 1.4 cores in the first run, and under 0.2 in the others.
+One run on scarce cores had suggested that a stuttering node now costs more. With cores to spare it does not. None of 29,000 answers was wrong. No page was due in these runs.
+
 ## Against b60e70b
 
 Every run behind [the present table](../docs/benchmarks.md#results), in order, on one machine that ran nothing else. Times are in milliseconds.
