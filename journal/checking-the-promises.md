@@ -234,21 +234,29 @@ Most of those that nothing judges have a test of their own, of which this reader
 That reader then ran the three clusters again, on separate machines of the same sizes and with the same power cuts and splits. A and B had new seeds, and C the one that had failed. The checker's judgement had not changed.
 The scripts that start the nodes had to be written again, from the earlier runs' logs. The one known difference is that C's nodes had their metrics read every 10 s.
 
-**A and C kept every promise. B broke the first, through two bugs,** which a064b88 mends. Every run read all its points back, and none had a false or a missed page.
+**A and C kept every promise. B broke the first, through two bugs,** which a064b88 mends. On 71da6e6, which has that code, B and C were run once more with the same seeds, and kept every promise. A was not run again.
+Every run read all its points back, and none had a false or a missed page.
 
 | Run; seed | Commit | Points | Real pages; items | Broke |
 |---|---|---|---|---|
 | A; 420410 | ace454d | 260,798,760 | 8,072; none | |
 | B; 420411 | ace454d | 393,048,780 | 13,843; 1,938 | **6 `lost-item`, all one point; 82 `stray-item`** |
 | C; 320412 | ace454d | 3,575,661 | 919; 2,119 | |
+| B; 420411 | 71da6e6 | 368,816,220 | 13,821; 1,921 | |
+| C; 320412 | 71da6e6 | 3,575,661 | 934; 2,122 | |
 
 | Run | Pages whose points had arrived | Doubtful pages | Caught up | Slowest write and query with a majority | A fixed delay's false pages |
 |---|---|---|---|---|---|
 | A on ace454d | 16.5, 19.4, 105 | 16.7, 122, 199 | 92 | 1.6, 0.4 | 34 |
 | B on ace454d | 16.2, 80, 256 | 102, 350, 417 | 94 | 2.1, 1.6 | 314 |
 | C on ace454d | 9.5, 67, 141 | 45, 198, 215 | 37 | 1.4, 8.0 | 60 |
+| B on 71da6e6 | 16.2, 101, 266 | 98, 357, 416 | 96 | **9.8**, 3.8 | 333 |
+| C on 71da6e6 | 9.4, 101, 140 | 45, 200, 223 | 37 | 1.3, 5.9 | 54 |
 
-Those are seconds, and the delays are the median, the 99th percentile and the longest. Nodes were unready only for a planned fault, and no checker's machine took a scrape late.
+Those are seconds, and the delays are the median, the 99th percentile and the longest. No checker's machine took a scrape late.
+
+Nodes were unready only for a planned fault, except in B's second run. There three nodes failed their health checks four times, for about a second each, in the 15 s after they had returned from a power cut of all. The checker excuses that.
+That run's slowest write took 9.8 s of the 10 allowed, and one write was refused with a majority. We did not trace either.
 
 ### An acknowledged point of a deleted tenant was in no answer
 
@@ -256,7 +264,7 @@ A tenant was deleted at 661.5 s, and the power of all was cut two seconds later.
 The next write created the name again, and the point appeared in the new tenant, which is 6 of the `stray-item`. Without that write it would have stayed hidden.
 
 The node had started from its saved catalog, in which the tenant still lived. That was inferred from the record and the code, and then reproduced on one machine: kill a node, delete 30 tenants, kill and start all, and write to each at that node at once.
-On ace454d, 4 and 17 of the 30 acknowledged points were missing. With [the fix](deleting.md#a-later-tenant-of-the-name), none was in 11 tries.
+On ace454d, 4 and 17 of the 30 acknowledged points were missing. With [the fix](deleting.md#a-later-tenant-of-the-name), none was in 11 tries. A seed does not repeat the timing, so that is better evidence than B's second run.
 
 ### A node whose clock was behind listed a resolved alert
 
