@@ -123,3 +123,5 @@ Old and new cannot be told apart. Both miss 1.2 times the steady figure and 10 m
 
 The last two rows disagree, each in favour of the faster cores, so we claim no gain. In a collapse nearly half of a node goes to connections and refusals, and every step of an admitted write waits behind them.
 The new code also collapsed when a second cluster took half of its core.
+
+One run of the old code, with `balancer-down` after a warm-up of only 10 s, had 967 false pages and 13 missed ones. The benchmark traced every false one to points that reached no node in time. **We did not look into the missed ones.**
