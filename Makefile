@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-sim test-e2e test-faults lint proto tools raced clean
+.PHONY: build run test test-sim test-e2e test-slow test-faults lint proto tools raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -25,6 +25,13 @@ test-e2e: tools raced
 	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -run InS3 ./test/cluster
 	cd tools && go test -count=1 ./chart
 
+## test-slow: the tests in files with the build tag "slow", which take minutes, much memory or root.
+SLOW_FILES = $(shell grep -rlE '^//go:build .*\bslow\b' --include='*_test.go' internal lab test)
+SLOW_TESTS = $(shell grep -hoE '^func Test\w+' $(SLOW_FILES) </dev/null | cut -c6- | paste -sd'|' -)
+test-slow: tools $(UI)/index.html
+	go build -tags faults -o bin/tidemark-faults ./cmd/tidemark
+	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -tags slow -timeout 40m -run '^($(SLOW_TESTS))$$' $(sort $(dir $(addprefix ./,$(SLOW_FILES))))
+
 ## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500
 test-sim:
@@ -41,9 +48,9 @@ lint: tools $(NODE_MODULES)
 	cd web && npm run --silent lint
 	@unformatted=$$(gofmt -l cmd internal lab test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
-	go vet -tags faults,e2e ./...
+	go vet -tags faults,e2e,slow ./...
 	bin/staticcheck ./...
-	bin/staticcheck -tags faults,e2e ./...
+	bin/staticcheck -tags faults,e2e,slow ./...
 
 ## proto: regenerates the Go code of every .proto file. That code is committed, so building does not need this.
 proto:

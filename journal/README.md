@@ -155,3 +155,26 @@ These follow a measurement, and each led to several smaller decisions. They are 
 - [A benchmark that checks every answer](benchmarking.md), and its own mistakes.
 - [Earlier benchmarks](earlier-benchmarks.md): the baseline, the rivals, five kinds of fault, floods and overload, each on the commit of its day.
 - [A crash in the race detector](fake-time-and-races.md) that was not bad luck.
+
+## Bugs
+
+A search of commit 18c2b0d for broken [promises](../docs/promises.md) found 176 bugs, and attacks on their fixes found more. Each has a page: how it showed, its cause, the fix and its cost, and how the fix was attacked.
+The README's [known issues](../README.md#known-issues) are those that are still open.
+
+### Joining, replacing and recovering
+
+### Old copies of the catalog, and late calls
+
+### Late data
+
+### Rules and the pager
+
+### Storage, backups and imports
+
+### Clocks
+
+### Tenants, strangers and overload
+
+### Queries, the UI and the commands
+
+### Checking the fixes

@@ -64,4 +64,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: CompressedSnapshots} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 3} }
