@@ -171,6 +171,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Storage, backups and imports
 
+- [D1: a failed sync, a restart and a reboot left a hole in the log](bug-d1-failed-sync.md)
+- [D2: a node that was out of files exited when it trimmed its log](bug-d2-trim-without-descriptors.md)
+
 ### Clocks
 
 ### Tenants, strangers and overload

@@ -502,3 +502,26 @@ func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 		require.Equal(t, []string{"a", "b"}, c.read(0, 4))
 	})
 }
+
+// The log's folder cannot be opened just as an old segment is deleted. The limits are the defaults.
+func TestANodeThatIsOutOfFilesWaitsToTrimItsLog(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		n := c.bootstrapped(1, 1).nodes[1]
+		c.write(0, "a")
+		time.Sleep(90 * time.Second) // The next segment has been begun.
+		c.lacks.Store(new("sync wal"))
+		time.Sleep(10 * time.Minute)
+		c.lacks.Store(nil)
+		select {
+		case <-n.done:
+			t.Fatalf("the node has stopped: %v", n.err)
+		default:
+		}
+		c.write(0, "b")
+		time.Sleep(10 * time.Minute)
+		segments, err := n.memory.List("wal")
+		require.NoError(t, err)
+		require.Len(t, segments, 1, "trimming has not resumed")
+		require.Equal(t, []string{"a", "b"}, c.start(1, c.crash(1)).c.read(0, 1))
+	})
+}

@@ -41,6 +41,15 @@ func (o osFS) Truncate(name string, size int64) error {
 	return errors.Join(f.Truncate(size), f.Sync(), f.Close())
 }
 
+func (o osFS) Rewrite(name string, offset int64, data []byte) error {
+	f, err := os.OpenFile(o.at(name), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(data, offset)
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
 func (o osFS) Rename(from, to string) error { return os.Rename(o.at(from), o.at(to)) }
 func (o osFS) Link(from, to string) error   { return os.Link(o.at(from), o.at(to)) }
 func (o osFS) Remove(name string) error     { return os.Remove(o.at(name)) }

@@ -6,6 +6,9 @@
 // Names are slash-separated and relative to the root, which is ".". A file's
 // contents are durable after [File.Sync]; its name, after [FS.SyncDir] on the
 // folder that holds it. Missing files give errors that match fs.ErrNotExist.
+//
+// A second sync after a failed one proves nothing. Linux keeps the bytes that it could not write in
+// its cache, where they can still be read, and never tries them again. See [FS.Rewrite].
 package vfs
 
 import (
@@ -23,6 +26,8 @@ type FS interface {
 	Open(name string) (File, error)
 	// Truncate durably cuts a file to size bytes.
 	Truncate(name string, size int64) error
+	// Rewrite durably writes again some bytes that a file has at an offset. Nothing else makes them durable once a sync has failed.
+	Rewrite(name string, offset int64, data []byte) error
 	// Rename atomically moves a file, in place of any at the new name.
 	Rename(from, to string) error
 	// Link gives a file a second name.
@@ -146,6 +151,10 @@ func (s sub) MkdirAll(dir string) error              { return s.fs.MkdirAll(s.at
 func (s sub) List(dir string) ([]string, error)      { return s.fs.List(s.at(dir)) }
 func (s sub) SyncDir(dir string) error               { return s.fs.SyncDir(s.at(dir)) }
 func (s sub) Free() (int64, error)                   { return s.fs.Free() }
+
+func (s sub) Rewrite(name string, offset int64, data []byte) error {
+	return s.fs.Rewrite(s.at(name), offset, data)
+}
 
 // Move renames a file from one folder to another. Both must have been made by Sub from the same FS.
 func Move(from FS, oldName string, to FS, newName string) error {

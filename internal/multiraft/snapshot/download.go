@@ -61,7 +61,16 @@ func (d *Download) reuse(f Folder, want File, current uint64, trusted bool) (boo
 		}
 	}
 	// Cutting a file to its own size syncs it; a failed attempt may not have.
-	return true, d.dir.Truncate(want.Name, want.Size)
+	return true, d.removeUnlessSynced(want, d.dir.Truncate(want.Name, want.Size))
+}
+
+// removeUnlessSynced takes the outcome of syncing a file. After a failure the next attempt would
+// find the file whole in the cache, and its own sync would succeed without writing anything.
+func (d *Download) removeUnlessSynced(f File, err error) error {
+	if err != nil {
+		return errors.Join(err, d.dir.Remove(f.Name))
+	}
+	return nil
 }
 
 func holds(dir vfs.FS, want File) bool {
@@ -106,7 +115,7 @@ func (d *Download) Write(p []byte) (err error) {
 	if d.sum.Sum128() != want.Sum {
 		return fmt.Errorf("%w: %s arrived with a bad checksum", ErrDamaged, want.Name)
 	}
-	if err := errors.Join(d.file.Sync(), d.Close()); err != nil {
+	if err := d.removeUnlessSynced(want, errors.Join(d.file.Sync(), d.Close())); err != nil {
 		return err
 	}
 	d.have[d.next] = true

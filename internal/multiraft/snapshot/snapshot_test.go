@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/hex"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -161,4 +162,22 @@ func FuzzDecode(f *testing.F) {
 			require.Equal(t, m, again)
 		}
 	})
+}
+
+func TestADownloadDoesNotKeepAFileWhoseSyncFailed(t *testing.T) {
+	_, source, m := folderWith(t, "points", "aaa")
+	memory, target, _ := folderWith(t)
+	memory.FailNextSync(syscall.ENOSPC) // A thinly provisioned device gives this, and unlike EIO it does not stop the node.
+
+	d, err := target.Download(m, 0)
+	require.NoError(t, err)
+	_, err = transfer(t, d, source, m)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+
+	d, err = target.Download(m, 0)
+	require.NoError(t, err)
+	_, err = transfer(t, d, source, m)
+	require.NoError(t, err)
+	require.NoError(t, target.Commit(d.Manifest))
+	require.NoError(t, snapshot.Folder{FS: memory.Crash(nil), Path: target.Path}.Verify(d.Manifest))
 }

@@ -36,17 +36,16 @@ func Open(fsys vfs.FS, visit Visitor) (*Log, Recovery, error) {
 // Scan reads and checks the whole log as Open does, but changes nothing.
 func Scan(fsys vfs.FS, visit Visitor) error {
 	l := &Log{fs: fsys}
-	_, err := l.scan(visit)
+	_, err := l.scan(&scanner{visit: visit})
 	return errors.Join(err, l.Close())
 }
 
 // scan opens every segment, and visits its records.
-func (l *Log) scan(visit Visitor) (found Recovery, err error) {
+func (l *Log) scan(s *scanner) (found Recovery, err error) {
 	starts, err := listSegments(l.fs)
 	if err != nil {
 		return found, err
 	}
-	s := scanner{visit: visit}
 	for i, start := range starts {
 		if i > 0 && (start != found.End || found.Torn > 0) {
 			return found, fmt.Errorf("%w: %s has no good data from byte %d on, yet is followed by %s",
@@ -66,9 +65,17 @@ func (l *Log) scan(visit Visitor) (found Recovery, err error) {
 }
 
 func (l *Log) recover(visit Visitor) (Recovery, error) {
-	found, err := l.scan(visit)
+	s := &scanner{visit: visit}
+	found, err := l.scan(s)
 	if err != nil {
 		return found, err
+	}
+	// The last process may have ended because this batch could not be synced. It was then read from the cache, and
+	// no sync would write it. No earlier batch can be in that state, since nothing is written after a failed sync.
+	if last := &s.last; last.header != [batchHeader]byte{} {
+		if err := l.fs.Rewrite(segmentName(last.segment), last.at, slices.Concat(last.header[:], last.records)); err != nil {
+			return found, fmt.Errorf("writing the last batch of the write-ahead log again: %w", err)
+		}
 	}
 	if len(l.segments) > 0 {
 		if err := l.syncLastSegment(found.End); err != nil {
@@ -110,6 +117,15 @@ type scanner struct {
 	visit Visitor
 	buf   []byte
 	refs  []Ref
+	last  checkedBatch
+}
+
+// A checkedBatch is a batch's bytes as they were when they passed their checksums. Reading them again might give others.
+type checkedBatch struct {
+	segment Offset
+	at      int64 // in the segment's file
+	header  [batchHeader]byte
+	records []byte
 }
 
 // scan visits a segment's good batches. It returns where they end, and how
@@ -154,6 +170,7 @@ func (s *scanner) batch(seg segment, at, size int64) (length int64, good bool, e
 	case at+batchHeader+length > size:
 		return size - at, false, nil
 	}
+	checked := checkedBatch{segment: seg.start, at: at, header: [batchHeader]byte(header)}
 	data, err := s.read(seg, at+batchHeader, length)
 	if err != nil {
 		return 0, false, err
@@ -175,6 +192,9 @@ func (s *scanner) batch(seg segment, at, size int64) (length int64, good bool, e
 			return 0, false, err
 		}
 	}
+	// The two buffers change places, which saves copying every batch.
+	checked.records, s.buf = data, s.last.records
+	s.last = checked
 	return length, true, nil
 }
 

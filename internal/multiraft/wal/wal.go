@@ -34,7 +34,7 @@ var (
 	ErrDamaged = errors.New("the write-ahead log is damaged")
 	// ErrTrimmed says that a record's segment is gone.
 	ErrTrimmed = errors.New("the record has been trimmed from the write-ahead log")
-	// ErrNoRoom says that Write found the disk full, and may be tried again.
+	// ErrNoRoom says that Write or Trim found the disk full or no file descriptor free, and may be tried again.
 	ErrNoRoom = errors.New("no room for the write-ahead log")
 )
 
@@ -45,6 +45,9 @@ type Log struct {
 
 	mu       sync.RWMutex
 	segments []segment
+
+	// removalUnsynced says that Trim has deleted a segment, and has yet to sync the folder.
+	removalUnsynced bool
 }
 
 type segment struct {
@@ -132,6 +135,9 @@ func damagedAt(segment, at Offset) error {
 // that a crash leaves no gap. It keeps the last segment.
 func (l *Log) Trim(before Offset) error {
 	for {
+		if err := l.syncRemoval(); err != nil {
+			return err
+		}
 		l.mu.Lock()
 		if len(l.segments) < 2 || l.segments[1].start > before {
 			l.mu.Unlock()
@@ -140,10 +146,26 @@ func (l *Log) Trim(before Offset) error {
 		oldest := l.segments[0]
 		l.segments = l.segments[1:]
 		l.mu.Unlock()
-		if err := errors.Join(oldest.file.Close(), l.fs.Remove(segmentName(oldest.start)), l.fs.SyncDir(".")); err != nil {
+		l.removalUnsynced = true
+		if err := errors.Join(oldest.file.Close(), l.fs.Remove(segmentName(oldest.start))); err != nil {
 			return fmt.Errorf("trimming the write-ahead log: %w", err)
 		}
 	}
+}
+
+func (l *Log) syncRemoval() error {
+	if !l.removalUnsynced {
+		return nil
+	}
+	err := l.fs.SyncDir(".")
+	if vfs.IsOutOfFiles(err) { // The folder could not be opened, so no sync has failed.
+		return fmt.Errorf("%w: %w", ErrNoRoom, err)
+	}
+	if err != nil {
+		return fmt.Errorf("trimming the write-ahead log: %w", err)
+	}
+	l.removalUnsynced = false
+	return nil
 }
 
 // Segments returns where each segment starts, oldest first.

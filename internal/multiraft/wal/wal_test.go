@@ -1,6 +1,7 @@
 package wal_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,6 +138,19 @@ func TestABatchThatFoundNoRoomCanBeWrittenAgain(t *testing.T) {
 	m.SetFree(100)
 	require.NoError(t, o.Write(b))
 	require.Equal(t, []string{"a long record"}, mustOpen(t, m.Crash(nil)).records)
+}
+
+func TestAFailedSyncARestartAndAPowerCutLeaveNoHole(t *testing.T) {
+	for _, opensSegment := range []bool{false, true} {
+		m, o, _ := sample(t)
+		o.started = !opensSegment
+		m.FailNextSync(syscall.EIO)
+		require.ErrorIs(t, o.Write(o.batch("in", "doubt")), syscall.EIO)
+
+		o = mustOpen(t, m)
+		require.NoError(t, o.Write(o.batch("g")))
+		require.Equal(t, append(o.records, "g"), mustOpen(t, m.Crash(nil)).records)
+	}
 }
 
 func FuzzOpen(f *testing.F) {

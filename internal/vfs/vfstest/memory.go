@@ -1,4 +1,4 @@
-// Package vfstest has a disk for tests and simulations, which can lose power, fill up and corrupt a byte.
+// Package vfstest has a disk for tests and simulations, which can lose power, fill up, fail a sync and corrupt a byte.
 //
 // It promises no more than [vfs.FS] does: what was synced survives a crash, and anything else may or may not.
 package vfstest
@@ -25,6 +25,8 @@ type Memory struct {
 	durable  tree
 	unsynced []nameChange
 	capacity int64
+	// syncError is what the next sync of a file fails with.
+	syncError error
 }
 
 // tree maps clean paths to files, and folders to nil.
@@ -33,6 +35,8 @@ type tree map[string]*inode
 type inode struct {
 	data   []byte // only appended to, or replaced
 	synced int
+	// dropped has the offsets of the bytes whose sync failed. They can be read, but the device has zeros.
+	dropped []int
 }
 
 // nameChange is one atomic change of a folder.
@@ -73,6 +77,12 @@ func (n *inode) crash(rng *rand.Rand) *inode {
 		return nil
 	}
 	data := n.data[:n.synced:n.synced]
+	if len(n.dropped) > 0 {
+		data = slices.Clone(data)
+		for _, at := range n.dropped {
+			data[at] = 0
+		}
+	}
 	if tail := n.data[n.synced:]; rng != nil && len(tail) > 0 {
 		kept := min(len(tail), rng.IntN(len(tail)*3/2+1))
 		data = append(data, tail[:kept]...)
@@ -89,6 +99,14 @@ func (m *Memory) SetFree(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.capacity = m.used() + bytes
+}
+
+// FailNextSync makes the next sync of a file fail as it does on Linux: the bytes
+// can still be read, later syncs succeed, and a power cut takes the bytes all the same.
+func (m *Memory) FailNextSync(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.syncError = err
 }
 
 // Corrupt inverts one byte of a file, as a failing disk might.
@@ -152,6 +170,16 @@ func (m *Memory) Truncate(name string, size int64) error {
 	return m.withFile("truncate", name, func(n *inode) {
 		n.data = n.data[:size:size]
 		n.synced = int(size)
+		n.dropped = slices.DeleteFunc(n.dropped, func(at int) bool { return at >= int(size) })
+	})
+}
+
+func (m *Memory) Rewrite(name string, offset int64, data []byte) error {
+	return m.withFile("rewrite", name, func(n *inode) {
+		n.data = slices.Clone(n.data)
+		copy(n.data[offset:], data)
+		n.synced = len(n.data)
+		n.dropped = slices.DeleteFunc(n.dropped, func(at int) bool { return int(offset) <= at && at < int(offset)+len(data) })
 	})
 }
 
@@ -276,8 +304,13 @@ func (f memoryFile) ReadAt(p []byte, offset int64) (int, error) {
 func (f memoryFile) Sync() error {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
+	err := f.disk.syncError
+	f.disk.syncError = nil
+	for at := f.synced; err != nil && at < len(f.data); at++ {
+		f.dropped = append(f.dropped, at)
+	}
 	f.synced = len(f.data)
-	return nil
+	return err
 }
 
 func (f memoryFile) Size() (int64, error) {
