@@ -79,6 +79,7 @@ func New(cfg Config) *Service {
 	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
+		Unknown: s.unknownSeries, ClusterVersion: cfg.Replicas.ClusterVersion,
 	})
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
@@ -127,4 +128,17 @@ func (s *Service) activeSeries(p model.Partition, tenant string) (int, bool) {
 		return 0, false
 	}
 	return r.Shard().Active(tenant), true
+}
+
+func (s *Service) unknownSeries(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool) {
+	r, ok := s.cfg.Replicas.Get(p)
+	if !ok {
+		for i := range series {
+			positions = append(positions, i)
+		}
+		return positions, false
+	}
+	leading = r.Status().Leading
+	_, positions = r.Shard().Identify(tenant, series, nil)
+	return positions, leading
 }

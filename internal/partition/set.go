@@ -137,3 +137,6 @@ func (s *Set) Room(limit int64, bytes func(*Replica) (own, all int64)) int64 {
 	}
 	return max(leastRoom, budget.Share(limit, others))
 }
+
+// ClusterVersion is the version whose formats this node may write.
+func (s *Set) ClusterVersion() release.Version { return s.clusterVersion() }

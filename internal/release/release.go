@@ -55,6 +55,10 @@ const (
 	IrreplaceableSeries Version = 2
 	// RuleFlows has the catalog say what each rule group reads and writes, so that only its leader need parse it.
 	RuleFlows Version = 2
+	// KnownSeries lets an intake ask a partition whether it has some series, so that those which resharding has moved do not count as new.
+	KnownSeries Version = 3
+	// SeriesSlices lets a scan ask for only a slice of the series that it selects.
+	SeriesSlices Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

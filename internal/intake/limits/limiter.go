@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -36,6 +37,11 @@ type Config struct {
 	Placement Placement
 	// Active counts a tenant's series in this node's replica of p, and is false if there is none.
 	Active func(p model.Partition, tenant string) (int, bool)
+	// Unknown returns the positions of the series that are not active in this node's replica of p, and whether that
+	// replica leads. Without a replica they are all unknown.
+	Unknown func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
+	// ClusterVersion says which calls the other nodes serve.
+	ClusterVersion func() release.Version
 	// Unresponsive reports whether a node has stopped answering writes. Such a node is not asked for quota.
 	Unresponsive func(rpc.NodeID) bool
 	Clock        clock.Clock
@@ -52,6 +58,8 @@ type Limiter struct {
 	clock        clock.Clock
 	owner        *QuotaOwner
 	unresponsive func(rpc.NodeID) bool
+	unknown      func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
+	version      func() release.Version
 	failed       failedNodes
 	tenants      sync.Map // of *tenantState, by tenant
 }
@@ -74,7 +82,12 @@ type tenantState struct {
 
 // NewLimiter returns a Limiter, and serves the other nodes' on cfg.Network.
 func NewLimiter(cfg Config) *Limiter {
-	return &Limiter{network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, unresponsive: cfg.Unresponsive, owner: newQuotaOwner(cfg)}
+	l := &Limiter{
+		network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, unresponsive: cfg.Unresponsive,
+		unknown: cfg.Unknown, version: cfg.ClusterVersion, owner: newQuotaOwner(cfg),
+	}
+	l.network.Handle(methodKnown, l.serveKnown)
+	return l
 }
 
 // Run frees the accounts of idle tenants until ctx ends.
@@ -233,7 +246,9 @@ func (l *Limiter) SeriesWithHeadroom(ctx context.Context, t *tenant.Tenant, fres
 	c.headroom = headroom
 	c.seriesRate = 0
 	c.fresh = idsOf(fresh)
-	return l.ask(ctx, t, &c).allowed
+	allowed = l.ask(ctx, t, &c).allowed
+	l.allowMoved(ctx, t, fresh, allowed)
+	return allowed
 }
 
 func idsOf(fresh []model.Series) []uint64 {
@@ -244,13 +259,13 @@ func idsOf(fresh []model.Series) []uint64 {
 	return ids
 }
 
-// seriesRequest relaxes the limits just after a resharding, when old series turn up as new in other partitions.
+// seriesRequest relaxes the limits just after a resharding, when the series that have moved are counted twice.
 func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	s := &t.Settings
 	c := quotaRequest{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
 		age := l.clock.Now().Sub(time.UnixMilli(span.From))
-		if -time.Minute < age && (span.Settled == 0 || l.clock.Now().Sub(time.UnixMilli(span.Settled)) < reshardOverlap) {
+		if l.overlaps(span) {
 			c.maxSeries += s.MaxSeries
 		}
 		if -time.Minute < age && age < reshardBurst {

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -37,7 +38,10 @@ func newWorld(t *testing.T, change func(*tenant.Settings)) *world {
 	change(&settings)
 	w := &world{networks: rpctest.New(t, 4), tenant: tenant.New("team", settings, 1, 512), stored: map[model.Partition]map[model.SeriesID]bool{}}
 	for _, n := range w.networks {
-		w.limiters = append(w.limiters, NewLimiter(Config{Network: n, Placement: w, Active: w.active, Unresponsive: w.unresponsive, Clock: clock.System()}))
+		w.limiters = append(w.limiters, NewLimiter(Config{
+			Network: n, Placement: w, Active: w.active, Unresponsive: w.unresponsive, Clock: clock.System(),
+			Unknown: w.unknown, ClusterVersion: func() release.Version { return release.KnownSeries },
+		}))
 	}
 	return w
 }
@@ -50,6 +54,17 @@ func (w *world) active(p model.Partition, _ string) (int, bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return len(w.stored[p]), true
+}
+
+func (w *world) unknown(p model.Partition, _ string, series []model.Series) (positions []int, leading bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, s := range series {
+		if !w.stored[p][s.ID] {
+			positions = append(positions, i)
+		}
+	}
+	return positions, true
 }
 
 func (w *world) total() (n int) {

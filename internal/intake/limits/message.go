@@ -16,6 +16,7 @@ import (
 const (
 	methodQuota rpc.Method = "limits.quota"
 	methodCount rpc.Method = "limits.count"
+	methodKnown rpc.Method = "limits.known"
 )
 
 // Placement says where partitions are.

@@ -331,6 +331,124 @@ func (x *CountResponse) GetActiveSeries() []uint64 {
 	return nil
 }
 
+// KnownRequest is the body of limits.known, a call from an intake to a replica of a partition that resharding may have
+// moved series out of. It may be made from cluster version 3 on.
+type KnownRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Tenant    string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Partition uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The IDs of the series, sixteen bytes each.
+	Series        []byte `protobuf:"bytes,3,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownRequest) Reset() {
+	*x = KnownRequest{}
+	mi := &file_internal_intake_limits_limitspb_limits_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownRequest) ProtoMessage() {}
+
+func (x *KnownRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intake_limits_limitspb_limits_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownRequest.ProtoReflect.Descriptor instead.
+func (*KnownRequest) Descriptor() ([]byte, []int) {
+	return file_internal_intake_limits_limitspb_limits_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *KnownRequest) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *KnownRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *KnownRequest) GetSeries() []byte {
+	if x != nil {
+		return x.Series
+	}
+	return nil
+}
+
+// KnownResponse answers a KnownRequest.
+type KnownResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One byte for each series: 1 if it is active in the replica, and 0 if not.
+	Known []byte `protobuf:"bytes,1,opt,name=known,proto3" json:"known,omitempty"`
+	// Whether the replica leads its partition. Any other may lack a series only because it is behind.
+	Leading       bool `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownResponse) Reset() {
+	*x = KnownResponse{}
+	mi := &file_internal_intake_limits_limitspb_limits_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownResponse) ProtoMessage() {}
+
+func (x *KnownResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_intake_limits_limitspb_limits_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownResponse.ProtoReflect.Descriptor instead.
+func (*KnownResponse) Descriptor() ([]byte, []int) {
+	return file_internal_intake_limits_limitspb_limits_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *KnownResponse) GetKnown() []byte {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *KnownResponse) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 var File_internal_intake_limits_limitspb_limits_proto protoreflect.FileDescriptor
 
 const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
@@ -366,7 +484,14 @@ const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"partitions\"H\n" +
 	"\rCountResponse\x12\x12\n" +
 	"\x04held\x18\x01 \x03(\bR\x04held\x12#\n" +
-	"\ractive_series\x18\x02 \x03(\x04R\factiveSeriesBAZ?github.com/harborlight/tidemark/internal/intake/limits/limitspbb\x06proto3"
+	"\ractive_series\x18\x02 \x03(\x04R\factiveSeries\"\\\n" +
+	"\fKnownRequest\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\fR\x06series\"?\n" +
+	"\rKnownResponse\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\fR\x05known\x12\x18\n" +
+	"\aleading\x18\x02 \x01(\bR\aleadingBAZ?github.com/harborlight/tidemark/internal/intake/limits/limitspbb\x06proto3"
 
 var (
 	file_internal_intake_limits_limitspb_limits_proto_rawDescOnce sync.Once
@@ -380,12 +505,14 @@ func file_internal_intake_limits_limitspb_limits_proto_rawDescGZIP() []byte {
 	return file_internal_intake_limits_limitspb_limits_proto_rawDescData
 }
 
-var file_internal_intake_limits_limitspb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_intake_limits_limitspb_limits_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_intake_limits_limitspb_limits_proto_goTypes = []any{
 	(*QuotaRequest)(nil),  // 0: tidemark.limits.QuotaRequest
 	(*QuotaGrant)(nil),    // 1: tidemark.limits.QuotaGrant
 	(*CountRequest)(nil),  // 2: tidemark.limits.CountRequest
 	(*CountResponse)(nil), // 3: tidemark.limits.CountResponse
+	(*KnownRequest)(nil),  // 4: tidemark.limits.KnownRequest
+	(*KnownResponse)(nil), // 5: tidemark.limits.KnownResponse
 }
 var file_internal_intake_limits_limitspb_limits_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -406,7 +533,7 @@ func file_internal_intake_limits_limitspb_limits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_intake_limits_limitspb_limits_proto_rawDesc), len(file_internal_intake_limits_limitspb_limits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
