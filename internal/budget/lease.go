@@ -72,6 +72,20 @@ func (l *Lease) Borrow(least, most int64) (n int64, giveBack func(), err error) 
 	}, nil
 }
 
+// Checkpoint returns a function that gives back all that the lease grows by from now on.
+func (l *Lease) Checkpoint() (giveBack func()) {
+	p := l.pool
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	held, asked := l.held, l.asked.Load()
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		l.give(max(0, l.held-held))
+		l.asked.Store(asked)
+	}
+}
+
 // take and give are called with the pool's lock held.
 func (l *Lease) take(n int64) error {
 	p := l.pool

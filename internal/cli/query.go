@@ -88,7 +88,7 @@ func (c *invocation) query(path string) error {
 		return cmp.Or(err, printErr)
 	}
 	if !a.Tidemark.Complete {
-		return attention("%s", strings.Join(a.Warnings, "; "))
+		return attention("%s", strings.Join(append(a.Warnings, a.Infos...), "; "))
 	}
 	for _, note := range append(a.Warnings, a.Infos...) {
 		fmt.Fprintln(c.log, note)

@@ -52,6 +52,9 @@ func (id SeriesID) Pair() PairID {
 	return PairID{hi: id.Hi &^ (rankBits | halfBit), lo: id.Lo ^ id.scrambledRank()}
 }
 
+// Hash spreads pairs evenly, whatever their targets.
+func (id PairID) Hash() uint64 { return id.lo }
+
 // scrambledRank keeps the low words of a pair's halves apart, since some hash tables use no more than that.
 func (id SeriesID) scrambledRank() uint64 { return (id.Rank() >> 16) * 0x9e3779b97f4a7c15 }
 

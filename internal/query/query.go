@@ -103,6 +103,8 @@ type Coverage struct {
 	Lagging []LaggingSeries
 	// Downsampled says that some series were read at the resolution of an hour, so that the values of a long range may be estimates.
 	Downsampled bool
+	// Estimated says that this was for windows that do not lie on whole hours, whose values are estimates.
+	Estimated bool
 }
 
 // A LaggingSeries is a series and its watermark.

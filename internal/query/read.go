@@ -63,6 +63,10 @@ type read struct {
 	coverage    Coverage
 	fetched     bool
 	split       bool // whether points were fetched for steps that span a resharding
+	// slice is set while the points of such steps are being fetched.
+	slice *scan.Slice
+	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
+	moved int64
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// laggingByTask has the nodes keep the lagging series of each task apart.
@@ -192,25 +196,14 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	}
 	// The result is a copy, which matters: calls that lost a race on an earlier attempt may still be reading the tasks.
 	all, places := scan.Distinct(tasks)
-	distinct := len(all)
-	var split []int
-	for i := range distinct {
-		if points, ok := all[i].SplitAtResharding(r.tenant.Layout); ok {
-			all = append(all, points)
-			split = append(split, i)
-		}
-	}
+	split := r.splitAtResharding(all)
+	pointsBefore := r.stats.Points
 	results, err := r.scan(ctx, all)
+	if err == nil && len(split) > 0 {
+		err = r.evaluateSplit(ctx, split, r.stats.Points-pointsBefore, results)
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	for n, i := range split {
-		joined, err := r.server.EvaluateSplit(ctx, r.request(nil), r.lease, &all[i], results[distinct+n])
-		if err != nil {
-			return nil, nil, err
-		}
-		results[i] = append(results[i], joined)
-		r.split = true
 	}
 	lagging = results[len(all):]
 	if r.laggingByTask {
@@ -255,9 +248,13 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	for _, reply := range replies {
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
+		r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && request.Estimates())
 		r.changes = r.changes.Union(reply.Changes)
-		r.stats.Series += reply.Work.Series
-		r.stats.Points += reply.Work.Points
+		if r.slice == nil {
+			r.stats.Series += reply.Work.Series
+			r.stats.Points += reply.Work.Points
+			r.moved += reply.Work.Moved
+		}
 		resharded = resharded || reply.Resharded
 		cost += reply.Work.Busy
 		for i, result := range reply.Results {
@@ -266,7 +263,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	}
 	r.costs.record(shapeOf(r.id, tasks), cost)
 	switch {
-	case r.maxSeries > 0 && r.stats.Series > r.maxSeries:
+	case scan.ExceedsSeries(r.tenant.Layout, r.stats.Series, r.moved, r.maxSeries):
 		return nil, scan.TooManySeries(r.maxSeries)
 	case r.maxPoints > 0 && r.stats.Points > r.maxPoints:
 		return nil, scan.TooManyPoints(r.maxPoints)
@@ -389,7 +386,7 @@ func (r *read) markMissing(p model.Partition) {
 }
 
 func (r *read) request(tasks []scan.Task) scan.Request {
-	return scan.Request{
+	q := scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
 		WasQuick:      r.options.wasQuick,
@@ -397,6 +394,12 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
 	}
+	if r.slice != nil {
+		// These series and points have already been held to the limits, and judged by the outlook.
+		q.Slice, q.MaxSeries, q.MaxPoints = *r.slice, 0, 0
+		q.Outlook, q.LaggingByTask, q.Irreplaceable = nil, false, false
+	}
+	return q
 }
 
 // job describes the calls for package fanout. A partition without a majority has no read index, so it is read as

@@ -230,6 +230,9 @@ func (set *Set) latest(i int) *incarnation { return &set.f.incarnations[set.f.se
 // ID is the identity of series i.
 func (set *Set) ID(i int) model.SeriesID { return set.latest(i).id }
 
+// Partition is the one in which series i was found.
+func (set *Set) Partition(i int) model.Partition { return set.f.shards[set.latest(i).part].partition }
+
 // A LastWrite tells how a series was last written.
 type LastWrite struct {
 	Origin

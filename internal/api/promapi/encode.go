@@ -14,6 +14,9 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
+const estimated = "estimate: a range this long is read from a few points of each hour, so short events may be missing; " +
+	"for exact values, ask with resolution=raw, or for under seven days"
+
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
 type encoder struct {
 	buf, packed []byte
@@ -37,6 +40,9 @@ func write(out *stream, r *response) {
 			e.raw(`,"resolution":"1h"`)
 		}
 		e.raw("}")
+		if c.Estimated {
+			r.infos = append([]string{estimated}, r.infos...)
+		}
 		if !c.Complete {
 			r.warnings = append([]string{incomplete(c)}, r.warnings...)
 		}

@@ -97,6 +97,10 @@ type ScanRequest struct {
 	LaggingByTask bool `protobuf:"varint,20,opt,name=lagging_by_task,json=laggingByTask,proto3" json:"lagging_by_task,omitempty"`
 	// Says that no other series could take the place of a recorded one. It may be set from cluster version 2 on.
 	Irreplaceable bool `protobuf:"varint,25,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
+	// Unless slice_to is 0, tasks that list series or their points take only those whose place is at least slice_from and
+	// below slice_to. They may be set from cluster version 3 on.
+	SliceFrom     uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
+	SliceTo       uint32 `protobuf:"varint,31,opt,name=slice_to,json=sliceTo,proto3" json:"slice_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +247,20 @@ func (x *ScanRequest) GetIrreplaceable() bool {
 	return false
 }
 
+func (x *ScanRequest) GetSliceFrom() uint32 {
+	if x != nil {
+		return x.SliceFrom
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSliceTo() uint32 {
+	if x != nil {
+		return x.SliceTo
+	}
+	return 0
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -270,7 +288,9 @@ type ScanReply struct {
 	ChangesFrom  int64 `protobuf:"zigzag64,13,opt,name=changes_from,json=changesFrom,proto3" json:"changes_from,omitempty"`
 	ChangesUntil int64 `protobuf:"varint,14,opt,name=changes_until,json=changesUntil,proto3" json:"changes_until,omitempty"`
 	// Whether some series were read at the resolution of an hour.
-	Downsampled   bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
+	Downsampled bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
+	// How many of the series were found in another partition than the one that has them at the end of their task's range.
+	Moved         int64 `protobuf:"varint,30,opt,name=moved,proto3" json:"moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,13 +430,20 @@ func (x *ScanReply) GetDownsampled() bool {
 	return false
 }
 
+func (x *ScanReply) GetMoved() int64 {
+	if x != nil {
+		return x.Moved
+	}
+	return 0
+}
+
 var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xfc\x03\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xb6\x04\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -441,7 +468,10 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x03raw\x18\x0f \x01(\bR\x03raw\x12\x1b\n" +
 	"\twas_quick\x18\x0e \x01(\bR\bwasQuick\x12&\n" +
 	"\x0flagging_by_task\x18\x14 \x01(\bR\rlaggingByTask\x12$\n" +
-	"\rirreplaceable\x18\x19 \x01(\bR\rirreplaceable\"\xb5\x03\n" +
+	"\rirreplaceable\x18\x19 \x01(\bR\rirreplaceable\x12\x1d\n" +
+	"\n" +
+	"slice_from\x18\x1e \x01(\rR\tsliceFrom\x12\x19\n" +
+	"\bslice_to\x18\x1f \x01(\rR\asliceTo\"\xcb\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
@@ -458,7 +488,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x04busy\x18\f \x01(\x03R\x04busy\x12!\n" +
 	"\fchanges_from\x18\r \x01(\x12R\vchangesFrom\x12#\n" +
 	"\rchanges_until\x18\x0e \x01(\x03R\fchangesUntil\x12 \n" +
-	"\vdownsampled\x18\x0f \x01(\bR\vdownsampledB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\vdownsampled\x18\x0f \x01(\bR\vdownsampled\x12\x14\n" +
+	"\x05moved\x18\x1e \x01(\x03R\x05movedB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once

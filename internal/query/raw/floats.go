@@ -3,12 +3,13 @@ package raw
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/kernel"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
@@ -48,9 +49,8 @@ func Divide(ctx context.Context, batches [][]byte, count int) ([]Share, error) {
 	return shares, nil
 }
 
-// Each shows every series to visit, which may change the points but not keep them. It returns kernel.ErrNeedsEngine
-// if it meets a native histogram.
-func (s Share) Each(ctx context.Context, visit func(l model.Labels, t []int64, v []float64) error) error {
+// Each shows every series to visit, which may change the points but not keep them.
+func (s Share) Each(ctx context.Context, visit func(l model.Labels, samples *shard.Samples) error) error {
 	// last has each series' last part, and previous the one before each part. Both count from 1.
 	last := make(map[xxh3.Uint128]int32, len(s))
 	previous := make([]int32, len(s))
@@ -62,31 +62,35 @@ func (s Share) Each(ctx context.Context, visit func(l model.Labels, t []int64, v
 		}
 	}
 	var points chunk.Points
+	var samples shard.Samples
 	for _, n := range last {
 		labels := s[n-1].labels
 		points.Reset()
+		samples.Histograms = samples.Histograms[:0]
 		for ; n != 0; n = previous[n-1] {
-			if err := s[n-1].appendFloats(&points); err != nil {
+			if err := s[n-1].appendTo(&points, &samples.Histograms); err != nil {
 				return err
 			}
 		}
 		points.Normalize()
-		if err := cmp.Or(visit(labels, points.T, points.V), ctx.Err()); err != nil {
+		samples.T, samples.V = points.T, points.V
+		slices.SortFunc(samples.Histograms, func(a, b model.Histogram) int { return cmp.Compare(a.T, b.T) })
+		if err := cmp.Or(visit(labels, &samples), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p part) appendFloats(to *chunk.Points) error {
+func (p part) appendTo(floats *chunk.Points, histograms *[]model.Histogram) error {
 	r := codec.NewReader(p.points)
 	var t int64
 	for range r.Count(9) {
 		t += int64(r.Uvarint())
-		to.AddFloat(t, r.Float())
+		floats.AddFloat(t, r.Float())
 	}
-	if r.Count(2) > 0 {
-		return kernel.ErrNeedsEngine
+	for range r.Count(2) {
+		*histograms = append(*histograms, model.Histogram{T: r.Varint(), Data: r.Bytes()})
 	}
 	return r.Finish()
 }

@@ -39,7 +39,7 @@ type execution struct {
 	stop       context.CancelCauseFunc
 
 	regexSize       int // of the matchers compiled so far, until it is over regex.Small
-	series          int64
+	series, moved   int64
 	points, results atomic.Int64
 	downsampled     atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
@@ -58,7 +58,7 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
-	return Work{Series: x.series, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
+	return Work{Series: x.series, Moved: x.moved, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -199,11 +199,11 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 // selectSeries returns a task's series, once they have been counted against the limits.
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
-	selection.MaxSeries = int(x.MaxSeries)
+	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
 	const bytesPerSelected = 64
 	var paid int
 	selection.Room = func(matched int) error {
-		paid = min(matched, cmp.Or(int(x.MaxSeries), matched))
+		paid = min(matched, cmp.Or(selection.MaxSeries, matched))
 		return x.lease.Grow(bytesPerSelected * int64(paid))
 	}
 	set, err := x.cfg.Store.Select(ctx, selection)
@@ -214,8 +214,9 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 		return nil, err
 	}
 	x.series += int64(set.Len())
+	x.moved += countMoved(x.layout, set, t.MaxT)
 	err = x.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
-	if x.MaxSeries > 0 && x.series > x.MaxSeries {
+	if ExceedsSeries(x.layout, x.series, x.moved, x.MaxSeries) {
 		err = TooManySeries(x.MaxSeries)
 	}
 	if err != nil {

@@ -65,9 +65,9 @@ type check struct {
 
 // checkAll looks at every series. They do not count against the request's limit a second time.
 func (x *execution) checkAll(ctx context.Context, c *check) error {
-	counted := x.series
-	defer func() { x.series = counted }()
-	x.series = 0
+	counted, moved := x.series, x.moved
+	defer func() { x.series, x.moved = counted, moved }()
+	x.series, x.moved = 0, 0
 	found, err := x.collect(ctx, &c.task, x.appendIfLagging)
 	c.lagging = append(c.lagging, found...)
 	c.series = x.series

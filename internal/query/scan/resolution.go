@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 )
@@ -29,6 +31,14 @@ func (q *Request) need(t *Task) (downsample.Need, *downsample.Estimator) {
 	}
 	windows := downsample.Windows{End: grid.Start - window.Offset, Range: window.Range, Step: grid.Step, Count: grid.Count}
 	return need, &downsample.Estimator{Windows: windows, Counter: need == downsample.Resets}
+}
+
+// Estimates reports whether some task's result is an estimate, if it is made from downsampled points.
+func (q *Request) Estimates() bool {
+	return slices.ContainsFunc(q.Tasks, func(t Task) bool {
+		_, estimator := q.need(&t)
+		return estimator != nil
+	})
 }
 
 func exactNeed(grid kernel.Grid, window kernel.Window) downsample.Need {

@@ -229,3 +229,38 @@ func TestAnEstimatedGaugeShowsABlipOnlyAsAnExtreme(t *testing.T) {
 		require.Len(t, slices.DeleteFunc(got, func(bits uint64) bool { return math.Float64frombits(bits) == 1 }), zeros)
 	}
 }
+
+// A subquery takes the latest value at each step, and increase takes any fall among those for a reset.
+func TestTheEstimatedValuesOfACounterFallOnlyWhereItWasReset(t *testing.T) {
+	rng := rand.New(rand.NewPCG(5, 6))
+	for range 8 {
+		store, sh, write := openShard(t, new(1000*time.Hour))
+		var points []model.Point
+		resets, base := 0, int64(0)
+		for at := firstHour + 1000; at < firstHour+200*hour; at += 15_000 {
+			if rng.IntN(500) == 0 {
+				at += 3 * minute
+			}
+			if (at-firstHour)/(70*hour) > int64(resets) && rng.IntN(100) == 0 {
+				resets, base = resets+1, at
+			}
+			points = append(points, model.Point{T: at, V: float64(at - base)})
+		}
+		write(0, points)
+		seal(t, sh)
+		for step := 20 * minute; step < 30*minute; step += minute {
+			grid := kernel.Grid{Start: firstHour + hour + rng.Int64N(hour), Step: step, Count: int(190 * hour / step)}
+			window := kernel.Window{Range: 5 * minute}
+			need, estimator := new(Request).need(&Task{Kind: Pipeline, Pipeline: &pipeline.Pipeline{Grid: grid, Window: window}})
+			got, skipped := evaluateAll(t, store, grid, window, need, estimator)
+			require.True(t, skipped)
+			falls := 0
+			for i := 1; i < len(got); i++ {
+				if math.Float64frombits(got[i]) < math.Float64frombits(got[i-1]) {
+					falls++
+				}
+			}
+			require.Equal(t, resets, falls, "%+v", grid)
+		}
+	}
+}

@@ -140,6 +140,7 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 // describe adds to a reply what must be known of the replicas before they are read.
 func (s *Server) describe(ctx context.Context, q *Request, replicas []Replica, reply *Reply) {
 	if t := s.cfg.Tenant(ctx, q.Tenant); t != nil {
+		q.layout = t.Layout
 		reply.Watermark = math.MaxInt64
 		for _, r := range replicas {
 			reply.Watermark = min(reply.Watermark, r.Mark(t))

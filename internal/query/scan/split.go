@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"sync/atomic"
 
 	"github.com/harborlight/tidemark/internal/budget"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -40,6 +42,44 @@ func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
 		}
 	}
 	return points, ok
+}
+
+// Places is the number of places over which series are hashed, to be read in slices.
+const Places = 1 << 12
+
+// A Slice is the series whose place is at least From and below To. The zero Slice is all series. A series has the same
+// place in every partition, and so have the halves of a pair.
+type Slice struct{ From, To uint32 }
+
+func (s Slice) has(id model.SeriesID) bool {
+	if s.To == 0 {
+		return true
+	}
+	place := uint32(id.Pair().Hash() % Places)
+	return s.From <= place && place < s.To
+}
+
+// ExceedsSeries reports whether more series than limit were certainly selected, if so many were counted, of which so
+// many had moved. Resharding leaves a series in several partitions, each of which counts it. But only one of them has
+// it at the end of the range, and there is at most one for each span.
+func ExceedsSeries(l tenant.Layout, counted, moved, limit int64) bool {
+	return limit > 0 && (counted-moved > limit || counted > mostCounted(l, limit))
+}
+
+// mostCounted is the most that all partitions together count of so many series.
+func mostCounted(l tenant.Layout, series int64) int64 {
+	spans := int64(max(1, len(l.Spans)))
+	return min(series, math.MaxInt64/spans) * spans
+}
+
+// countMoved counts the series of a set that were found in another partition than the one that has them at a time.
+func countMoved(l tenant.Layout, set *shard.Set, at int64) (moved int64) {
+	for i := 0; len(l.Spans) > 1 && i < set.Len(); i++ {
+		if l.Route(set.ID(i), at) != set.Partition(i) {
+			moved++
+		}
+	}
+	return moved
 }
 
 // clear clears the split steps of a row.
@@ -86,13 +126,20 @@ func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte)
 	}
 	var series atomic.Int64
 	err = Parallel(ctx, len(shares), turns, func(ctx context.Context, i int) error {
-		return shares[i].Each(ctx, func(l model.Labels, t []int64, v []float64) error {
+		visitor := &pipelineVisitor{Worker: workers[i], histograms: t.Pipeline.Histograms, x: x}
+		return shares[i].Each(ctx, func(l model.Labels, samples *shard.Samples) (err error) {
 			series.Add(1)
-			add := workers[i].AddPoints
-			if string(l.Get(model.TemporalityLabel)) == model.Delta {
-				add = workers[i].AddDeltas
+			labels := func() model.Labels { return l }
+			switch delta := string(l.Get(model.TemporalityLabel)) == model.Delta; {
+			case delta && len(samples.Histograms) > 0:
+				err = kernel.ErrNeedsEngine
+			case delta:
+				_, err = visitor.AddDeltas(ctx, samples.T, samples.V, labels)
+			case len(samples.Histograms) > 0:
+				_, err = visitor.visitHistograms(ctx, samples, l)
+			default:
+				_, err = visitor.AddPoints(ctx, samples.T, samples.V, labels)
 			}
-			_, err := add(ctx, t, v, func() model.Labels { return l })
 			return err
 		})
 	})

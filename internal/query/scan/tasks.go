@@ -49,6 +49,9 @@ type collector struct {
 }
 
 func (v *collector) visit(ctx context.Context, c *cursor) (effort int, err error) {
+	if !v.x.Slice.has(c.set.ID(c.index)) {
+		return 0, nil
+	}
 	piece, err := v.append(ctx, v.Next(), c)
 	if err != nil {
 		return 0, err
@@ -82,7 +85,7 @@ var errHistograms = errors.New("met a native histogram")
 func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 	const leadIn = 5 * 60 * 1000
 	floatsOnly := true
-	selected := x.series
+	selected, moved := x.series, x.moved
 	appendPoints := func(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
 		samples, err := c.points(ctx)
 		if err != nil || len(samples.T)+len(samples.Histograms) == 0 {
@@ -98,7 +101,7 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 		return result, err
 	}
 	floatsOnly = false
-	x.series = selected
+	x.series, x.moved = selected, moved
 	t.MinT = min(t.MinT, t.MinT-leadIn)
 	return x.collect(ctx, &t, appendPoints)
 }
