@@ -99,7 +99,12 @@ func (l *loop) awaitRequest() bool {
 		return false
 	}
 	_ = l.conn.SetReadDeadline(time.Now().Add(l.server.IdleTimeout))
-	_, err := l.buffers.Peek(1)
+	// Some clients send an empty line after a body, which RFC 9112 says to ignore.
+	first, err := l.buffers.Peek(1)
+	for err == nil && (first[0] == '\r' || first[0] == '\n') {
+		_, _ = l.buffers.Discard(1)
+		first, err = l.buffers.Peek(1)
+	}
 	return err == nil && l.state.CompareAndSwap(idle, serving)
 }
 

@@ -274,3 +274,18 @@ func FuzzHead(f *testing.F) {
 		assert.Equal(t, want, &got)
 	})
 }
+
+// Some clients send an empty line after a POST's body. RFC 9112 says to ignore it, and net/http does.
+func TestAnEmptyLineAfterABodyIsIgnored(t *testing.T) {
+	for name, first := range map[string]string{
+		"after a write that net/http served": "POST /rules HTTP/1.1\r\nHost: tidemark\r\nContent-Length: 2\r\n\r\nhi",
+		"after a write that the loop served": smallWrite,
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, address := start(t, echo)
+			c := dial(t, address)
+			require.Contains(t, c.send(first+"\r\n").answer(), "200")
+			require.Equal(t, "200 loop 1 hi", c.send(smallWrite).answer())
+		})
+	}
+}

@@ -1,6 +1,9 @@
 package decode
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -33,15 +36,83 @@ func LineProtocol(precision string) (Decoder, error) {
 	}
 	return func(body []byte, b *Builder) error {
 		l := line{unit: nanoseconds}
-		for in := lineprotocol.NewDecoderWithBytes(body); b.err == nil && in.Next(); {
-			if err := l.read(in, b); err != nil {
-				b.Reject("%.300v", err)
-				continue
-			}
-			l.spell(b)
-		}
+		l.readAll(body, b)
 		return nil
 	}, nil
+}
+
+// readAll reads a body. A string may have several lines, so one whose quote is not closed would swallow the lines
+// after it. Such a string is therefore tried by itself, and if that fails, it has cost only its first line.
+func (l *line) readAll(body []byte, b *Builder) {
+	// Lines that a failed try has passed over are not tried again, apart from its last, or the work would be quadratic.
+	tryFrom := 0
+	for at := 0; at < len(body) && b.err == nil; {
+		rest := body[at:]
+		size := len(rest)
+		if quote := bytes.IndexByte(rest, '"'); quote >= 0 {
+			size = bytes.LastIndexByte(rest[:quote], '\n') + 1
+		}
+		if size == 0 {
+			size = firstLineSize(rest)
+			whole := size
+			if at >= tryFrom {
+				whole = entrySize(rest)
+			}
+			if whole > size && l.readOne(rest[:whole], b) {
+				at += whole
+				continue
+			}
+			tryFrom = max(tryFrom, at+bytes.LastIndexByte(rest[:whole-1], '\n')+1)
+		}
+		l.readEach(body[:at], rest[:size], b)
+		at += size
+	}
+}
+
+// readEach reads some lines, which follow others in their request.
+func (l *line) readEach(before, text []byte, b *Builder) {
+	for in := lineprotocol.NewDecoderWithBytes(text); b.err == nil && in.Next(); {
+		err := l.read(in, b)
+		if err == nil {
+			l.spell(b)
+			continue
+		}
+		// Only the first error of a request is shown.
+		if located, ok := errors.AsType[*lineprotocol.DecodeError](err); ok && b.bad == 0 {
+			located.Line += int64(bytes.Count(before, []byte("\n")))
+		}
+		b.Reject("%.300v", err)
+	}
+}
+
+// readOne reads a text if it is one valid entry, and reports whether it was.
+func (l *line) readOne(text []byte, b *Builder) bool {
+	in := lineprotocol.NewDecoderWithBytes(text)
+	if !in.Next() || l.read(in, b) != nil || in.Next() {
+		return false
+	}
+	l.spell(b)
+	return true
+}
+
+func firstLineSize(text []byte) int { return cmp.Or(bytes.IndexByte(text, '\n')+1, len(text)) }
+
+// entrySize finds the first end of a line that is not in a string.
+func entrySize(text []byte) int {
+	var inFields, inString bool
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\\':
+			i++
+		case c == ' ':
+			inFields = true
+		case c == '"' && inFields && (inString || text[i-1] == '='):
+			inString = !inString
+		case c == '\n' && !inString:
+			return i + 1
+		}
+	}
+	return len(text)
 }
 
 // A line is held whole before any of it is stored, since its timestamp comes last.

@@ -1,0 +1,100 @@
+package decode
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// addUpDeltas makes one point of the deltas that have the same labels and millisecond, as those of streams do that
+// differ only in what is not stored. A shard would keep just the first. A retry gives the same sums, so it is harmless.
+//
+// Each of b's series must have one point or one histogram, as those of OTLP do.
+func (b *Builder) addUpDeltas() error {
+	type key struct {
+		labels xxh3.Uint128
+		t      int64
+	}
+	const bytesPerKey = 80
+	if !b.fits(bytesPerKey * len(b.Series)) {
+		return b.err
+	}
+	first := map[key]int{}
+	kept := b.Series[:0]
+	for _, s := range b.Series {
+		if string(s.Labels.Get(model.TemporalityLabel)) != model.Delta {
+			kept = append(kept, s)
+			continue
+		}
+		k := key{labels: xxh3.Hash128(s.Labels)}
+		if len(s.Points) > 0 {
+			k.t = s.Points[0].T
+		} else {
+			k.t = s.Histograms[0].T
+		}
+		i, seen := first[k]
+		if !seen {
+			first[k] = len(kept)
+			kept = append(kept, s)
+		} else if err := b.addDelta(&kept[i], s); err != nil {
+			b.Reject("series %.300s: %v", s.Labels.String(), err)
+		}
+		if b.err != nil {
+			return b.err
+		}
+	}
+	b.Series = kept
+	return nil
+}
+
+// addDelta adds s to sum. A stream that has ended does not end a series to which another still adds.
+func (b *Builder) addDelta(sum *model.Series, s model.Series) (err error) {
+	switch {
+	case isStale(s):
+	case isStale(*sum):
+		*sum, s = s, *sum
+	case len(s.Points) != len(sum.Points):
+		err = errors.New("it has both a number and a histogram at one time; give the two metrics different names")
+	case len(s.Points) > 0:
+		sum.Points[0].V += s.Points[0].V
+	default:
+		err = b.addHistogram(&sum.Histograms[0], s.Histograms[0])
+	}
+	b.Points -= len(s.Points)
+	b.Histograms -= len(s.Histograms)
+	return err
+}
+
+func isStale(s model.Series) bool {
+	if len(s.Points) > 0 {
+		return value.IsStaleNaN(s.Points[0].V)
+	}
+	return model.IsStaleHistogram(s.Histograms[0].Data)
+}
+
+func (b *Builder) addHistogram(sum *model.Histogram, more model.Histogram) error {
+	var total, other histogram.FloatHistogram
+	if err := cmp.Or(model.DecodeHistogram(sum.Data, &total), model.DecodeHistogram(more.Data, &other)); err != nil {
+		return err
+	}
+	if _, _, _, err := total.Add(&other); err != nil {
+		return err
+	}
+	total.Compact(2)
+	if err := checkSize(len(total.PositiveBuckets) + len(total.NegativeBuckets)); err != nil {
+		return fmt.Errorf("the sum of its histograms of one time cannot be stored: %w", err)
+	}
+	// Each sum takes new room, which bounds the work that a request of many large ones can cause.
+	if start := len(b.data); b.fits(len(sum.Data) + len(more.Data)) {
+		b.data = model.AppendHistogram(b.data, &total)
+		sum.Data = slices.Clip(b.data[start:])
+	}
+	return nil
+}
