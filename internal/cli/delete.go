@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/harborlight/tidemark/internal/api/adminapi"
+	"github.com/harborlight/tidemark/internal/client"
 )
 
 const (
@@ -41,6 +43,9 @@ func deleteCommand(c *invocation) *cobra.Command {
 		if !yes {
 			return c.previewDeletion(form)
 		}
+		if err := c.missingTenant("/api/v1/status/tenant"); err != nil {
+			return err
+		}
 		if _, err := c.send(http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+form.Encode(), nil); err != nil {
 			return err
 		}
@@ -51,6 +56,16 @@ func deleteCommand(c *invocation) *cobra.Command {
 	cmd.Flags().StringVar(&end, "end", "", "the last time to delete (default the latest)")
 	cmd.Flags().BoolVar(&yes, "yes", false, yesHelp)
 	return cmd
+}
+
+// missingTenant returns the cluster's answer if that is that a tenant does not exist. Deleting from one succeeds, which
+// would hide a typing mistake. Other failures do not count, since a token that may delete need not be allowed to read.
+func (c *invocation) missingTenant(path string) error {
+	_, err := c.send(http.MethodGet, path, nil)
+	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Status == http.StatusNotFound {
+		return err
+	}
+	return nil
 }
 
 func (c *invocation) previewDeletion(form url.Values) error {
@@ -83,8 +98,10 @@ func deleteTenantCommand(c *invocation) *cobra.Command {
 		if !yes {
 			return c.previewTenantDeletion(path)
 		}
-		if _, err := c.send(http.MethodDelete, path, nil); err != nil {
-			return err
+		// The request is sent in any case, since it may finish an earlier deletion.
+		missing := c.missingTenant(path)
+		if _, err := c.send(http.MethodDelete, path, nil); err != nil || missing != nil {
+			return cmp.Or(err, missing)
 		}
 		return c.show(struct{}{}, func(t table) { t.printf("%s is deleted.", args[0]) })
 	})

@@ -24,16 +24,14 @@ func (s ruleSet) add(namespace string, g rules.Definition) error {
 	if _, twice := s[namespace][g.Name]; twice {
 		return fmt.Errorf("namespace %s has two groups named %q", namespace, g.Name)
 	}
-	var text strings.Builder
-	encoder := yaml.NewEncoder(&text)
-	encoder.SetIndent(2)
-	if err := encoder.Encode(g); err != nil {
+	text, err := rules.EncodeYAML(g)
+	if err != nil {
 		return err
 	}
 	if s[namespace] == nil {
 		s[namespace] = map[string]string{}
 	}
-	s[namespace][g.Name] = text.String()
+	s[namespace][g.Name] = string(text)
 	return nil
 }
 

@@ -36,17 +36,19 @@ func silenceCommand(c *invocation) *cobra.Command {
 	return cmd
 }
 
-// addSilence takes an argument without an operator for the name of an alert.
+// addSilence takes an argument without an operator for the name of an alert. Any other is a list of matchers.
 func (c *invocation) addSilence(s pagerapi.Silence, length time.Duration, args []string) error {
 	for _, arg := range args {
 		if !strings.ContainsAny(arg, "=~") {
 			arg = "alertname=" + arg
 		}
-		m, err := match.Parse(arg)
+		matchers, err := match.ParseList(arg)
 		if err != nil {
 			return misuse("%s: %v", arg, err)
 		}
-		s.Matchers = append(s.Matchers, pagerapi.Matcher{Name: m.Name, Value: m.Value, IsRegex: m.Regex, IsEqual: new(!m.Negated)})
+		for _, m := range matchers {
+			s.Matchers = append(s.Matchers, pagerapi.Matcher{Name: m.Name, Value: m.Value, IsRegex: m.Regex, IsEqual: new(!m.Negated)})
+		}
 	}
 	s.EndsAt.Time = time.Now().Add(length)
 	made, err := call[map[string]string](c, http.MethodPost, pagerAPI+"/silences", s)

@@ -129,7 +129,7 @@ func listEntry(g *catalog.RuleGroup, first bool) ([]byte, error) {
 	}
 	// Groups are encoded under a heading that is then cut off, so that they are indented to fit under any other.
 	const placeholder = "x:\n"
-	text, err := yaml.Marshal(map[string][]rules.Definition{"x": {written}})
+	text, err := rules.EncodeYAML(map[string][]rules.Definition{"x": {written}})
 	if err != nil {
 		return nil, err
 	}

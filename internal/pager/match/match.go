@@ -92,16 +92,40 @@ func Parse(text string) (*pagerstate.Matcher, error) {
 	// Alertmanager's parser would compile a pattern of any size, so it is given an equality, and only one.
 	value := strings.TrimSpace(text[len(parts[0]):])
 	if !quoted.MatchString(value) {
-		value = `"` + strings.ReplaceAll(value, `"`, `\"`) + `"`
+		value = `"` + value + `"`
 	}
 	if !quoted.MatchString(value) {
-		return nil, errors.New("a matcher's value has a stray backslash; put it in double quotes")
+		return nil, errors.New("a matcher's value has a stray quote or backslash; put it in double quotes, and give each matcher by itself")
 	}
 	m, err := compat.Matcher(parts[1]+"="+value, "api")
 	if err != nil {
 		return nil, err
 	}
 	return &pagerstate.Matcher{Name: m.Name, Value: m.Value, Regex: strings.HasSuffix(parts[2], "~"), Negated: parts[2][0] == '!'}, nil
+}
+
+// listed finds the first matcher of a list. A value without quotes must not look like further matchers.
+var listed = regexp.MustCompile(`^\s*((?:"(?:[^"\\]|\\.)*"|[^\s=!~",{}]+)\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|[^",=~]*))\s*(?:,\s*|$)`)
+
+// ParseList reads one or more matchers with commas between them, such as {env!="prod", job=~"api.*"}. The braces may be left out.
+func ParseList(text string) (matchers []*pagerstate.Matcher, _ error) {
+	text = strings.TrimSpace(text)
+	if strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") {
+		text = text[1 : len(text)-1]
+	}
+	for len(matchers) == 0 || text != "" {
+		first := listed.FindStringSubmatch(text)
+		if first == nil {
+			return nil, errors.New(`matchers must be like name="value", with =, !=, =~ or !~, and have commas between them`)
+		}
+		m, err := Parse(first[1])
+		if err != nil {
+			return nil, err
+		}
+		matchers = append(matchers, m)
+		text = text[len(first[0]):]
+	}
+	return matchers, nil
 }
 
 var quoted = regexp.MustCompile(`^"(?:[^"\\]|\\.)*"$`)
