@@ -180,4 +180,20 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Queries, the UI and the commands
 
+- [P4](bug-p4-resharding-locks-series-out.md): resharding a full tenant locked its healthy series out.
+- [Q3](bug-q3-rules-fail-after-resharding.md): after a resharding, rules that had worked failed for as long as their windows.
+- [Y9](bug-y9-deltas-of-one-series.md): deltas of two streams that became one series were acknowledged, and only one counted.
+- [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
+- [U4](bug-u4-silence-mutes-everything.md): `silence add` read a list of matchers as one, and could mute every alert.
+- [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.
+- [U5](bug-u5-rule-editor-changes-more.md): the rule editor changed what was not edited.
+- [U7](bug-u7-receivers-page-hides-errors.md): the Receivers page hid its errors, and kept showing the old health.
+- [U9](bug-u9-number-shows-an-old-value.md): a number panel showed an old value, in green, when the present one was infinite.
+- [U11](bug-u11-deleting-from-no-tenant.md): deleting from a tenant that never existed reported success.
+- [U12](bug-u12-draft-discarded-unasked.md): Back, or the tenant picker, discarded a dashboard's draft without asking.
+- [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
+- [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
+- [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
+- [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
+
 ### Checking the fixes

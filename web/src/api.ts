@@ -75,9 +75,9 @@ function setClock(response: Response) {
 }
 
 /** Like fetch, with the tenant and the token. */
-export async function send(input: RequestInfo, init?: RequestInit) {
+export async function send(input: RequestInfo, init?: RequestInit, tenant = tenantID()) {
   const headers = new Headers(init?.headers);
-  if (tenantID()) headers.set("X-Scope-OrgID", tenantID());
+  if (tenant) headers.set("X-Scope-OrgID", tenant);
   if (token.get()) headers.set("Authorization", `Bearer ${token.get()}`);
   const response = await fetch(input, { ...init, headers, cache: "no-store" }).catch(() => {
     throw new Failure(0, "This node does not answer. Any other node of the cluster serves the same pages.");
@@ -86,9 +86,12 @@ export async function send(input: RequestInfo, init?: RequestInit) {
   return response;
 }
 
-/** Like send, but an answer that is not a success is thrown as a Failure. */
-export async function request(path: string, init: RequestInit = {}) {
-  const response = await send(path, { signal: AbortSignal.timeout(30_000), ...init });
+/**
+ * Like send, but an answer that is not a success is thrown as a Failure. A request that follows a wait must name
+ * its tenant, since another may have been picked meanwhile. See useAction.
+ */
+export async function request(path: string, init: RequestInit = {}, tenant = tenantID()) {
+  const response = await send(path, { signal: AbortSignal.timeout(30_000), ...init }, tenant);
   if (response.ok) return response;
   // Alertmanager's API gives a bare string, and all the others an object.
   const said = await response.json().catch(() => ({}));

@@ -1,4 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
+import { tenantID } from "./address";
 import { call, now, type Failure } from "./api";
 
 /** The last good value stays beside a later failure, so that a page can show it as stale. */
@@ -57,14 +58,24 @@ const timeoutFor = (every: number) => (every > 0 && every < 5 ? 10 : 300) * 1000
 
 export const useGet = <T>(path: string, every: number) => useLive(path, every, (signal) => call<T>(path, signal));
 
-/** Runs the changes that a user asks for, and keeps why the last one failed. */
+/**
+ * Runs the changes that a user asks for, and keeps why the last one failed. A change is given the tenant that was
+ * shown when it began. What follows it on the page is left out if another tenant has been picked since.
+ */
 export function useAction() {
   const [state, setState] = useState<{ busy: boolean; failure?: Failure }>({ busy: false });
-  const run = (change: () => Promise<unknown>) => {
+  const run = <T>(change: (tenant: string) => Promise<T>, follow?: (outcome: T) => void) => {
+    const tenant = tenantID();
     setState({ busy: true });
-    change().then(
-      () => setState({ busy: false }),
-      (failure: Failure) => setState({ busy: false, failure }),
+    change(tenant).then(
+      (outcome) => {
+        setState({ busy: false });
+        if (tenantID() === tenant) follow?.(outcome);
+      },
+      (failure: Failure) => {
+        setState({ busy: false, failure });
+        if (tenantID() !== tenant) alert(`Your change to ${tenant || "the last tenant"} failed: ${failure.message}`);
+      },
     );
   };
   return { ...state, run };

@@ -40,7 +40,12 @@ const section = () =>
 
 function App() {
   const [, setAddress] = useState("");
-  useEffect(() => addEventListener("popstate", () => setAddress(location.href)), []);
+  const show = () => {
+    // A page with unsaved changes may put its own address back.
+    dispatchEvent(new Event("beforeshow"));
+    setAddress(location.href);
+  };
+  useEffect(() => addEventListener("popstate", show), []);
   document.title = [pages[section()], tenantID(), "Tidemark"].filter(Boolean).join(" · ");
   // Nothing of one tenant's is left on the page when another is picked.
   return <Frame key={tenantID()} />;

@@ -1,6 +1,6 @@
 // Reads and changes one rule in a group's YAML, and leaves the rest of the file as it was, comments included.
 
-import { YAMLSeq, isMap, parseDocument, type Document } from "yaml";
+import { YAMLSeq, isMap, isNode, parseDocument, visit, type Document, type YAMLMap } from "yaml";
 import { Failure, request, unlessMissing, type Labels } from "../api";
 
 export interface Rule {
@@ -21,10 +21,12 @@ export interface Place {
 const root = ({ namespace }: Place) => `/prometheus/config/v1/rules/${encodeURIComponent(namespace)}`;
 const path = (place: Place) => `${root(place)}/${encodeURIComponent(place.group)}`;
 
-async function fetchGroup(place: Place) {
-  const response = await request(path(place)).catch(unlessMissing);
-  // The failsafe schema keeps every value as the text that it is, as Prometheus does.
-  return response && parseDocument(await response.text(), { schema: "failsafe", merge: true });
+// The failsafe schema keeps every value as the text that it is, as Prometheus does.
+const parse = (text: string): Document => parseDocument(text, { schema: "failsafe", merge: true });
+
+async function fetchGroup(place: Place, tenant?: string) {
+  const response = await request(path(place), {}, tenant).catch(unlessMissing);
+  return response && parse(await response.text());
 }
 
 const rulesOf = (group?: Document): Rule[] => group?.toJS().rules ?? [];
@@ -42,28 +44,95 @@ const changedMeanwhile = () =>
  * Replaces a rule, adds one if there is no old one, or removes it if there is no new one. The group is fetched
  * afresh, so that others' changes to its other rules are kept. An interval is given only to a new group.
  */
-export async function saveRule(place: Place, old: Rule | undefined, rule: Rule | undefined, interval: string) {
-  const group: Document = (await fetchGroup(place)) ?? parseDocument("", { schema: "failsafe" });
+export async function saveRule(
+  tenant: string,
+  place: Place,
+  old: Rule | undefined,
+  rule: Rule | undefined,
+  interval: string,
+) {
+  const group = (await fetchGroup(place, tenant)) ?? parse("");
   if (!group.has("name")) {
     group.set("name", place.group);
     group.set("interval", interval);
   }
   if (!(group.get("rules") instanceof YAMLSeq)) group.set("rules", new YAMLSeq());
-  const rules = group.get("rules") as YAMLSeq;
-  const index = rulesOf(group).findIndex((r) => JSON.stringify(r) === JSON.stringify(old));
-  const node = rules.items[index];
-  if (old && !node) throw changedMeanwhile();
+  const before = rulesOf(group);
+  const index = old ? before.findIndex((r) => same(r, old)) : before.length;
+  if (index < 0) throw changedMeanwhile();
+  const wanted = { ...group.toJS(), rules: rule ? before.toSpliced(index, 1, rule) : before.toSpliced(index, 1) };
+  if (wanted.rules.length === 0) return request(path(place), { method: "DELETE" }, tenant);
 
-  if (!rule) {
-    rules.delete(index);
-  } else if (!old || !isMap(node)) {
-    rules.set(old ? index : rules.items.length, group.createNode(rule));
-  } else {
-    for (const name of Object.keys({ ...old, ...rule }) as (keyof Rule)[]) {
-      if (rule[name] === undefined) node.delete(name);
-      else if (JSON.stringify(rule[name]) !== JSON.stringify(old[name])) node.set(name, group.createNode(rule[name]));
-    }
+  // Through an alias, an edit may reach other rules or miss its own. The rules that have any are then written out.
+  const body = edited(group.clone(), index, rule, wanted) ?? edited(writtenOut(group), index, rule, wanted);
+  if (!body)
+    throw new Failure(
+      422,
+      "the group's YAML shares parts of this rule, so it cannot be changed alone here; edit the group's file",
+    );
+  return request(root(place), { method: "POST", body }, tenant);
+}
+
+/** Compares two values whatever the order of their keys. */
+function same(a: unknown, b: unknown) {
+  const sorted = (_: string, v: unknown) =>
+    isPlain(v) ? Object.fromEntries(Object.entries(v).sort(([x], [y]) => (x < y ? -1 : 1))) : v;
+  return JSON.stringify(a, sorted) === JSON.stringify(b, sorted);
+}
+
+type Plain = Record<string, unknown>;
+
+const isPlain = (v: unknown): v is Plain => typeof v === "object" && v !== null && !Array.isArray(v);
+
+/** Gives the group's text with one rule changed, unless that would not read as what is wanted. */
+function edited(group: Document, index: number, rule: Rule | undefined, wanted: unknown) {
+  const rules = group.get("rules") as YAMLSeq;
+  const node = rules.items[index];
+  if (!rule) rules.delete(index);
+  else if (isMap(node)) update(group, node, { ...rulesOf(group)[index] }, { ...rule });
+  else rules.set(index, nodeOf(group, rule));
+  try {
+    const text = group.toString({ lineWidth: 0 });
+    return same(parse(text).toJS(), wanted) ? text : undefined;
+  } catch {
+    return undefined; // An alias has lost its anchor.
   }
-  if (rules.items.length === 0) await request(path(place), { method: "DELETE" });
-  else await request(root(place), { method: "POST", body: group.toString({ lineWidth: 0 }) });
+}
+
+/** Touches only the values that differ. */
+function update(group: Document, map: YAMLMap, old: Plain, next: Plain) {
+  for (const name of Object.keys({ ...old, ...next })) {
+    const [inner, before, after] = [map.get(name, true), old[name], next[name]];
+    if (same(before, after)) continue;
+    if (after === undefined) map.delete(name);
+    else if (isMap(inner) && isPlain(before) && isPlain(after)) update(group, inner, before, after);
+    else map.set(name, nodeOf(group, after));
+  }
+}
+
+/** Texts that Prometheus would read as no value at all get quotes. */
+function nodeOf(group: Document, value: unknown) {
+  const node = group.createNode(value, { aliasDuplicateObjects: false });
+  visit(node, {
+    Scalar(_, scalar) {
+      if (/^(|~|null)$/i.test(`${scalar.value}`)) scalar.type = "QUOTE_DOUBLE";
+    },
+  });
+  return node;
+}
+
+/** Replaces each rule that has an alias by what it stands for. */
+function writtenOut(group: Document) {
+  const { items } = group.get("rules") as YAMLSeq;
+  rulesOf(group).forEach((rule, i) => {
+    const node = items[i];
+    if (!isNode(node)) return;
+    visit(node, {
+      Alias() {
+        items[i] = Object.assign(nodeOf(group, rule), { commentBefore: node.commentBefore });
+        return visit.BREAK;
+      },
+    });
+  });
+  return group;
 }

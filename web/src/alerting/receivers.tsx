@@ -24,23 +24,27 @@ const example = `alertmanager_config: |
 `;
 
 /** It is undefined if the tenant has none. */
-const fetchConfig = async () => (await request(path).catch(unlessMissing))?.text();
+const fetchConfig = async (tenant?: string) => (await request(path, {}, tenant).catch(unlessMissing))?.text();
 
 export function Receivers() {
   const [changes, setChanges] = useState(0);
   const config = useLive(`${changes}`, 0, async () => ({ text: await fetchConfig() }));
-  const { value: receivers = [] } = useLive(`${changes}`, 10, (signal) =>
-    call<Receiver[]>("/alertmanager/api/v2/receivers", signal),
-  );
+  const health = useLive(`${changes}`, 10, (signal) => call<Receiver[]>("/alertmanager/api/v2/receivers", signal));
   return (
     <>
       <Tabs />
-      {receivers.length > 0 && (
-        <Panel title="Receivers">
-          {receivers.map((receiver) => (
-            <Health key={receiver.name} {...receiver} />
-          ))}
-        </Panel>
+      {(health.failure || !!health.value?.length) && (
+        <Await live={health}>
+          {(receivers) =>
+            receivers.length > 0 && (
+              <Panel title="Receivers">
+                {receivers.map((receiver) => (
+                  <Health key={receiver.name} {...receiver} />
+                ))}
+              </Panel>
+            )
+          }
+        </Await>
       )}
       <Await live={config}>{({ text }) => <Form saved={text} done={() => setChanges(changes + 1)} />}</Await>
     </>
@@ -78,13 +82,13 @@ function Form({ saved, done }: { saved?: string; done: () => void }) {
   const [text, setText] = useState(saved ?? example);
   const { run, busy, failure } = useAction();
   const change = (init: RequestInit) =>
-    run(async () => {
+    run(async (tenant) => {
       if (
-        (await fetchConfig()) !== saved &&
+        (await fetchConfig(tenant)) !== saved &&
         !confirm("Someone else has changed this since you opened it. Replace theirs?")
       )
         return;
-      await request(path, init);
+      await request(path, init, tenant);
       done();
     });
   return (

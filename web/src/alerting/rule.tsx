@@ -39,10 +39,10 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   const change = (changes: Partial<Rule>) => setRule({ ...rule, ...changes });
   const recording = rule.record !== undefined;
   const store = (rule?: Rule) =>
-    run(async () => {
-      await (await groups()).saveRule(place, old, rule, interval);
-      go(page("/alerts"));
-    });
+    run(
+      async (tenant) => (await groups()).saveRule(tenant, place, old, rule, interval),
+      () => go(page("/alerts")),
+    );
   const timing = {
     interval: seconds(interval) || 60,
     pendingFor: seconds(rule.for ?? ""),
@@ -63,7 +63,13 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
         <button
           class="primary save"
           disabled={busy}
-          onClick={() => store({ ...rule, labels: filled(rule.labels), annotations: filled(rule.annotations) })}
+          onClick={() =>
+            store({
+              ...rule,
+              labels: filled(rule.labels, old?.labels),
+              annotations: filled(rule.annotations, old?.annotations),
+            })
+          }
         >
           Save
         </button>
@@ -120,8 +126,9 @@ function Form({ old, initialPlace }: { old?: Rule; initialPlace: Place }) {
   );
 }
 
-function filled(pairs: Labels = {}) {
-  const kept = Object.entries(pairs).filter(([name, value]) => name && value);
+/** Leaves out the blank rows. A value that was empty before stays, since it takes a label off the alert. */
+function filled(pairs: Labels = {}, before: Labels = {}) {
+  const kept = Object.entries(pairs).filter(([name, value]) => name && (value || before[name] === ""));
   return kept.length > 0 ? Object.fromEntries(kept) : undefined;
 }
 

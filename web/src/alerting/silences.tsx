@@ -106,16 +106,20 @@ function Form({ done }: { done: () => void }) {
   const { run, busy, failure } = useAction();
   const matchers = parseMatchers(text);
   const create = () =>
-    run(async () => {
-      if (!matchers || !seconds(length) || !createdBy || !comment)
-        throw new Failure(400, "a silence needs matchers, a length like 2h, your name and a reason");
-      const [startsAt, endsAt] = [now(), now() + seconds(length)].map((t) => new Date(t * 1000));
-      const body = JSON.stringify({ matchers, startsAt, endsAt, createdBy, comment });
-      await request(`${api}/silences`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
-      localStorage.setItem("author", createdBy);
-      go(here({ matchers: "" }), "replaceState");
-      done();
-    });
+    run(
+      async () => {
+        if (!matchers || !seconds(length) || !createdBy || !comment)
+          throw new Failure(400, "a silence needs matchers, a length like 2h, your name and a reason");
+        const [startsAt, endsAt] = [now(), now() + seconds(length)].map((t) => new Date(t * 1000));
+        const body = JSON.stringify({ matchers, startsAt, endsAt, createdBy, comment });
+        await request(`${api}/silences`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
+        localStorage.setItem("author", createdBy);
+      },
+      () => {
+        go(here({ matchers: "" }), "replaceState");
+        done();
+      },
+    );
   return (
     <section class="panel stack form">
       <div class="row controls">

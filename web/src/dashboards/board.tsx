@@ -1,5 +1,5 @@
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Link, go, here, numberParam, page, params } from "../address";
+import { Link, go, here, numberParam, page, param, params } from "../address";
 import { seconds } from "../format";
 import { gridOf, stepFor } from "../graph/result";
 import { TimeControls } from "../graph/time";
@@ -98,39 +98,51 @@ interface EditingProps {
   setDraft: (draft?: Dashboard) => void;
 }
 
-/** Asks before the tab is closed, or a link to another page is followed, while there are changes to lose. */
+/** Asks before the tab is closed, or another page or tenant is shown, while there are changes to lose. */
 function useLeavingGuard(changed: boolean) {
+  const left = useRef(false);
   useEffect(() => {
     if (!changed) return;
     const ended = new AbortController();
-    const ask = (e: MouseEvent) => {
-      const leaving = (e.target as Element).closest(".top a, h1 a");
-      if (!leaving || confirm("Discard your changes?")) return;
-      e.preventDefault();
-      e.stopPropagation();
+    // The address has changed already, so it is put back if the answer is no.
+    const subject = () => JSON.stringify([location.pathname, ...["tenant", "id", "new"].map(param)]);
+    const edited = subject();
+    let address = location.href;
+    const ask = () => {
+      if (subject() === edited) address = location.href;
+      else if (!left.current && !confirm("Discard your changes?")) history.pushState(null, "", address);
     };
-    addEventListener("click", ask, { capture: true, signal: ended.signal });
+    addEventListener("beforeshow", ask, { signal: ended.signal });
     addEventListener("beforeunload", (e) => e.preventDefault(), { signal: ended.signal });
     return () => ended.abort();
   }, [changed]);
+  return () => (left.current = true);
 }
 
 function Editing({ saved, setSaved, draft, setDraft }: EditingProps) {
   const [settingsOpen, setSettingsOpen] = useState(false);
   const { run, busy, failure } = useAction();
-  useLeavingGuard(draft !== saved.dashboard);
+  const dropGuard = useLeavingGuard(draft !== saved.dashboard);
   const leave = (id: string) => {
+    dropGuard();
     setDraft(undefined);
     go(id ? here({ id, new: "", add: "", view: "" }) : page("/dashboards"), "replaceState");
   };
   const store = (version: Versioned, overwrite = false) =>
-    run(async () => {
-      setSaved(await save(version, overwrite));
-      leave(version.id);
-    });
+    run(
+      () => save(version, overwrite),
+      (stored) => {
+        setSaved(stored);
+        leave(version.id);
+      },
+    );
   const edited = saved.id ? { ...saved, dashboard: draft } : unsaved(draft);
   const erase = () =>
-    confirm(`Delete “${draft.title}” for everyone?`) && run(() => remove(saved).then(() => leave("")));
+    confirm(`Delete “${draft.title}” for everyone?`) &&
+    run(
+      () => remove(saved),
+      () => leave(""),
+    );
   return (
     <>
       {saved.id && <button onClick={erase}>Delete</button>}

@@ -124,7 +124,11 @@ function Import({ close }: { close: () => void }) {
 function Report({ dashboard, leftOut }: Imported) {
   const { run, busy, failure } = useAction();
   const { title, rows = [], variables = [] } = dashboard;
-  const accept = () => run(async () => go(page("/dashboards", { id: (await save(unsaved(dashboard))).id })));
+  const accept = () =>
+    run(
+      () => save(unsaved(dashboard)),
+      ({ id }) => go(page("/dashboards", { id })),
+    );
   return (
     <>
       <Notice tone={leftOut.size > 0 ? "warn" : "good"} title={title}>

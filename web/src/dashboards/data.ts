@@ -3,7 +3,17 @@
 import type { Labels } from "../api";
 import { seconds } from "../format";
 import type { Line } from "../graph/line";
-import { ask, columnOf, gridOf, remarksOf, stepFor, type Grid, type Result, type Series } from "../graph/result";
+import {
+  ask,
+  columnOf,
+  gridOf,
+  numberOf,
+  remarksOf,
+  stepFor,
+  type Grid,
+  type Result,
+  type Series,
+} from "../graph/result";
 import { formatter } from "../graph/units";
 import { regexOf, type Override, type Panel } from "./model";
 import { inQuery, inText, type Resolved } from "./variables";
@@ -53,6 +63,8 @@ function lineOf(panel: Panel, query: number, series: Series, grid: Grid, scope: 
   const name = legendOf(inText(legend, scope), labels);
   const applies = (o: Override) => (o.query ?? query) === query && regexOf(o.match ?? "").test(name);
   const own: Override = Object.assign({}, ...(panel.overrides ?? []).filter(applies));
+  // An infinity cannot be drawn, but it can be read.
+  const canShow = (v: number) => (isOverTime(panel) ? isFinite(v) : !isNaN(v));
   const number = formatter(own.unit ?? panel.unit, panel.decimals);
   return {
     name,
@@ -61,8 +73,8 @@ function lineOf(panel: Panel, query: number, series: Series, grid: Grid, scope: 
     ...own,
     labels,
     query,
-    values: value ? [isNaN(+value[1]) ? null : +value[1]] : columnOf(series, grid),
-    format: (v: number) => panel.mappings?.[v] ?? number(v),
+    values: value ? [isNaN(numberOf(value[1])) ? null : numberOf(value[1])] : columnOf(series, grid, canShow),
+    format: (v: number) => panel.mappings?.[v] ?? (isFinite(v) ? number(v) : `${v}`.replace("Infinity", "∞")),
   };
 }
 

@@ -12,15 +12,19 @@ type Props = { panel: Panel; lines: Data["lines"] };
 function readings({ panel, lines }: Props) {
   const values = lines.map((line) => reduce(line.values, panel.reduce ?? "last"));
   const natural = { percent: 100, percentunit: 1 }[panel.unit as string];
-  const { min = 0, max = natural ?? Math.max(...values.map((v) => v ?? 0)) } = panel;
+  const { min = 0, max = natural ?? Math.max(...values.map((v) => (Number.isFinite(v) ? v! : 0))) } = panel;
   return lines.map((line, i) => {
     const value = values[i];
+    // A series that has ended, or is no longer a number, must not pass its last value off as the present one.
+    const ended = value !== undefined && (panel.reduce ?? "last") === "last" && line.values.at(-1) === null;
     return {
       line,
       value,
-      text: value === undefined ? "–" : line.format(value),
+      text: value === undefined ? "–" : (ended ? "was " : "") + line.format(value),
       share: Math.min(1, Math.max(0, ((value ?? min) - min) / (max - min) || 0)),
-      tone: panel.thresholds?.findLast((t) => value !== undefined && value >= (t.from ?? -Infinity))?.tone,
+      tone: ended
+        ? ("quiet" as const)
+        : panel.thresholds?.findLast((t) => value !== undefined && value >= (t.from ?? -Infinity))?.tone,
     };
   });
 }

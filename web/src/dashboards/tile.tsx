@@ -131,7 +131,11 @@ function Mark({ data, behind, lateness }: { data: Data; behind: number; lateness
       {cut && <span class="warn toned">only the first {count(maxSeries)} series of a query</span>}
       {remarks.length > 0 && (
         <span class="remarks" title={remarks.join("\n")}>
-          {remarks.some((r) => r.startsWith("late:")) ? "some series are late" : remarks[0]}
+          {remarks.some((r) => r.startsWith("late:"))
+            ? "some series are late"
+            : remarks[0].startsWith("estimate:")
+              ? "an estimate"
+              : remarks[0]}
         </span>
       )}
     </>

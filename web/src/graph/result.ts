@@ -52,10 +52,13 @@ export const timesOf = ({ start, end, step }: Grid) =>
 
 export const indexOf = (grid: Grid, time: number) => Math.round((time - grid.start) / grid.step);
 
-/** A series' value at each time of the grid: null where it has none that can be drawn. */
-export function columnOf(series: Series, grid: Grid) {
+/** Reads a value as Prometheus writes it. */
+export const numberOf = (text: string) => +text.replace("Inf", "Infinity");
+
+/** A series' value at each time of the grid: null where it has none that can be shown, which by default means drawn. */
+export function columnOf(series: Series, grid: Grid, canShow = (value: number) => isFinite(value)) {
   const column = timesOf(grid).map((): number | null => null);
-  for (const [t, v] of series.values ?? []) if (isFinite(+v)) column[indexOf(grid, t)] = +v;
+  for (const [t, v] of series.values ?? []) if (canShow(numberOf(v))) column[indexOf(grid, t)] = numberOf(v);
   return column;
 }
 
