@@ -111,6 +111,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has a replica that cannot apply its log."}
 
+      - alert: TidemarkDiskUnconfirmed
+        expr: tidemark_raft_awaited_nodes > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} waits for a silent node to confirm that its disk is not an old one."}
+
       - alert: TidemarkHistoryNotSealed
         expr: tidemark_shard_unsealed_periods > 0
         for: 1h

@@ -163,6 +163,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Joining, replacing and recovering
 
+- [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
+- [L19](bug-l19-volume-saved-as-a-node-left.md), open: a volume that was saved just as another node left can be rolled back unnoticed.
+- [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
+- [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
+
 ### Old copies of the catalog, and late calls
 
 ### Late data

@@ -70,6 +70,10 @@ func (c *invocation) status([]string) (err error) {
 		for _, d := range n.Detours {
 			s.Problems = append(s.Problems, fmt.Sprintf("%s cannot reach %s %s, and goes through %s", n.URL, d.Kind, d.To, d.Through))
 		}
+		if len(n.Awaits) > 0 {
+			s.Problems = append(s.Problems, fmt.Sprintf("%s cannot tell whether its disk is old until the nodes %v are started, "+
+				"replaced, or given to tidemark recover --lost", n.URL, n.Awaits))
+		}
 		if n.Halted > 0 {
 			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))
 		}

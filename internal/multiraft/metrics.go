@@ -43,8 +43,11 @@ func newMetrics() *metrics {
 	gauge("leading_replicas", "Replicas that lead their group.", func(s *core.Stats) float64 { return float64(s.Leading) })
 	gauge("leaderless_replicas", "Replicas that know of no leader.", func(s *core.Stats) float64 { return float64(s.Leaderless) })
 	gauge("damaged_replicas", "Replicas that wait to be repaired.", func(s *core.Stats) float64 { return float64(s.Damaged) })
-	gauge("halted_replicas", "Replicas that cannot apply a committed entry, and do not serve.", func(s *core.Stats) float64 {
+	gauge("halted_replicas", "Replicas that cannot apply a committed entry or have forked, and do not serve.", func(s *core.Stats) float64 {
 		return float64(s.Halted)
+	})
+	gauge("awaited_nodes", "Silent nodes without whose word this one cannot tell whether its disk is old.", func(s *core.Stats) float64 {
+		return float64(len(s.Awaited))
 	})
 	gauge("incoming_snapshots", "Snapshots being received from other nodes.", func(s *core.Stats) float64 {
 		return float64(s.ReceivingSnapshots)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,10 @@ type node struct {
 	bootstrappedAlone bool
 	saved             savedCatalog
 	lone              loneWrites
+	// copied says that the data folder's files are copies, which may be old.
+	copied bool
+	// superseded has the IDs of the members at whose address an empty node has been found.
+	superseded sync.Map
 
 	metrics   *prometheus.Registry
 	host      *multiraft.Host
@@ -175,6 +180,8 @@ func (n *node) ready() error {
 		return errors.New("stopping")
 	case !n.opened.Load():
 		return errors.New("listening for a cluster that this node may belong to")
+	case len(n.host.DiskCheck().Awaited) > 0:
+		return fmt.Errorf("this disk may be an old one, and only the silent nodes %v can tell", n.host.DiskCheck().Awaited)
 	case n.sender != nil && !n.sender.Ready():
 		return errors.New("the partitions do not hear this intake, or its clock is off")
 	case n.sender == nil && n.self.Has(catalog.Query) && !n.reachesAnyMajority():

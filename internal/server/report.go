@@ -16,6 +16,7 @@ import (
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.Detours = n.detours()
+	report.Awaits = n.host.DiskCheck().Awaited
 	report.DiskFreeBytes, _ = n.env.disk.Free()
 	typical := &tenant.Tenant{ID: tenant.Template, Settings: n.catalog.Template()}
 	for _, g := range n.requestedGroups(q) {

@@ -11,6 +11,7 @@
 //   - server.go joins or bootstraps the cluster.
 //   - assemble.go creates the components and connects them.
 //   - node.go runs them, reports readiness, and shuts down gracefully.
+//   - olddisk.go follows the check that the disk is not an old one.
 //   - follow.go saves the catalog, and keeps the node's replicas where the catalog wants them.
 //
 // recover.go is for a cluster that has lost a majority. displaced.go is for a node that ran alone although its
@@ -205,7 +206,7 @@ func (p *process) runNode(ctx context.Context) error {
 		return p.awaitOperator(ctx, displaced)
 	}
 
-	n := &node{process: p, self: self}
+	n := &node{process: p, self: self, copied: datadir.IsCopy(p.cfg.Data)}
 	err = n.serve(ctx, listener)
 	if d, ok := errors.AsType[*bootstrap.Displaced](err); ok {
 		return cmp.Or(p.handleDisplacement(d, self.Peer, n.lone.taken.Load()), errDisplaced)
@@ -254,7 +255,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	}
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
-	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin, follow)
+	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin, n.followDiskCheck, follow)
 	return n.run(ctx)
 }
 

@@ -72,6 +72,8 @@ type Node struct {
 	Halted int `json:"halted,omitempty"`
 	// Detours lists the nodes and Alertmanagers that it reaches only through another node.
 	Detours []statuspoll.Detour `json:"detours,omitempty"`
+	// Awaits lists the silent nodes without whose word it cannot tell whether its disk is old. Its replicas wait meanwhile.
+	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 
 	// holds says that it has a replica or is to get one, and needed that some group is short of a voter until it has.
 	holds, needed bool
@@ -119,7 +121,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		report := reports[m.ID]
 		nodes[i] = Node{
 			ID: m.ID, URL: m.URL, Peer: m.Peer, Zone: m.Zone, Roles: m.Roles, Release: report.Release,
-			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours,
+			DiskFreeBytes: report.DiskFreeBytes, Detours: report.Detours, Awaits: report.Awaits,
 		}
 		for _, replica := range report.Replicas {
 			nodes[i].DiskBytes += replica.Bytes

@@ -173,3 +173,11 @@ func BenchmarkPlanForAThousandNodes(b *testing.B) {
 		require.Empty(b, Plan(nodes, groups))
 	}
 }
+
+// Two nodes have joined a single one, and one of them misses a poll. Two voters would survive no loss.
+func TestNoGroupIsPlannedOntoTwoOfThreeNodes(t *testing.T) {
+	nodes := []Node{{ID: 1}, {ID: 2}, {ID: 3, Unreachable: true}}
+	for _, voters := range Plan(nodes, []Group{{Replicas: 3, Voters: []rpc.NodeID{1}, Load: 1}}) {
+		require.NotEqual(t, 2, len(voters), "the group is to have the voters %v", voters)
+	}
+}

@@ -46,6 +46,8 @@ type Report struct {
 	DiskFreeBytes    int64     `json:"disk_free_bytes"`
 	Replicas         []Replica `json:"replicas"`
 	Detours          []Detour  `json:"detours,omitempty"`
+	// Awaits are the silent nodes without whose word it cannot tell whether its disk is old.
+	Awaits []rpc.NodeID `json:"awaits,omitempty"`
 }
 
 // A Detour is something that a node cannot reach directly, and reaches through another node.

@@ -105,6 +105,7 @@ func (r *replica) snapshotWouldFree(segment wal.Offset) bool {
 func (r *replica) takeSnapshot() {
 	m := &r.machine
 	manifest := snapshot.Manifest{Index: m.applied, Term: r.log.termAt(m.applied), Members: r.members, Generation: m.generation}
+	manifest.Terms = r.termsThrough(m.applied)
 	open := m.open
 	known := m.files
 	folder := r.folder
@@ -165,6 +166,7 @@ func (r *replica) snapshotWritten(manifest snapshot.Manifest, err error) {
 	}
 	n.observe(SnapshotTaken)
 	m.snapshotIndex = manifest.Index
+	m.terms = manifest.Terms
 	m.files = manifest.Files
 	m.bytes = manifest.Bytes()
 	m.schedule = n.scheduleIn(1)

@@ -42,10 +42,11 @@
 //     index at or past it (leader.go).
 //   - After a start, a replica publishes no commit index until it has reached a read index that it has
 //     requested since, from a leader that has committed an entry of its own term (read_index.go).
-//   - Membership changes one node at a time, and only once a majority knows of the last change
-//     (membership.go).
+//   - Membership changes only once a majority knows of the last change. It changes one node at a time, except
+//     that one voter becomes three in a joint change (membership.go).
 //   - A node takes no part in a group until its peers have confirmed that its disk is no older than they
-//     remember it (peer.go).
+//     remember it (peer.go), and one of them is known to have heard it to its end (witness.go).
+//   - A committed entry is never overwritten. A replica whose leader contradicts one halts (fork.go).
 //   - A replica without a log does not vote. It gets one from a snapshot that covers an entry proposed after
 //     it asked, and therefore all that it may ever have acknowledged (snapshot_send.go).
 //   - Within one process a state machine never goes back to an earlier state (machine.go).

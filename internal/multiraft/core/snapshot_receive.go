@@ -217,7 +217,7 @@ func (r *replica) endReceive() {
 func (r *replica) installSnapshot() {
 	rx, m := r.receiver, &r.machine
 	manifest := rx.download.Manifest
-	if manifest.Index < r.minSnapshotIndex() {
+	if r.suspended || r.forkedFromSnapshot(rx.from.id, manifest) || manifest.Index < r.minSnapshotIndex() {
 		r.abortReceive()
 		return
 	}

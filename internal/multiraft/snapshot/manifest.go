@@ -47,6 +47,21 @@ type Manifest struct {
 	Generation  uint64
 	Files       []File
 	State       []byte
+	// Terms are the latest in the log that the snapshot covers, in order. There may be none.
+	Terms []TermStart
+}
+
+// A TermStart says that the entries from Index on are of Term, until the next TermStart.
+type TermStart struct{ Term, Index uint64 }
+
+// TermAt returns the term of an entry that the snapshot covers, if Terms goes back that far.
+func (m Manifest) TermAt(index uint64) (term uint64, known bool) {
+	for _, start := range m.Terms {
+		if start.Index <= index {
+			term, known = start.Term, true
+		}
+	}
+	return term, known
 }
 
 // File is one of a machine's immutable files.
@@ -84,6 +99,9 @@ func (m Manifest) Encode() []byte {
 		MembersIndex: m.Members.Index,
 		Generation:   m.Generation,
 		State:        m.State,
+	}
+	for _, start := range m.Terms {
+		msg.Terms, msg.TermStarts = append(msg.Terms, start.Term), append(msg.TermStarts, start.Index)
 	}
 	for _, f := range m.Files {
 		checksum := f.Sum.Bytes()
@@ -126,6 +144,12 @@ func unmarshal(body []byte) (Manifest, error) {
 		Index:    msg.MembersIndex,
 		Voters:   quorum.ConvertIDs[rpc.NodeID](msg.Voters),
 		Learners: quorum.ConvertIDs[rpc.NodeID](msg.Learners),
+	}
+	if len(msg.Terms) != len(msg.TermStarts) {
+		return Manifest{}, fmt.Errorf("%d terms with %d starts", len(msg.Terms), len(msg.TermStarts))
+	}
+	for i, term := range msg.Terms {
+		m.Terms = append(m.Terms, TermStart{term, msg.TermStarts[i]})
 	}
 	for _, f := range msg.Files {
 		if !validName(f.Name) || f.Size < 0 || len(f.Checksum) != checksumBytes {

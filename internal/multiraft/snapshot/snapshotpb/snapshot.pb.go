@@ -35,7 +35,11 @@ type Manifest struct {
 	Generation uint64  `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	Files      []*File `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
 	// The part of the state machine that is not in files.
-	State         []byte `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
+	State []byte `protobuf:"bytes,8,opt,name=state,proto3" json:"state,omitempty"`
+	// The latest terms that have entries up to index, in order, and the first entry of each. The first term may
+	// have begun earlier. They are written from cluster version 3.
+	Terms         []uint64 `protobuf:"varint,9,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	TermStarts    []uint64 `protobuf:"varint,10,rep,packed,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +130,20 @@ func (x *Manifest) GetState() []byte {
 	return nil
 }
 
+func (x *Manifest) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Manifest) GetTermStarts() []uint64 {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 // File is one of a state machine's immutable files.
 type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +212,7 @@ var File_internal_multiraft_snapshot_snapshotpb_snapshot_proto protoreflect.File
 
 const file_internal_multiraft_snapshot_snapshotpb_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"5internal/multiraft/snapshot/snapshotpb/snapshot.proto\x12\x1btidemark.multiraft.snapshot\"\xfc\x01\n" +
+	"5internal/multiraft/snapshot/snapshotpb/snapshot.proto\x12\x1btidemark.multiraft.snapshot\"\xb3\x02\n" +
 	"\bManifest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
@@ -205,7 +223,11 @@ const file_internal_multiraft_snapshot_snapshotpb_snapshot_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x127\n" +
 	"\x05files\x18\a \x03(\v2!.tidemark.multiraft.snapshot.FileR\x05files\x12\x14\n" +
-	"\x05state\x18\b \x01(\fR\x05state\"J\n" +
+	"\x05state\x18\b \x01(\fR\x05state\x12\x14\n" +
+	"\x05terms\x18\t \x03(\x04R\x05terms\x12\x1f\n" +
+	"\vterm_starts\x18\n" +
+	" \x03(\x04R\n" +
+	"termStarts\"J\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +

@@ -1,0 +1,77 @@
+package multiraft_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+// A dead voter is replaced. Once its replacement votes, three working voters must survive the loss of one.
+func TestAReplacementThatVotesCanStandInForASecondLoss(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.bootstrapped(1, 1, 2, 3).write(0, "a")
+		c.delay(5*time.Millisecond, 1, 2, 3, 4)
+		c.crash(3)
+		time.Sleep(2 * time.Second)
+		c.start(4, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2, 4)
+		for began := time.Now(); !slices.Contains(c.status(1, 0).Voters, 4); time.Sleep(time.Millisecond) {
+			require.Less(t, time.Since(began), time.Minute)
+		}
+		t.Log("voters", c.status(1, 0).Voters)
+		c.crash(2)
+		time.Sleep(10 * time.Second)
+		c.write(0, "b")
+		require.Equal(t, []string{"a", "b"}, c.read(0, 4))
+	})
+}
+
+// One voter grows to three. The first newcomer loses its disk while the second is still being filled.
+func TestGrowthSurvivesTheLossOfANewcomer(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.bootstrapped(1, 1).write(0, "a")
+		c.delay(2*time.Second, 3)
+		c.start(2, vfstest.NewMemory())
+		c.start(3, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2, 3)
+		c.eventually("the first newcomer serves", func() bool { return c.status(2, 0).Serving })
+		time.Sleep(time.Second)
+		t.Log("voters", c.status(1, 0).Voters)
+		c.crash(2)
+		c.delay(0, 3)
+		c.start(4, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 4, 3)
+		c.eventually("the group has grown", func() bool { return len(c.status(4, 0).Voters) == 3 && c.status(4, 0).Serving })
+		c.write(0, "b")
+		require.Equal(t, []string{"a", "b"}, c.read(0, 3))
+	})
+}
+
+// However quickly two newcomers are promoted in turn, there is a moment at which the loss of one is fatal.
+func TestGrowthSurvivesTheLossOfANewcomerAtAnyMoment(t *testing.T) {
+	for _, lost := range []rpc.NodeID{2, 3} {
+		for at := time.Duration(0); at < 2*time.Second; at += 5 * time.Millisecond {
+			t.Run(fmt.Sprint(uint64(lost), " after ", at), func(t *testing.T) {
+				scenario(t, func(t *testing.T, c *cluster) {
+					c.bootstrapped(1, 1).write(0, "a")
+					c.delay(5*time.Millisecond, 1, 2, 3)
+					c.start(2, vfstest.NewMemory())
+					c.start(3, vfstest.NewMemory())
+					c.setTargetVoters(0, 1, 2, 3)
+					time.Sleep(at)
+					c.crash(lost)
+					time.Sleep(10 * time.Second)
+					if c.status(1, 0).Leader == 0 {
+						t.Errorf("the voters %v have no leader", c.status(1, 0).Voters)
+					}
+				})
+			})
+		}
+	}
+}
