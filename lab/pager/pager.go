@@ -26,9 +26,11 @@ type Pager struct {
 	stricken map[*fleet.Service]bool
 	due      map[*rule]time.Time // since when the data would make it fire
 	paged    map[*rule]time.Time
-	windows  map[*rule]map[int64]time.Time // of canaries: when each was heard of
-	wrong    map[string]bool               // what is wrong, in words
-	verdict  Verdict
+	// falseEnds has the latest word on the end of each false page, by its rule and its start.
+	falseEnds map[*rule]map[int64]time.Time
+	windows   map[*rule]map[int64]time.Time // of canaries: when each was heard of
+	wrong     map[string]bool               // what is wrong, in words
+	verdict   Verdict
 }
 
 // A Verdict judges the pages so far.
@@ -69,6 +71,7 @@ func New(f *fleet.Fleet, n int) *Pager {
 		gap: max(3*f.Config.Interval, 45*time.Second), rng: rand.New(rand.NewPCG(f.Config.Seed, 2)),
 		rules: map[string]*rule{}, stricken: map[*fleet.Service]bool{}, wrong: map[string]bool{},
 		due: map[*rule]time.Time{}, paged: map[*rule]time.Time{}, windows: map[*rule]map[int64]time.Time{},
+		falseEnds: map[*rule]map[int64]time.Time{},
 	}
 	p.Groups = writeRules(f, n, p.gap, p.rng)
 	for _, g := range p.Groups {
@@ -170,6 +173,10 @@ func (p *Pager) receive(a alert, now time.Time) {
 			page := FalsePage{Rule: name, Hosts: r.hosts, From: a.StartsAt.Add(-p.gap), To: a.StartsAt, Heard: now}
 			p.verdict.FalsePages = append(p.verdict.FalsePages, page)
 		}
+		if p.falseEnds[r] == nil {
+			p.falseEnds[r] = map[int64]time.Time{}
+		}
+		p.falseEnds[r][a.StartsAt.UnixMilli()] = a.EndsAt
 		return
 	case !a.EndsAt.IsZero() && !a.EndsAt.After(now) && !r.fleeting:
 		p.fault(&p.verdict.FalseResolutions, fmt.Sprintf("false resolution at %s: %s: %s", a.EndsAt.Format(time.TimeOnly), name, r.expr))
@@ -203,7 +210,7 @@ func (p *Pager) Verdict() Verdict {
 	v.Expected = len(p.due)
 	v.FalsePages = slices.Clone(v.FalsePages)
 	for r, due := range p.due {
-		if !p.paged[r].IsZero() {
+		if !p.paged[r].IsZero() || p.firedFalselyAt(r, due) {
 			continue
 		}
 		v.Missed++
@@ -217,6 +224,16 @@ func (p *Pager) Verdict() Verdict {
 		}
 	}
 	return v
+}
+
+// firedFalselyAt reports whether a false page was still firing at a time. The true one then had no need to begin.
+func (p *Pager) firedFalselyAt(r *rule, at time.Time) bool {
+	for _, end := range p.falseEnds[r] {
+		if end.IsZero() || end.After(at) {
+			return true
+		}
+	}
+	return false
 }
 
 func bounds(heard map[int64]time.Time) (first, last int64) {

@@ -90,3 +90,26 @@ func TestFalseResolution(t *testing.T) {
 	}
 	require.Equal(t, 1, p.Verdict().FalseResolutions)
 }
+
+// An outage sets a false alert off, and the host then really dies. The alert goes on firing, so nothing was missed.
+func TestAnAlertThatBeganTooSoonIsNotAlsoMissed(t *testing.T) {
+	p := New(fleet.New(fleet.Config{Hosts: 80}), 100)
+	p.Kill(time.Now().Add(-2 * time.Minute))
+	require.NotEmpty(t, p.due)
+	for r, due := range p.due {
+		send(t, p, alert{Labels: map[string]string{"alertname": r.name}, StartsAt: due.Add(-Interval), EndsAt: time.Now().Add(time.Hour)})
+	}
+	require.Positive(t, p.Verdict().False)
+	require.Zero(t, p.Verdict().Missed)
+}
+
+func TestAFalsePageThatHasEndedExcusesNoMissedOne(t *testing.T) {
+	p := New(fleet.New(fleet.Config{Hosts: 80}), 100)
+	p.Kill(time.Now().Add(-2 * time.Minute))
+	for r, due := range p.due {
+		for _, end := range []time.Time{time.Now().Add(time.Hour), due.Add(-Interval)} {
+			send(t, p, alert{Labels: map[string]string{"alertname": r.name}, StartsAt: due.Add(-2 * Interval), EndsAt: end})
+		}
+	}
+	require.Equal(t, len(p.due), p.Verdict().Missed)
+}
