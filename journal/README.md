@@ -174,6 +174,31 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Rules and the pager
 
+- [W1: groups that waited for another stopped all of the tenant's rules on their node](bug-w1-groups-that-wait-stop-the-rest.md)
+- [W2: editing a recording rule during a hold counted its series twice](bug-w2-an-edit-in-a-hold-counts-series-twice.md)
+- [W3: a new or renamed recording group left a hole that its readers paged on](bug-w3-a-new-recorder-leaves-a-hole.md)
+- [W8: no new alert paged on a node that was short of memory](bug-w8-no-new-alert-pages-on-a-full-node.md)
+- [W9: one series that was left out suspended whole rules](bug-w9-one-left-out-series-suspends-whole-rules.md)
+- [W11: editing a recording rule's labels during a hold resolved an alert early](bug-w11-an-edit-in-a-hold-resolves-an-alert.md)
+- [W12: changing an alert's labels during a hold lost the pages of the hold](bug-w12-a-new-label-loses-the-pages-of-a-hold.md)
+- [W13: late series took an early result over `limit`, and caused a false page](bug-w13-late-series-pass-a-limit.md)
+- [W16: the benchmark counted an alert that was firing as missed](bug-w16-the-benchmark-misses-a-firing-alert.md)
+- [N4: an alert that flapped never paged through a tenant's own pager](bug-n4-a-flapping-alert-never-pages.md)
+- [N5: alerts that shared a group paged as firing after they had resolved](bug-n5-alerts-that-shared-a-group-page-again.md)
+- [N6: after a change of `external_labels`, firing alerts stayed firing for a week](bug-n6-external-labels-keep-alerts-firing.md)
+- [N10: in the container image, a pager that named a time zone paged nobody](bug-n10-no-time-zones-in-the-image.md)
+- [N11: a late alert never paged if `group_interval` was over five minutes](bug-n11-a-late-alert-falls-between-flushes.md)
+- [N12: a late alert paged although a silence had covered all its life](bug-n12-a-late-alert-outlasts-its-silence.md)
+- [N13: a silent Alertmanager kept `TidemarkAlertsDelayed` from tenants' own pagers](bug-n13-a-silent-alertmanager-holds-up-pagers.md)
+- [N14: nobody told a tenant of a delay if all replicas of its groups were down](bug-n14-nobody-reports-a-lost-partitions-groups.md)
+- [N16: a receiver that was down was not told of an alert that was muted only at first](bug-n16-muted-only-at-first.md)
+- [N17: a deleted tenant's alerts fired for six hours if Alertmanager's clock was a little behind](bug-n17-a-deleted-tenants-alerts-go-on-firing.md)
+- [N19: a pager with little room was full although nothing fired](bug-n19-a-small-pager-fills-with-ended-alerts.md)
+- [N20: an alert with very long labels never arrived](bug-n20-very-long-labels-never-arrive.md)
+- [N21: a redirect to a login counted as a notification](bug-n21-a-redirect-counts-as-notified.md)
+- [N22: a clean stop repeated a slow notification](bug-n22-a-clean-stop-repeats-a-notification.md)
+- [N18: Tidemark's own alerts resolve early, outlive their cause, and page twice](bug-n18-our-own-alerts-are-forgotten.md) (open)
+
 ### Storage, backups and imports
 
 - [D1: a failed sync, a restart and a reboot left a hole in the log](bug-d1-failed-sync.md)

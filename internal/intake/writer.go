@@ -46,8 +46,11 @@ type Writer struct {
 // write holds no watermark, and of the tenant's limits only max_series applies.
 //
 // A new series is left out if it would take the tenant over max_series by more than its headroom, which may be
-// negative. Write returns the labels of those once every other point is stored. After an error some points may be
-// stored, and it is safe to write them all again.
+// negative. So is one for which its leader has no memory. Write returns the labels of those once every
+// other point is stored. After an error some points may be stored, and it is safe to write them all again.
+//
+// A lack of memory passes, so a series that has headroom may be worth waiting for. If one is among those left out while
+// memory is short, Write returns the refusal beside them.
 func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, forward.Timeout)
 	defer cancel()
@@ -58,17 +61,23 @@ func (w *Writer) Write(ctx context.Context, t *tenant.Tenant, batch []model.Seri
 	for errors.Is(err, errStale) {
 		t, err = w.awaitResharded(ctx, t)
 		if err == nil {
-			quota.leftOut = nil
 			err = w.write(ctx, job, t, forward.Derived, 0, batch, quota)
+		}
+	}
+	if job.refusal != nil && errors.Is(err, job.refusal) {
+		for i, state := range job.states {
+			if state == omitted {
+				leftOut = append(leftOut, slices.Clone(job.sorted[i].Labels))
+			}
+		}
+		if job.refusal.Final || !slices.ContainsFunc(leftOut, func(ls model.Labels) bool { return headroom(ls) > 0 }) {
+			err = nil
 		}
 	}
 	if !job.stillInUse {
 		w.writes.put(job, cap(job.sorted)*bytesPerSeries)
 	}
-	if errors.Is(err, &quota.refusal) {
-		err = nil
-	}
-	return quota.leftOut, err
+	return leftOut, err
 }
 
 // A seriesLimiter decides which new series may be created, as limits.Limiter does.
@@ -76,13 +85,10 @@ type seriesLimiter interface {
 	Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) (allowed []byte, _ *limits.Refusal)
 }
 
-// A derivedQuota is the seriesLimiter of one call of Write. It asks for the series with the most headroom first, and
-// records those that are left out.
+// A derivedQuota is the seriesLimiter of one call of Write. It asks for the series with the most headroom first.
 type derivedQuota struct {
 	limiter  *limits.Limiter
 	headroom func(model.Labels) int
-	leftOut  []model.Labels
-	refusal  limits.Refusal
 }
 
 func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []model.Series) ([]byte, *limits.Refusal) {
@@ -103,13 +109,9 @@ func (q *derivedQuota) Series(ctx context.Context, t *tenant.Tenant, fresh []mod
 		}
 		for n, yes := range q.limiter.SeriesWithHeadroom(ctx, t, asked, headroom) {
 			allowed[positions[n]] = yes
-			if yes == 0 {
-				q.leftOut = append(q.leftOut, slices.Clone(asked[n].Labels))
-			}
 		}
 	}
-	q.refusal = limits.Refusal{Reason: limits.MaxSeries, Final: true}
-	return allowed, &q.refusal
+	return allowed, &limits.Refusal{Reason: limits.MaxSeries, Final: true}
 }
 
 // A write is the state of one request's delivery to its partitions. It is pooled, and keeps its buffers.

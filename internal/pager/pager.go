@@ -29,6 +29,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
@@ -63,6 +64,8 @@ type Config struct {
 	StateBytes int64
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
+	// ClusterVersion says which formats may be written. Without it, all may.
+	ClusterVersion func() release.Version
 
 	Clock   clock.Clock
 	Logger  *slog.Logger
@@ -77,6 +80,7 @@ type Service struct {
 	refused      prometheus.Counter
 	active       prometheus.Gauge
 	tasks        sync.WaitGroup
+	gate         gate
 	// led is used only by Run.
 	led map[model.Partition]*leadership
 	// inMemory is the state of the pagers that run without a log.

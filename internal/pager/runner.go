@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
@@ -111,9 +112,14 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	}
 	var p plan.Plan
 	now := r.Now()
-	room := max(r.room(r.tenant), leastLogBytes)
+	room := r.room(r.tenant)
+	r.planner.AlertBytes = room
+	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
+		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
+	}
+	r.planner.OldRecords = r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion() < release.GroupMemory
 	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
-		p, err = r.planner.Plan(ctx, state, now, room, func(key uint64) bool { return r.underWay[key] != nil })
+		p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
 		return err
 	})
 	if err != nil {
@@ -154,6 +160,10 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
 			continue
 		}
+		end, ok := r.gate.enter(n.Attempts() == 0)
+		if !ok {
+			return
+		}
 		attempts[n.Integration]++
 		r.underWay[n.Key] = n.Integration
 		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
@@ -163,6 +173,7 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 			} else {
 				clock.Sleep(ctx, troublePause)
 			}
+			end()
 			r.finished <- n.Key
 			r.wakeUp()
 		}()

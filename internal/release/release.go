@@ -63,6 +63,16 @@ const (
 	JointGrowth Version = 3
 	// TermHistory has a snapshot's manifest say where the terms of its log began.
 	TermHistory Version = 3
+	// RecordingAhead has the rule state keep the definition by which a group has recorded series ahead of its windows.
+	RecordingAhead Version = 3
+	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.
+	AlertNames Version = 3
+	// StampedPages has each page keep the external labels with which it was first sent.
+	StampedPages Version = 3
+	// GroupMemory has a pager's records say when a group began to wait, and which alerts share it for lack of room.
+	GroupMemory Version = 3
+	// LateAlertEnds tells a pager when an alert ended that is left firing only because it came late.
+	LateAlertEnds Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

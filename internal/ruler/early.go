@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -77,7 +78,9 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
-		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began),
+		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
+		// Only one definition can be kept, so a new one waits until the windows of the old are done.
+		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
 	}
 	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()
@@ -125,6 +128,29 @@ func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
 	}
 	if state := s.state(); state == nil || state.Next != op.Expect || state.Revision != op.Revision {
 		return waitf(WaitLog, "the group has moved on, and may have refused the transitions")
+	}
+	return nil
+}
+
+func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {
+	// logged is 0 unless the rule state has the group's present definition.
+	logged := func() int64 {
+		if ahead := s.owner.Rules().Ahead(s.id); ahead != nil && ahead.Revision == s.source.Revision {
+			return ahead.Through
+		}
+		return 0
+	}
+	if state := s.state(); state != nil && logged() < through {
+		op := rulestate.RecordAhead{Group: s.id, Expect: state.Next, Ahead: rulestate.Ahead{Revision: s.source.Revision, Through: through}}
+		if logged() == 0 {
+			op.Ahead.Source = s.source.YAML
+		}
+		if err := s.commit(ctx, op); err != nil {
+			return err
+		}
+	}
+	if logged() < through {
+		return waitf(WaitLog, "the group has moved on, so it may not record ahead")
 	}
 	return nil
 }

@@ -18,6 +18,8 @@ const (
 	// leaderGrace is how long followers' answers wait for the leader's.
 	leaderGrace     = 250 * time.Millisecond
 	progressTimeout = 2 * time.Second
+	// addedMemory is how far behind a group its readers can be and still learn that it has a new recording rule.
+	addedMemory = 24 * time.Hour
 )
 
 // progress is one replica's answer about a group. It is committed, but a follower's may be old.
@@ -32,6 +34,8 @@ type progress struct {
 	Leader   leaderStatus `json:"note,omitzero"`
 	// Gaps are as of Next.
 	Gaps map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
+	// Added has the first windows of the recording rules that were added within addedMemory of Next.
+	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
 
@@ -76,7 +80,10 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 	if g == nil {
 		return progress{ID: id}
 	}
-	return progress{ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay, Gaps: g.Gaps()}
+	return progress{
+		ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
+		Gaps: g.Gaps(), Added: g.AddedAfter(g.Next - addedMemory.Milliseconds()),
+	}
 }
 
 func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progressRequest) (answer []progress, _ error) {

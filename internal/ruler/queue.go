@@ -67,6 +67,22 @@ func (l *tenantQueue) earliest() *job {
 	return l.due[0]
 }
 
+// firstWaiting returns the earliest job that waits for the watermark, at or under a place in the heap, or nil. It looks past
+// the jobs that are ready, since there may always be some: those that wait for one of the others are tried again and again.
+func (l *tenantQueue) firstWaiting(place int) *job {
+	if place >= len(l.due) {
+		return nil
+	}
+	if l.due[place].due >= l.outlook.Tenant {
+		return l.due[place]
+	}
+	left, right := l.firstWaiting(2*place+1), l.firstWaiting(2*place+2)
+	if left == nil || (right != nil && right.Before(left)) {
+		return right
+	}
+	return left
+}
+
 func (l *tenantQueue) setOutlook(o watermark.Outlook, now time.Duration) {
 	if o.Tenant < l.outlook.Tenant {
 		return
@@ -124,11 +140,17 @@ func (l *tenantQueue) backOff(j *job, until time.Duration) {
 	l.backingOff[j] = until
 }
 
+// endBackoffs puts jobs back in the queue. One that keeps failing goes behind the windows that have come due since. Its own
+// is older, so enough of its kind would otherwise take every turn, even that of the group that they wait for.
 func (l *tenantQueue) endBackoffs(now time.Duration) {
 	for j, until := range l.backingOff {
-		if until <= now {
-			delete(l.backingOff, j)
-			l.enqueue(j, j.due)
+		if until > now {
+			continue
 		}
+		delete(l.backingOff, j)
+		if j.backoff == lastRetry {
+			j.due = max(j.due, l.outlook.Tenant-watermarkStep.Milliseconds())
+		}
+		l.enqueue(j, j.due)
 	}
 }

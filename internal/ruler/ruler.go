@@ -33,6 +33,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -50,14 +51,22 @@ type Config struct {
 	Writer     Writer
 	Network    rpc.Caller
 	Notifier   *notify.Client
+	// Partitions is how many the cluster has.
+	Partitions int
 	// ExternalURL is what templates know as $externalURL.
 	ExternalURL url.URL
 	// StateBytes bounds the alerts and recorded series of all tenants in this node's replicas. 0 is no limit.
 	StateBytes int
+	// ClusterVersion says which formats may be written. Without it, all may.
+	ClusterVersion func() release.Version
 
 	Clock   clock.Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+}
+
+func (c *Config) allows(v release.Version) bool {
+	return c.ClusterVersion == nil || c.ClusterVersion() >= v
 }
 
 // Catalog is this node's copy of the catalog.
@@ -90,7 +99,8 @@ type Processors interface {
 }
 
 // Writer stores the output of rules. It leaves out, and returns, each new series that would take
-// the tenant over max_series by more than its headroom. Without an error all the rest is acknowledged.
+// the tenant over max_series by more than its headroom, or that a node has no memory for. All the rest is then acknowledged.
+// An error beside such series says that memory was short, and that one of them has headroom.
 type Writer interface {
 	Write(ctx context.Context, t *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) ([]model.Labels, error)
 }

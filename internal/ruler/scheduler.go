@@ -230,7 +230,7 @@ func (s *Scheduler) dropJob(j *job) {
 	s.leaderStatuses.Delete(j.id)
 }
 
-// followWatermarks looks at the earliest window of each tenant, and asks the
+// followWatermarks looks at the earliest window of each tenant that waits for the watermark, and asks the
 // cluster about those that the owner partition's own watermark has passed.
 func (s *Scheduler) followWatermarks(ctx context.Context) {
 	// A tenant with a partition that doesn't answer must not keep the others' answer waiting.
@@ -245,8 +245,8 @@ func (s *Scheduler) followWatermarks(ctx context.Context) {
 		s.markRunnable(l)
 		catchingUp := l.catchingUp
 		l.catchingUp = nil
-		j := cmp.Or(catchingUp, l.earliest())
-		if j == nil || l.asking || (j.due < l.outlook.Tenant && catchingUp == nil) {
+		j := cmp.Or(catchingUp, l.firstWaiting(0))
+		if j == nil || l.asking {
 			continue
 		}
 		t, ok := s.cfg.Catalog.Tenant(id)

@@ -44,9 +44,12 @@ type streak struct {
 type work struct {
 	group    *rules.Group
 	revision uint64
-	window   *rules.Window
-	early    earlyWork
-	costly   costlyQueries
+	// finishing is what rulesInForce last made, from the older revision finishes.
+	finishing *rules.Group
+	finishes  uint64
+	window    *rules.Window
+	early     earlyWork
+	costly    costlyQueries
 
 	took time.Duration
 }
@@ -155,23 +158,6 @@ func (s *step) commit(ctx context.Context, ops ...rulestate.Op) error {
 	return nil
 }
 
-func (s *step) define(ctx context.Context, state *rulestate.Group) error {
-	g := s.work.group
-	// The node that took the group may have had a clock that was ahead.
-	at := min(s.source.UpdatedAt, s.Now())
-	op := rulestate.Define{
-		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: at,
-		Next: g.WindowFrom(s.id, at), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
-	}
-	if state != nil {
-		op.Expect, op.Next = state.Next, g.WindowFrom(s.id, max(state.Last+2, min(state.Next, at)))
-		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
-			return err
-		}
-	}
-	return s.commit(ctx, op)
-}
-
 func (s *step) remove(ctx context.Context) error {
 	// A definition whose outcome was never learnt is settled once a later entry is.
 	if err := s.commit(ctx); err != nil {
@@ -210,9 +196,10 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 
 	if !s.work.window.Follows(state) {
-		s.work.window = rules.NewWindow(g, state, s.tenantGroups.graph(), s.external())
+		s.work.window = rules.NewWindow(s.rulesInForce(), state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
+	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
 	}
@@ -361,7 +348,9 @@ func (s *step) Write(ctx context.Context, batch []model.Series, priority func(mo
 	leftOut, err := s.cfg.Writer.Write(ctx, s.tenant, batch, func(ls model.Labels) int {
 		return priority(ls).Headroom(s.tenant.Settings.MaxSeries)
 	})
-	if err != nil {
+	// A recorded series that a rule reads is worth waiting for, since a page may depend on it. No page waits for its own ALERTS.
+	needed := func(ls model.Labels) bool { return priority(ls) == rules.Input && !rules.IsAlertSeries(ls) }
+	if err != nil && (len(leftOut) == 0 || slices.ContainsFunc(leftOut, needed)) {
 		return nil, waitf(WaitWrite, "%v", err)
 	}
 	return leftOut, nil

@@ -31,8 +31,9 @@ type groupEntry struct {
 	// first and next are the most that is known of the group's progress. They never go back:
 	// after a wrong date all the entries are dropped.
 	first, next int64
-	// gaps are as of next.
-	gaps map[rulestate.RuleKey]rulestate.Gap
+	// gaps and added are as of next.
+	gaps  map[rulestate.RuleKey]rulestate.Gap
+	added map[rulestate.RuleKey]int64
 }
 
 // groupsAt returns the tenant's groups as the catalog has them now.
@@ -104,7 +105,7 @@ func (e *groupEntry) noteProgress(p progress) {
 	defer e.mu.Unlock()
 	if p.Revision >= e.source.Revision {
 		if p.Next > e.next {
-			e.gaps = p.Gaps
+			e.gaps, e.added = p.Gaps, p.Added
 		}
 		e.first = max(e.first, p.First)
 		e.next = max(e.next, p.Next)
@@ -115,6 +116,26 @@ func (e *groupEntry) progress() (first, next int64) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.first, e.next
+}
+
+// editedAt returns a time by which the latest edits of a group, and of those that feed it, have shown in their series.
+func (b *tenantGroups) editedAt(id uint64) (latest int64) {
+	for _, f := range append(slices.Clone(b.graph().Dependencies(id)), rules.Dependency{ID: id}) {
+		if e := b.entries[f.ID]; e != nil {
+			latest = max(latest, e.source.UpdatedAt+e.flow.Interval.Milliseconds())
+		}
+	}
+	return latest
+}
+
+// unrecorded returns the metrics that a group's dependencies record now, but had not begun to by one of its windows.
+func (b *tenantGroups) unrecorded(id uint64, window int64) []string {
+	return b.graph().Unrecorded(id, window, func(dependency uint64) (int64, map[rulestate.RuleKey]int64) {
+		e := b.entries[dependency]
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		return e.first, e.added
+	})
 }
 
 // dependencyGaps returns what is known of the gaps in the groups that feed one.

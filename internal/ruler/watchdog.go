@@ -31,6 +31,9 @@ const (
 type watchdog struct {
 	*Scheduler
 	verdicts map[string]*verdict
+	// stranded and askAt are for the partitions that this node does not hold. See stranded.go.
+	stranded map[model.Partition]time.Duration
+	askAt    time.Duration
 }
 
 // A verdict is what the latest check of a tenant found.
@@ -57,7 +60,7 @@ func (w *watchdog) run(ctx context.Context) {
 	})
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
-			announcer.Announce(ctx, w.time.now(), notices)
+			announcer.Announce(ctx, cmp.Or(w.time.now(), w.Now()), notices)
 		}
 	}
 }
@@ -65,6 +68,8 @@ func (w *watchdog) run(ctx context.Context) {
 // watch checks each suspect now and then, and a tenant that no longer looks delayed at once.
 func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 	suspects := w.suspects()
+	w.followStranded(ctx)
+	w.addStranded(suspects)
 	mono := w.cfg.Clock.Mono()
 	for id, suspect := range suspects {
 		if suspect && w.verdicts[id] == nil {
@@ -134,9 +139,15 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	if !ok {
 		return
 	}
-	now := w.time.now()
+	now := cmp.Or(w.time.now(), w.Now()) // A node without replicas has no cluster time.
 	limit := tooLong + t.Settings.Lateness()
 	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), false, now)
+	for i, g := range statuses {
+		if !g.Known {
+			// Its next window was the tenant's lateness behind already.
+			statuses[i].Behind = w.strandedFor(g.Source.Owner) + t.Settings.Lateness()
+		}
+	}
 	unknown := slices.ContainsFunc(statuses, func(g GroupStatus) bool { return !g.Known })
 	late := slices.DeleteFunc(statuses, func(g GroupStatus) bool { return g.Behind <= limit })
 	if len(late) == 0 {

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/partition/usage"
@@ -31,7 +32,9 @@ import (
 
 const (
 	// noticePeriod is how long a stopping node goes on serving, for load balancers to see that it is not ready.
-	noticePeriod   = 3 * time.Second
+	noticePeriod = 3 * time.Second
+	// settleTimeout is how long it waits for the notifications that its pagers have under way.
+	settleTimeout  = 10 * time.Second
 	drainTimeout   = 12 * time.Second
 	goodbyeTimeout = 3 * time.Second
 	catchUpTimeout = 10 * time.Second
@@ -64,6 +67,7 @@ type node struct {
 	sender    *heartbeat.Sender      // nil without the intake role
 	checked   func(userAgent string) // likewise
 	notifier  *notify.Client
+	pagers    *pager.Service
 	// tasks run concurrently. An error from any of them stops the node.
 	tasks      []func(context.Context) error
 	routes     []rest.Route
@@ -151,6 +155,9 @@ func (n *node) shutDown(ctx context.Context) {
 	}
 	n.stopping.Store(true)
 	n.listener.DisableKeepAlives()
+	if n.pagers != nil {
+		within(settleTimeout, n.pagers.Settle)
+	}
 	if len(n.catalog.Members()) > 1 {
 		// The second flush, below, comes too late if the whole cluster is stopping.
 		go n.meter.Flush(ctx)

@@ -7,6 +7,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // memoryPerTemplateChild is the node's memory for each process in which it expands the templates of notifications.
@@ -22,9 +23,11 @@ func (n *node) assemblePagers() *pager.Service {
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
 		Clock: steadyClock{n.env.clock, n.sender}, Logger: n.cfg.Logger, Metrics: n.metrics,
-		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
-		CatchUp:     n.catchUpWith,
+		ExternalURL:    func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
+		CatchUp:        n.catchUpWith,
+		ClusterVersion: func() release.Version { return n.catalog.Versions().Current },
 	})
+	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)
 	n.routes = append(n.routes, pagerapi.Routes(pagerapi.Config{
 		Catalog: n.catalog, Pagers: pagers, Sandbox: sandbox, Scheduler: n.scheduler, Memory: n.budget.Queries, ExternalURL: externalURL,

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	_ "time/tzdata" // A time interval may name a zone, and a node may have no files for those.
 
 	"github.com/prometheus/alertmanager/config"
 	"github.com/prometheus/alertmanager/config/common"
@@ -83,6 +84,7 @@ func Parse(d Document) (*Config, error) {
 	}
 	c := &Config{ResolveTimeout: time.Duration(loaded.Global.ResolveTimeout), Templates: d.Templates, Secrets: secretValues(tree)}
 	c.addIntervals(loaded)
+	refuseRedirects(loaded, tree)
 	if err := c.addReceivers(loaded.Receivers); err != nil {
 		return nil, err
 	}

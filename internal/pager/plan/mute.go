@@ -1,8 +1,10 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -83,4 +85,57 @@ func (v *View) sourceKey(ctx context.Context, rule int, a *Alert) sourceKey {
 func (v *View) isMuted(ctx context.Context, g *Group, a *Alert, at int64) bool {
 	return ctx.Err() != nil || len(v.planner.config.MutedBy(g.Route, at)) > 0 ||
 		v.InhibitedBy(ctx, a, at) != nil || len(v.SilencedBy(ctx, a, at)) > 0
+}
+
+// maxMissedFlushes bounds the moments at which wasUnmuted looks.
+const maxMissedFlushes = 64
+
+// wasUnmuted reports whether an alert that has ended would have been notified by a flush that was due at a time, or by one of
+// those that would have followed. One that lay between two of them counts if it was muted neither at its start nor at its end.
+func (v *View) wasUnmuted(ctx context.Context, g *Group, a *Alert, due int64) bool {
+	first := max(due, a.ReceivedAt)
+	if !v.isMuted(ctx, g, a, first) && !v.isMuted(ctx, g, a, a.until-1) {
+		return true
+	}
+	interval := g.Route.GroupInterval.Milliseconds()
+	step := interval * (1 + max(0, a.until-first)/interval/maxMissedFlushes)
+	for at := first + (interval-(first-due)%interval)%interval; at < a.until; at += step {
+		if !v.isMuted(ctx, g, a, at) {
+			return true
+		}
+	}
+	return false
+}
+
+// wasMutedThroughout reports whether a rule's alert is known to be over, and silences and time intervals covered all the time for
+// which it really fired. It would have paged nobody on time, so it must not because it came after they had ended.
+func (v *View) wasMutedThroughout(ctx context.Context, g *Group, a *Alert) bool {
+	end := a.OverAt
+	if a.Final {
+		end = a.EndsAt
+	}
+	if end <= a.StartsAt {
+		return false
+	}
+	var silences []*pagerstate.Silence
+	for _, s := range v.state.Silences {
+		if s.StartsAt < end && a.StartsAt < s.EndsAt && v.planner.accepts(ctx, s, a) {
+			silences = append(silences, s)
+		}
+	}
+	slices.SortFunc(silences, func(a, b *pagerstate.Silence) int { return cmp.Compare(a.StartsAt, b.StartsAt) })
+	// Time intervals go by whole minutes. An alert that they muted for over a week is let through, so that the loop is bounded.
+	const minute, week = int64(time.Minute / time.Millisecond), 7 * 24 * 60
+	at := a.StartsAt
+	for minutes := 0; at < end && minutes < week && ctx.Err() == nil; {
+		if len(silences) > 0 && silences[0].StartsAt <= at {
+			at, silences = max(at, silences[0].EndsAt), silences[1:]
+		} else if len(v.planner.config.MutedBy(g.Route, at)) > 0 {
+			at += minute - at%minute
+			minutes++
+		} else {
+			break
+		}
+	}
+	return at >= end
 }

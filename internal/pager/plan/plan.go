@@ -22,7 +22,7 @@ const (
 	// giveUpAfter is how long an alert that has ended is kept for an integration that fails.
 	giveUpAfter = time.Hour
 	// keepEndedFor is how long an alert that has ended is kept in any case, so that a late request cannot make it fire again.
-	// Only the latest maxEndedBytes are kept for that.
+	// Only the latest maxEndedBytes are kept for that, and fewer in a pager with little room.
 	keepEndedFor  = 15 * time.Minute
 	maxEndedBytes = 256 << 10
 	// The silences that expired last are listed for keepExpiredFor, as long as Alertmanager lists them. About 75
@@ -129,7 +129,7 @@ func (p *Planner) Plan(ctx context.Context, state *pagerstate.Tenant, now, logBy
 		}
 	}
 	w.forgetRecords()
-	w.forgetAlerts()
+	w.forgetAlerts(min(maxEndedBytes, logBytes/16, cmp.Or(p.AlertBytes, math.MaxInt64)/4))
 	w.forgetSilences()
 	if proto.Size(&w.change) > 0 {
 		w.change.Tenant = state.Id
@@ -191,14 +191,18 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 			w.needed[a] = true
 		}
 	}
-	if w.busy(key) || (len(members) == 0 && !r.Open && r.Failure == nil) {
+	if w.busy(key) || (len(members) == 0 && !r.Open && r.BegunAt == 0 && r.Failure == nil) {
 		return
 	}
 	due := w.now
-	if r.Open {
+	switch {
+	case r.Open:
 		due = w.after(r.FlushedAt, g.Route.GroupInterval)
-	} else if len(members) > 0 {
+	case r.BegunAt != 0:
+		due = w.after(r.BegunAt, g.Route.GroupWait)
+	case len(members) > 0:
 		due = w.after(members[0].ReceivedAt, g.Route.GroupWait)
+		r = w.begin(r, members[0].ReceivedAt, due)
 	}
 	if !w.reached(max(due, w.retryAt(r.Failure))) {
 		return
@@ -206,6 +210,21 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 	n := &Notification{Key: key, Group: g, Integration: in, Thread: r.Thread, before: r}
 	w.sort(ctx, n, members, told, due)
 	w.flush(n, members, told)
+}
+
+// begin returns a record that says when its group began to wait, and stores it unless the flush is due already. The alert that
+// began the wait cannot say that, since its next spell of firing replaces it.
+func (w *planning) begin(r *pagerstate.Record, at, due int64) *pagerstate.Record {
+	if w.planner.OldRecords {
+		return r
+	}
+	r = proto.CloneOf(r)
+	r.BegunAt = at
+	if due > w.now {
+		r.Revision++
+		w.change.Records = append(w.change.Records, r)
+	}
+	return r
 }
 
 // toldOf returns the alerts that a record's receiver believes to be firing.
@@ -222,12 +241,13 @@ func (w *planning) sort(ctx context.Context, n *Notification, members []*Alert, 
 	for _, a := range members {
 		switch {
 		case w.isMuted(ctx, n.Group, a, w.now):
+		case !told[a.id] && w.wasMutedThroughout(ctx, n.Group, a):
 		case a.FiresAt(w.now):
 			n.Firing = append(n.Firing, a)
 		case told[a.id] && n.Integration.SendResolved:
 			n.Resolved = append(n.Resolved, a)
-		case told[a.id] || !a.FiresAt(due):
-		case !w.isMuted(ctx, n.Group, a, max(due, a.ReceivedAt)) && !w.isMuted(ctx, n.Group, a, a.until-1):
+		case told[a.id] || !a.wouldFireAt(due):
+		case w.wasUnmuted(ctx, n.Group, a, due):
 			// It would have paged if the flush had been on time. The next flush resolves it.
 			n.Firing = append(n.Firing, a)
 		}
@@ -241,6 +261,10 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 	r.FlushedAt = w.now
 	r.Failure = nil
 	r.Firing = nil
+	r.BegunAt = 0
+	if !w.planner.OldRecords {
+		r.Guests = n.Group.guests
+	}
 	r.Open = len(n.Firing) > 0 || slices.ContainsFunc(members, func(a *Alert) bool { return a.FiresAt(w.now) })
 	n.after = r
 	n.Reason = w.reason(n, told)
@@ -315,14 +339,14 @@ func (w *planning) forgetRecords() {
 	slices.Sort(w.change.ForgetRecords)
 }
 
-func (w *planning) forgetAlerts() {
+func (w *planning) forgetAlerts(room int64) {
 	var keptBytes int64
 	for _, a := range slices.Backward(w.Alerts) {
 		if !w.reached(a.until) || w.needed[a] {
 			continue
 		}
 		keptBytes += pagerstate.Size(a.Alert)
-		if keptBytes > maxEndedBytes || w.reached(a.until+keepEndedFor.Milliseconds()) {
+		if keptBytes > room || w.reached(a.until+keepEndedFor.Milliseconds()) {
 			w.change.ForgetAlerts = append(w.change.ForgetAlerts, a.id)
 		}
 	}

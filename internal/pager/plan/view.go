@@ -13,6 +13,7 @@ package plan
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	prommodel "github.com/prometheus/common/model"
@@ -39,6 +40,11 @@ const reachPerAlert, spareReach = 32, 4096
 // A Planner plans for one revision of one tenant's configuration. It only remembers what it could work out again: how each alert is
 // routed, and each silence's compiled matchers. It is not safe for concurrent use.
 type Planner struct {
+	// OldRecords keeps the plans from using release.GroupMemory.
+	OldRecords bool
+	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.
+	AlertBytes int64
+
 	config *amconfig.Config
 	// configuredAt is when the revision was made.
 	configuredAt int64
@@ -88,11 +94,19 @@ func (a *Alert) Routes() []*amconfig.Route { return a.routes }
 // FiresAt reports whether the alert has yet to end at a time.
 func (a *Alert) FiresAt(t int64) bool { return t < a.until }
 
+// wouldFireAt is FiresAt for a rule's late alert as well, which is resolved after a few minutes however long it really fired.
+// It goes by that length, so the alert cannot fall between two flushes that it would not have fallen between on time.
+func (a *Alert) wouldFireAt(t int64) bool {
+	return a.FiresAt(t) || (a.Final && t < a.ReceivedAt+a.EndsAt-a.StartsAt)
+}
+
 // A Group is the alerts of one route that are notified together.
 type Group struct {
 	Route  *amconfig.Route
 	Alerts []*Alert
 
+	// guests are the alerts that share the group only because their own has no room.
+	guests []uint64
 	// sample is the labels of one of its alerts, or nil for the group that a route's alerts share.
 	sample model.Labels
 	// hash begins the keys of its records.
@@ -132,6 +146,7 @@ type View struct {
 	planner *Planner
 	state   *pagerstate.Tenant
 	now     int64
+	records map[uint64]*pagerstate.Record
 	// sources has the alerts that can inhibit others.
 	sources map[sourceKey][]*Alert
 }
@@ -149,7 +164,10 @@ func (p *Planner) View(ctx context.Context, state *pagerstate.Tenant, now int64)
 
 // view makes only the groups that admit allows. It does not ask about the group that a route's alerts share.
 func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64, admit func(*Group) bool) (*View, error) {
-	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}}
+	v := &View{planner: p, state: state, now: now, sources: map[sourceKey][]*Alert{}, records: map[uint64]*pagerstate.Record{}}
+	for _, r := range state.Records {
+		v.records[r.Key] = r
+	}
 	for _, stored := range state.Alerts {
 		v.Alerts = append(v.Alerts, &Alert{Alert: stored, id: pagerstate.ID(stored), until: pagerstate.Until(stored)})
 		if err := ctx.Err(); err != nil {
@@ -203,8 +221,8 @@ func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 		labels = appendGroupLabels(labels[:0], route, sample)
 		id := groupID{route, xxh3.Hash(labels)}
 		if groups[id] == nil {
-			g := &Group{Route: route, sample: sample, hash: xxh3.HashSeed(labels, xxh3.HashString(route.ID))}
-			if len(labels) > 0 && (len(groups) >= MaxGroups || !admit(g)) {
+			g := newGroup(route, sample, labels)
+			if len(labels) > 0 && ((len(groups) >= MaxGroups && !v.hasRecord(g)) || !admit(g)) {
 				return nil
 			}
 			groups[id] = g
@@ -212,12 +230,20 @@ func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 		}
 		return groups[id]
 	}
+	guests := map[*amconfig.Route]guestList{}
 	roomForSources := spareSources + sourcesPerAlert*len(v.Alerts)
 	for _, a := range v.Alerts {
 		for _, route := range a.routes {
-			g := groupOf(route, a.Labels)
+			if _, known := guests[route]; !known {
+				guests[route] = v.guestsOf(route)
+			}
+			var g *Group
+			if !guests[route].has(a) {
+				g = groupOf(route, a.Labels)
+			}
 			if g == nil {
 				g = groupOf(route, nil)
+				g.guests = append(g.guests, a.id)
 			}
 			g.Alerts = append(g.Alerts, a)
 		}
@@ -233,6 +259,48 @@ func (v *View) arrange(ctx context.Context, admit func(*Group) bool) error {
 		}
 	}
 	return nil
+}
+
+func newGroup(route *amconfig.Route, sample, labels model.Labels) *Group {
+	return &Group{Route: route, sample: sample, hash: xxh3.HashSeed(labels, xxh3.HashString(route.ID))}
+}
+
+func (v *View) hasRecord(g *Group) bool {
+	for _, key := range g.recordKeys {
+		if v.records[key] != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// A guestList has the alerts that a route's shared group has been flushed with, each with the latest such flush. They stay there when
+// their own groups find room, since those would know nothing of what the receivers have been told.
+type guestList map[uint64]int64
+
+func (v *View) guestsOf(route *amconfig.Route) (list guestList) {
+	for _, key := range newGroup(route, nil, nil).recordKeys {
+		r := v.records[key]
+		if len(r.GetGuests()) == 0 {
+			continue
+		}
+		if list == nil {
+			list = guestList{}
+		}
+		told := toldOf(r)
+		for _, id := range r.Guests {
+			list[id] = max(list[id], r.FlushedAt)
+			if told[id] {
+				list[id] = math.MaxInt64 // Even a later spell must be resolved where it was told.
+			}
+		}
+	}
+	return list
+}
+
+func (l guestList) has(a *Alert) bool {
+	flushedAt, listed := l[a.id]
+	return listed && a.ReceivedAt <= flushedAt
 }
 
 func appendGroupLabels(kept model.Labels, route *amconfig.Route, ls model.Labels) model.Labels {

@@ -343,3 +343,16 @@ func TestSettingsThatAreCostlyWithoutATemplateAreRefused(t *testing.T) {
 		require.ErrorContains(t, err, "shorten its settings")
 	}
 }
+
+func TestARedirectToALoginIsNoNotification(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/login" {
+			http.Redirect(w, r, "/login", http.StatusFound)
+		}
+	}))
+	defer server.Close()
+	_, err := send(t, newSandbox(t), `webhook_configs: [{url: "`+server.URL+`/hook"}]`, true)
+	require.Error(t, err, "the POST became a GET without a body, and counts as taken")
+	_, err = send(t, newSandbox(t), `webhook_configs: [{url: "`+server.URL+`/hook", http_config: {follow_redirects: true}}]`, true)
+	require.NoError(t, err)
+}

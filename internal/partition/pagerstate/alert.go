@@ -19,7 +19,7 @@ func merge(old, posted *Alert, at int64) *Alert {
 	resolves := posted.EndsAt <= at || posted.Final
 	merged := &Alert{
 		Labels: posted.Labels, Annotations: posted.Annotations, GeneratorUrl: posted.GeneratorUrl,
-		StartsAt: posted.StartsAt, EndsAt: posted.EndsAt, ReceivedAt: at, UpdatedAt: at, Final: posted.Final,
+		StartsAt: posted.StartsAt, EndsAt: posted.EndsAt, ReceivedAt: at, UpdatedAt: at, Final: posted.Final, OverAt: posted.OverAt,
 	}
 	switch {
 	case !firing && resolves:
@@ -40,7 +40,7 @@ func merge(old, posted *Alert, at int64) *Alert {
 		return merged
 	}
 	merged.StartsAt = min(old.StartsAt, posted.StartsAt)
-	if merged.StartsAt == old.StartsAt && merged.EndsAt == old.EndsAt &&
+	if merged.StartsAt == old.StartsAt && merged.EndsAt == old.EndsAt && merged.OverAt == old.OverAt &&
 		bytes.Equal(merged.Annotations, old.Annotations) && bytes.Equal(merged.GeneratorUrl, old.GeneratorUrl) {
 		return old
 	}

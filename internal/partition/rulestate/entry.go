@@ -42,7 +42,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		m := op.Define
 		return Define{
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
-			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }),
+			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names,
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
@@ -53,6 +53,11 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 	case *rulestatepb.Op_Early:
 		m := op.Early
 		return Early{Group: m.Group, Revision: m.Revision, Expect: m.Expect, Rule: RuleKey(m.Rule), Transitions: codec.Convert(m.Transitions, d.transition)}
+	case *rulestatepb.Op_RecordAhead:
+		m := op.RecordAhead
+		return RecordAhead{Group: m.Group, Expect: m.Expect, Ahead: *aheadFromProto(m.Ahead)}
+	case *rulestatepb.Op_Stamp:
+		return Stamp{Tenant: op.Stamp.Tenant, External: d.labels(op.Stamp.External)}
 	case *rulestatepb.Op_Rewind:
 		m := op.Rewind
 		return Rewind{Group: m.Group, At: m.At, Expect: m.Expect, Next: m.Next}
@@ -72,7 +77,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 func (d Define) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Define{Define: &rulestatepb.Define{
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
-		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }),
+		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names,
 	}}}
 }
 
@@ -87,6 +92,25 @@ func (e Early) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Early{Early: &rulestatepb.Early{
 		Group: e.Group, Revision: e.Revision, Expect: e.Expect, Rule: uint64(e.Rule), Transitions: codec.Convert(e.Transitions, Transition.toProto),
 	}}}
+}
+
+func (r RecordAhead) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_RecordAhead{RecordAhead: &rulestatepb.RecordAhead{Group: r.Group, Expect: r.Expect, Ahead: r.Ahead.toProto()}}}
+}
+
+func (a *Ahead) toProto() *rulestatepb.Ahead {
+	if a == nil {
+		return nil
+	}
+	return &rulestatepb.Ahead{Revision: a.Revision, Through: a.Through, Source: a.Source}
+}
+
+func aheadFromProto(m *rulestatepb.Ahead) *Ahead {
+	return &Ahead{Revision: m.GetRevision(), Through: m.GetThrough(), Source: m.GetSource()}
+}
+
+func (t Stamp) toProto() *rulestatepb.Op {
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Stamp{Stamp: &rulestatepb.Stamp{Tenant: t.Tenant, External: t.External}}}
 }
 
 func (r Rewind) toProto() *rulestatepb.Op {

@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// An Op is one change to a rule state: a Define, Advance, Early, Rewind, Remove, Deliver or Discard.
+// An Op is one change to a rule state: a Define, Advance, Early, RecordAhead, Rewind, Remove, Stamp, Deliver or Discard.
 type Op interface {
 	toProto() *rulestatepb.Op
 	apply(s *State) bool
@@ -30,6 +30,9 @@ type Define struct {
 	Expect      int64
 	Next, Delay int64
 	Rules       []RuleKey
+	// Names has a Rule.Name beside each of the first rules. A new rule takes over the Since of one with the same name that
+	// is dropped, so that an edit of its labels leaves no window unjudged.
+	Names []uint64
 }
 
 func (d Define) apply(s *State) bool {
@@ -44,25 +47,39 @@ func (d Define) apply(s *State) bool {
 	}
 	keys := slices.Compact(slices.Sorted(slices.Values(d.Rules)))
 	rules := make([]Rule, 0, len(keys))
-	for _, key := range keys {
-		r := g.Rule(key)
-		if r.Since == 0 {
-			r.Retired, r.Since = false, d.At
-		}
-		rules = append(rules, r)
-	}
+	droppedSince := map[uint64]int64{}
 	for _, r := range g.Rules {
 		if _, kept := slices.BinarySearch(keys, r.Key); kept {
 			continue
 		}
 		s.resolveAll(&g, r)
+		if r.Name != 0 {
+			droppedSince[r.Name] = max(droppedSince[r.Name], r.Since)
+		}
 		if len(r.Outputs) > 0 {
 			rules = append(rules, Rule{Key: r.Key, Retired: true, Outputs: r.Outputs})
 		}
 	}
+	names := map[RuleKey]uint64{}
+	for i := range min(len(d.Names), len(d.Rules)) {
+		names[d.Rules[i]] = d.Names[i]
+	}
+	for _, key := range keys {
+		r := g.Rule(key)
+		name, named := names[key]
+		r.Name = name
+		if r.Since == 0 {
+			r.Retired, r.Since = false, cmp.Or(droppedSince[name], d.At)
+			if named && name == 0 && g.First != 0 {
+				r.First = d.Next
+			}
+		}
+		rules = append(rules, r)
+	}
 	slices.SortFunc(rules, byKey)
 	g.Revision = d.Revision
 	g.Next = d.Next
+	s.forgetAhead(&g)
 	g.Delay = d.Delay
 	g.Rules = rules
 	s.groups[g.ID] = &g
@@ -102,6 +119,7 @@ func (a Advance) apply(s *State) bool {
 	}
 	g := *old
 	g.Next = a.Next
+	s.forgetAhead(&g)
 	if !a.Skipped {
 		g.Last = a.Window
 		if g.First == 0 {
@@ -182,6 +200,7 @@ func (w Rewind) apply(s *State) bool {
 	}
 	g := *old
 	g.Next = w.Next
+	delete(s.ahead, g.ID)
 	g.Last = min(g.Last, w.At-1)
 	g.Rules = slices.Clone(g.Rules)
 	if g.First > g.Last {
@@ -190,6 +209,7 @@ func (w Rewind) apply(s *State) bool {
 	for i := range g.Rules {
 		r := &g.Rules[i]
 		s.adopt(&g, r, math.MaxInt64)
+		r.First = min(r.First, w.Next)
 		if r.Gap.To > w.At {
 			r.Gap = Gap{}
 		}
@@ -226,6 +246,7 @@ func (r Remove) apply(s *State) bool {
 		s.resolveAll(g, rule)
 	}
 	delete(s.groups, g.ID)
+	delete(s.ahead, g.ID)
 	s.removedAt = max(s.removedAt, r.Catalog)
 	return true
 }

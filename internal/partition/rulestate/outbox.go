@@ -20,6 +20,9 @@ type Page struct {
 	Deliveries []Delivery
 	// Settled marks a resolved page that is kept only to repeat its resolution. No further destination is to be told of it.
 	Settled bool
+	// External are the tenant's external labels as they were before the page was first sent. They count only if Stamped is set.
+	External model.Labels
+	Stamped  bool
 }
 
 // A Delivery says that a destination has taken a page as firing.
@@ -102,6 +105,22 @@ func (o *outbox) resolve(tenant string, id uint64, at int64) {
 		p.EndsAt = max(at, p.StartsAt+1)
 		o.news++
 	})
+}
+
+// Stamp gives external labels to those of a tenant's pages that have yet to be stamped. A destination knows an alert
+// by all its labels, so the resolution must have the same ones as the page had.
+type Stamp struct {
+	Tenant   string
+	External model.Labels
+}
+
+func (t Stamp) apply(s *State) bool {
+	for id, p := range s.outbox.pages[t.Tenant] {
+		if !p.Stamped {
+			s.outbox.edit(t.Tenant, id, func(p *Page) { p.External, p.Stamped = t.External, true })
+		}
+	}
+	return true
 }
 
 // Deliver records what a destination has taken.

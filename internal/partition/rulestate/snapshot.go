@@ -14,7 +14,7 @@ import (
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, groupToProto)}
+	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
 		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 	}
@@ -33,6 +33,9 @@ func Restore(snapshot []byte) (*State, error) {
 	var d decoder
 	for _, g := range m.Groups {
 		s.groups[g.Id] = d.group(g)
+		if g.Ahead != nil {
+			s.ahead[g.Id] = aheadFromProto(g.Ahead)
+		}
 	}
 	for _, p := range m.Pages {
 		s.outbox.put(p.Tenant, d.page(p))
@@ -43,10 +46,10 @@ func Restore(snapshot []byte) (*State, error) {
 	return s, nil
 }
 
-func groupToProto(id uint64, g *Group) *rulestatepb.Group {
+func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 	return &rulestatepb.Group{
 		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
-		Rules: codec.Convert(g.Rules, Rule.toProto),
+		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(),
 	}
 }
 
@@ -65,7 +68,7 @@ func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 
 func (r Rule) toProto() *rulestatepb.Rule {
 	return &rulestatepb.Rule{
-		Key: uint64(r.Key), Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
+		Key: uint64(r.Key), Name: r.Name, First: r.First, Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
 		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
 			m := a.toProto()
 			m.Page = a.page
@@ -81,7 +84,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 }
 
 func (d *decoder) rule(m *rulestatepb.Rule) Rule {
-	r := Rule{Key: RuleKey(m.Key), Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
+	r := Rule{Key: RuleKey(m.Key), Name: m.Name, First: m.First, Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
 	if len(m.Alerts) > 0 {
 		r.Alerts = make(map[string]Alert, len(m.Alerts))
 	}
@@ -105,7 +108,7 @@ func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 func (p *Page) toProto(tenant string) *rulestatepb.Page {
 	return &rulestatepb.Page{
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
-		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled,
+		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
 			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved}
 		}),
@@ -115,7 +118,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 func (d *decoder) page(m *rulestatepb.Page) *Page {
 	return &Page{
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
-		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled,
+		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
 		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery { return Delivery{To: m.To, At: m.At, Resolved: m.Resolved} }),
 	}
 }

@@ -67,8 +67,12 @@ type RuleID struct {
 // A Rule is the state of one rule. Its maps are keyed by encoded labels.
 type Rule struct {
 	Key RuleKey
-	// Since is when the rule was added.
+	// Name is the hash of an alerting rule's name. It is 0 for a recording rule, and for one that was last defined before cluster version 3.
+	Name uint64
+	// Since is when the rule was added, or the one of the same name that it replaced.
 	Since int64
+	// First is the first window of a recording rule that was added to a running group at cluster version 3, and otherwise 0.
+	First int64
 	// Retired marks a rule that is no longer defined, but whose outputs have
 	// still to be marked stale.
 	Retired bool
@@ -103,6 +107,19 @@ func (g *Group) Gaps() (gaps map[RuleKey]Gap) {
 	return gaps
 }
 
+// AddedAfter returns the First of each rule for which that is later than a time, or nil if there is none.
+func (g *Group) AddedAfter(t int64) (added map[RuleKey]int64) {
+	for _, r := range g.Rules {
+		if r.First > max(t, 0) {
+			if added == nil {
+				added = map[RuleKey]int64{}
+			}
+			added[r.Key] = r.First
+		}
+	}
+	return added
+}
+
 // An Alert is pending or firing.
 type Alert struct {
 	Labels, Annotations model.Labels
@@ -124,6 +141,7 @@ func (a Alert) Firing() bool { return a.FiredAt != 0 }
 type State struct {
 	mu     sync.RWMutex
 	groups map[uint64]*Group
+	ahead  map[uint64]*Ahead
 	// removedAt is the newest catalog version on whose word a group was removed.
 	removedAt uint64
 	outbox    outbox
@@ -131,7 +149,7 @@ type State struct {
 
 // New returns an empty rule state.
 func New() *State {
-	return &State{groups: map[uint64]*Group{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
+	return &State{groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
 }
 
 // Group returns the state of a group, or nil.
@@ -171,6 +189,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.groups, func(_ uint64, g *Group) bool { return g.Tenant == tenant })
+	maps.DeleteFunc(s.ahead, func(id uint64, _ *Ahead) bool { return s.groups[id] == nil })
 	delete(s.outbox.pages, tenant)
 	s.removedAt = max(s.removedAt, catalog)
 }

@@ -5,16 +5,14 @@
 //
 // Invariants:
 //   - An alert is resolved only by a node that can see that it is over, and that node tries until it is taken.
+//   - A destination that does not answer holds up no other.
 //   - An alert that no node repeats fires for its lifetime. That ends one which all its nodes have forgotten by restarting.
 package announce
 
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
@@ -27,14 +25,12 @@ const (
 	repeatEvery = 20 * time.Second
 	// usualLifetime outlasts most outages, and is under Alertmanager's usual repeat_interval, so a forgotten alert pages nobody again.
 	usualLifetime = time.Hour
-	// maxTenants are posted to at once, each with maxAlerts in a request.
-	maxTenants, maxAlerts = 64, 128
 )
 
 // A Notice is an alert that fires as far as this node knows.
 type Notice struct {
 	Tenant string
-	// Alert needs no EndsAt, and keeps the StartsAt that it first had.
+	// Alert needs no EndsAt, and keeps the StartsAt and the external labels that it first had.
 	Alert notify.Alert
 	// Partition is for the caller, to find the Role by.
 	Partition model.Partition
@@ -77,8 +73,10 @@ type spell struct {
 	Notice
 	// endedAt is 0 until this node first tries to resolve it.
 	endedAt int64
-	// seenAt is when it was last known to fire, and dueAt when it is next to be sent.
-	seenAt, dueAt time.Duration
+	// seenAt is when it was last known to fire.
+	seenAt time.Duration
+	// deliveries are by destination.
+	deliveries map[string]*delivery
 	// owed says that this node has spoken of it, and so must resolve it even as a Witness. Its word may have come after the leader's.
 	owed, resolved bool
 }
@@ -97,10 +95,11 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 		fires[k] = true
 		s := a.spells[k]
 		if s == nil || s.endedAt != 0 {
-			s = &spell{Notice: n}
+			s = &spell{Notice: n, deliveries: map[string]*delivery{}}
+			s.Alert = a.notifier.Stamped(n.Tenant, n.Alert)
 			a.spells[k] = s
 		}
-		n.Alert.StartsAt = s.Alert.StartsAt
+		n.Alert = n.Alert.Continuing(s.Alert)
 		s.Notice = n
 		s.seenAt = mono
 	}
@@ -111,52 +110,14 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 		switch {
 		case s.resolved || mono-s.seenAt > s.lifetime():
 			delete(a.spells, k)
-		case fires[k] && role == Speaker && mono >= s.dueAt:
+		case fires[k] && role == Speaker:
 			due[k.tenant] = append(due[k.tenant], s)
 		case !fires[k] && s.owed:
 			s.endedAt = cmp.Or(s.endedAt, max(now-Every.Milliseconds(), s.Alert.StartsAt+1))
 			due[k.tenant] = append(due[k.tenant], s)
 		}
 	}
-	var posts errgroup.Group
-	posts.SetLimit(maxTenants)
-	for _, spells := range due {
-		posts.Go(func() error {
-			for some := range slices.Chunk(spells, maxAlerts) {
-				if !a.post(ctx, now, some) {
-					break
-				}
-				for _, s := range some {
-					s.dueAt = mono + repeatEvery
-					s.resolved = s.endedAt != 0
-				}
-			}
-			return nil
-		})
-	}
-	_ = posts.Wait() // None fails.
+	a.send(ctx, now, mono, due)
 }
 
 func (n Notice) lifetime() time.Duration { return cmp.Or(n.Lifetime, usualLifetime) }
-
-// post reports whether every destination took some of a tenant's alerts.
-func (a *Announcer) post(ctx context.Context, now int64, spells []*spell) bool {
-	alerts := make([]notify.Alert, len(spells))
-	for i, s := range spells {
-		alerts[i] = s.Alert
-		alerts[i].EndsAt = now + s.lifetime().Milliseconds()
-		if s.endedAt != 0 {
-			alerts[i] = s.Alert.Resolved(s.endedAt, now)
-		}
-	}
-	tenant := spells[0].Tenant
-	destinations := a.notifier.Destinations(tenant)
-	if alerts[0].AboutOutage {
-		destinations = a.notifier.OutageDestinations(tenant)
-	}
-	var posts errgroup.Group
-	for _, destination := range destinations {
-		posts.Go(func() error { return a.notifier.Post(ctx, destination, tenant, alerts) })
-	}
-	return posts.Wait() == nil
-}

@@ -11,6 +11,7 @@
 //   - It sends a page as firing before it sends it as resolved, and leaves it firing for long enough
 //     that Alertmanager passes it on.
 //   - A page keeps its startsAt, so sending it again does not notify anyone again.
+//   - A page keeps the external labels that it was first sent with, so its resolution names the same alert.
 //   - It keeps trying until the log has recorded that the destination took the page.
 //   - A batch that is refused is sent again in parts, so a page that is never taken holds up no other. So is one
 //     that keeps failing in any other way while the destination takes an empty list.
@@ -40,6 +41,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 )
@@ -63,6 +65,11 @@ type Alert struct {
 	AboutOutage bool
 	// final marks the resolution of a page, which never fires again.
 	final bool
+	// overAt, if it is set, is when a page ended that is left firing because it came late.
+	overAt int64
+	// external takes the place of the tenant's present external labels if stamped is set.
+	external series.Labels
+	stamped  bool
 }
 
 // Resolved returns the alert as having ended at a time. If that is in the future, as it is
@@ -86,6 +93,8 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
+	// ClusterVersion says which formats may be written. Without it, all may.
+	ClusterVersion func() release.Version
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
@@ -140,6 +149,10 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
+func (c *Client) allows(v release.Version) bool {
+	return c.cfg.ClusterVersion == nil || c.cfg.ClusterVersion() >= v
+}
+
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.
 func (c *Client) Destinations(tenant string) []string {
 	if pager, ok := c.pagerOf(tenant); ok {
@@ -168,7 +181,7 @@ func (c *Client) outside(tenant string) []string {
 // Post sends a tenant's alerts to one Alertmanager, and returns nil if it took them all. It makes one
 // attempt. If that fails, later calls go through another node for as long as only that one gets through.
 func (c *Client) Post(ctx context.Context, destination, tenant string, alerts []Alert) (err error) {
-	if isPager(destination) {
+	if IsPager(destination) {
 		err = c.postToPager(ctx, tenant, alerts)
 	} else if relay := c.relayFor(ctx, destination, tenant); relay != 0 {
 		err = c.postThrough(ctx, relay, destination, tenant, c.encode(tenant, alerts))
@@ -243,17 +256,21 @@ type postable struct {
 }
 
 func (c *Client) encode(tenant string, alerts []Alert) []postable {
-	var external map[string]string
-	if c.cfg.ExternalLabels != nil {
-		external = c.cfg.ExternalLabels(tenant)
-	}
+	present := c.externalLabels(tenant)
 	list := make([]postable, len(alerts))
 	for i, a := range alerts {
 		ls := toMap(a.Labels)
-		for name, value := range external {
-			if ls[name] == "" && value != "" {
-				ls[name] = value
+		external := present
+		if a.stamped {
+			external = a.external
+		}
+		for name, value := range external.All() {
+			if ls[string(name)] == "" {
+				ls[string(name)] = string(value)
 			}
+		}
+		if len(a.Labels) > maxLabelBytes {
+			shorten(ls)
 		}
 		// Routes trust the tenant label, so a tenant's own must not take its place.
 		if own, ok := ls["tenant"]; ok && own != tenant {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
@@ -67,6 +68,8 @@ type routeState struct {
 	repeatTimer
 	refusalTimer
 	refusalFinder
+	// toldEnd has the lingering pages whose ends this leader has told a pager of.
+	toldEnd           map[uint64]bool
 	busy, inUse       bool
 	retryAt, repeatAt time.Duration
 	backoff           time.Duration
@@ -129,7 +132,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(p, stillRepeated, mono)) > 0
-			if repeat || len(state.batchesToTry(p.news(), mono)) > 0 {
+			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
@@ -182,12 +185,12 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 // already resolved, and so page again.
 func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, repeat bool) error {
 	confirmed := d.Clock.Mono()
-	if err := d.Log.Commit(ctx); err != nil {
+	pages, err := d.confirmedPages(ctx, r.tenant)
+	if err != nil {
 		return err
 	}
-	pages := d.State.Pages(r.tenant)
 	p := state.planFor(pages, d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
-	notifications := p.news()
+	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()
 		notifications = append(notifications, state.dueRepeats(p, d.stillRepeated(pages, d.Now(), mono), mono)...)
@@ -202,6 +205,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 		case err == nil:
 			state.noteSent(batch, d.Clock.Mono())
 			state.noteTaken(batch)
+			state.noteEnds(batch)
 			ops = append(ops, delivery)
 		case !state.isRefused(ctx, d.Client, r, err):
 			return err
@@ -224,6 +228,21 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	return nil
 }
 
+// confirmedPages returns a tenant's pages once the log has confirmed that this node leads, and has stamped them. Those that
+// were opened just after that are left for the next task.
+func (d *Dispatcher) confirmedPages(ctx context.Context, tenant string) ([]*rulestate.Page, error) {
+	stamps := d.Client.allows(release.StampedPages)
+	unstamped := func(p *rulestate.Page) bool { return stamps && !p.Stamped }
+	var ops []rulestate.Op
+	if slices.ContainsFunc(d.State.Pages(tenant), unstamped) {
+		ops = append(ops, rulestate.Stamp{Tenant: tenant, External: d.Client.externalLabels(tenant)})
+	}
+	if err := d.Log.Commit(ctx, ops...); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(d.State.Pages(tenant), unstamped), nil
+}
+
 // A purpose says why a page is sent.
 type purpose int
 
@@ -240,9 +259,32 @@ type notification struct {
 	bare bool
 }
 
-// news returns the notifications that are not repeats.
-func (p plan) news() []notification {
-	return slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
+// news returns the notifications that cannot wait for the next repeats. A pager is told at once when a page that is left firing
+// really ended, so that it can judge it by the silences of that time.
+func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
+	news := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
+	before := state.toldEnd
+	state.toldEnd = map[uint64]bool{}
+	for _, page := range p.lingering {
+		if before[page.ID] {
+			state.toldEnd[page.ID] = true
+		} else if d.tellsEnds(r) {
+			news = append(news, notification{Page: page, purpose: asRepeat})
+		}
+	}
+	return news
+}
+
+func (d *Dispatcher) tellsEnds(r route) bool {
+	return IsPager(r.destination) && d.Client.allows(release.LateAlertEnds)
+}
+
+func (s *routeState) noteEnds(batch []notification) {
+	for _, n := range batch {
+		if n.EndsAt != 0 {
+			s.toldEnd[n.ID] = true
+		}
+	}
 }
 
 func notificationsOf(pages []*rulestate.Page, p purpose) []notification {
@@ -264,6 +306,9 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	for i, n := range batch {
 		alerts[i] = n.alert(d.Expr(n.Rule))
 		alerts[i].EndsAt = firingUntil(r.destination, max(now, n.StartsAt))
+		if n.purpose != asResolved && d.tellsEnds(r) {
+			alerts[i].overAt = n.EndsAt
+		}
 		switch n.purpose {
 		case asFiring:
 			delivery.Firing = append(delivery.Firing, n.ID)

@@ -39,12 +39,13 @@ func (c *Client) pagerOf(tenant string) (destination string, ok bool) {
 	return fmt.Sprint(pagerScheme, epoch), epoch != 0
 }
 
-func isPager(destination string) bool { return strings.HasPrefix(destination, pagerScheme) }
+// IsPager reports whether a destination is a tenant's own pager.
+func IsPager(destination string) bool { return strings.HasPrefix(destination, pagerScheme) }
 
 // firingUntil returns the endsAt of an alert that fires at a time. For a pager it changes only once a
 // day, so that repeating an alert adds nothing to the pager's log.
 func firingUntil(destination string, now int64) int64 {
-	if isPager(destination) {
+	if IsPager(destination) {
 		return time.UnixMilli(now).Truncate(24 * time.Hour).Add(pagerLifetime).UnixMilli()
 	}
 	return now + lifetime.Milliseconds()
@@ -62,7 +63,7 @@ func (c *Client) postToPager(ctx context.Context, tenant string, alerts []Alert)
 			Labels:       model.FromPrometheus(labels.FromMap(encoded.Labels)),
 			Annotations:  model.FromPrometheus(labels.FromMap(encoded.Annotations)),
 			GeneratorUrl: []byte(encoded.GeneratorURL),
-			StartsAt:     alerts[i].StartsAt, EndsAt: alerts[i].EndsAt, Final: alerts[i].final,
+			StartsAt:     alerts[i].StartsAt, EndsAt: alerts[i].EndsAt, Final: alerts[i].final, OverAt: alerts[i].overAt,
 		}
 	}
 	if len(alerts) == 1 && alerts[0].AboutOutage {

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -37,6 +38,8 @@ type plan struct {
 	firing, resolved, repeats []*rulestate.Page
 	// finished have been taken as resolved, and their alerts have not fired since.
 	finished []*rulestate.Page
+	// lingering have ended, but are left firing for now.
+	lingering []*rulestate.Page
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
 }
@@ -91,8 +94,9 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 			p.repeats = append(p.repeats, page)
 		case left <= 0 || ahead[string(page.Labels)] >= maxShown:
 			p.resolved = append(p.resolved, page)
-		case p.wait == 0 || left < p.wait:
-			p.wait = left
+		default:
+			p.lingering = append(p.lingering, page)
+			p.wait = min(cmp.Or(p.wait, left), left)
 		}
 	}
 	return p

@@ -77,11 +77,12 @@ func smaller(batch []notification) [][]notification {
 
 // alert returns the page's alert, which has yet to be given its end.
 func (n notification) alert(expr string) Alert {
+	a := Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, Expr: expr, external: n.External, stamped: n.Stamped}
 	if n.bare {
-		note := model.FromStrings("summary", "This alert was refused with its annotations, so they are left out. Tidemark's list of alerts has them.")
-		return Alert{Labels: n.Labels, Annotations: note, StartsAt: n.StartsAt}
+		a.Expr = ""
+		a.Annotations = model.FromStrings("summary", "This alert was refused with its annotations, so they are left out. Tidemark's list of alerts has them.")
 	}
-	return Alert{Labels: n.Labels, Annotations: n.Annotations, StartsAt: n.StartsAt, Expr: expr}
+	return a
 }
 
 // A refusalTimer knows the pages that a destination has refused even alone and bare. They are never

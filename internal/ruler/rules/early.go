@@ -21,6 +21,8 @@ type EarlyStore interface {
 	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error)
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
+	// RecordAhead returns nil once the log says that the group's present rules may have written up to a window.
+	RecordAhead(ctx context.Context, through int64) error
 }
 
 // An EarlyPass evaluates a group's rules beyond its tenant's watermark, for the outputs whose own series are complete.
@@ -37,6 +39,10 @@ type EarlyPass struct {
 	Wait int64
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
+	// OnlyAlerts keeps recording rules from writing ahead.
+	OnlyAlerts bool
+	// EditedAt is a time by which the latest edits of this group, and of those that it may read, have shown in their series.
+	EditedAt int64
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -87,6 +93,10 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 	if e.Group.Pinned >= e.Outlook.Tenant || (e.State.First == 0 && len(e.Graph.Dependencies(e.State.ID)) > 0) {
 		return nil
 	}
+	// Late series can take a result over a limit, or bring it back under. That fails the rule or not, for all its outputs alike.
+	if e.Group.Limit > 0 {
+		return nil
+	}
 	if progress.rules == nil {
 		progress.rules = map[rulestate.RuleKey]*ruleProgress{}
 	}
@@ -110,6 +120,7 @@ func (e *EarlyPass) Run(ctx context.Context, store EarlyStore, progress *EarlyPr
 func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*replay) {
 	batch := &Batch{}
 	readFirst := map[string]bool{}
+	recorders := e.Group.recorders()
 	twins := map[string]int{}
 	for _, r := range e.Group.Rules {
 		if r.Recording {
@@ -122,7 +133,7 @@ func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*
 		}
 		outlook, ok := e.outlookFor(r)
 		// Rules that share a name and labels may hand a series on to each other, which one's stale marker would hide.
-		if !ok || (r.Recording && (twins[r.Name+r.Labels.String()] > 1 || !e.recordsEarly(r, readFirst))) {
+		if !ok || (r.Recording && (twins[r.Name+r.Labels.String()] > 1 || !e.recordsEarly(r, readFirst) || !e.Graph.outlastEdits(recorders[r.Name]))) {
 			delete(progress.rules, r.Key)
 			continue
 		}
@@ -155,7 +166,8 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
 	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
 	o.Recorded = e.State.Last
-	o.Irreplaceable = r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
+	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
+	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
 	return o, o.Recorded != 0 && !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed })
 }
 
@@ -163,7 +175,7 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 // it. It would be wrong if that rule comes first in a window, and so must see the previous value. readFirst has
 // the metrics that the group's rules up to this one read, and the empty name if one may read any.
 func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
-	if !e.Graph.isRead(r) || readFirst[r.Name] || readFirst[""] {
+	if e.OnlyAlerts || !e.Graph.isRead(r) || readFirst[r.Name] || readFirst[""] {
 		return false
 	}
 	return !slices.ContainsFunc(e.Graph.Dependencies(e.State.ID), func(f Dependency) bool { return e.Graph.inSameCycle(e.State.ID, f.ID) })

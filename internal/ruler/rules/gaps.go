@@ -14,7 +14,8 @@ import (
 // When a tenant is far over max_series, even the new series that other rules read are left out. A rule
 // that read such an output would miss a breach, or see an absence that is not real. So the windows in
 // which a rule's output was short are kept in its state, as its gap. While a rule can see another's gap,
-// it shows an error and has a gap of its own. If it is an alerting rule, its alerts stay as they were.
+// it shows an error and has a gap of its own. If it is an alerting rule, its alerts stay as they were,
+// unless each of them depends only on series of its own. Those that are stored are then judged as usual.
 
 const (
 	// longestHold is how long after the last series was left out its gap can still hold a rule. Without
@@ -30,6 +31,8 @@ type ShortOutput struct {
 	recording bool
 	interval  time.Duration
 	gap       rulestate.Gap
+	// derived says that the rule may read others, so that what it did store may be wrong.
+	derived bool
 }
 
 // ShortOutputs names the gaps of a group's rules.
@@ -38,12 +41,25 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 		return nil
 	}
 	f := g.flows[id]
+	derived := g.readsRules(f.reads)
 	for i, name := range slices.Concat(f.records, f.alerts) {
 		if gap, ok := gaps[f.keys[i]]; ok {
-			short = append(short, ShortOutput{name: name, recording: i < len(f.records), interval: f.Interval, gap: gap})
+			short = append(short, ShortOutput{name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived})
 		}
 	}
 	return short
+}
+
+// readsRules reports whether one of the selectors may see what a rule writes.
+func (g *Graph) readsRules(reads []selector) bool {
+	return slices.ContainsFunc(reads, func(s selector) bool { return s.seesAlerts() || g.seesRecorded(s) })
+}
+
+// judgesSeriesApart reports whether a series that is left out can change no alert of a rule but its own, even once it is stored.
+func (g *Graph) judgesSeriesApart(r *Rule) bool {
+	return r.analysis.keepsLabels && !r.analysis.opaque && !g.mayOverwriteRecorded(r) &&
+		!slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed }) &&
+		!slices.ContainsFunc(r.reads, func(s selector) bool { return s.back > 0 && g.seesRecorded(s) })
 }
 
 // affects reports whether a selector can see the gap from a window. The last short window's output is
@@ -79,13 +95,16 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	w.gaps[r] = gap
 }
 
-// checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own.
-func (w *Window) checkInputs(r *Rule) error {
+// checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own. A rule that
+// is suspended must not be evaluated.
+func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 	var worst ShortOutput
+	onlyLacksSeries := true
 	consider := func(o ShortOutput) {
 		if !slices.ContainsFunc(r.reads, func(s selector) bool { return o.affects(s, w.state.Next) }) {
 			return
 		}
+		onlyLacksSeries = onlyLacksSeries && o.recording && !o.derived
 		if worst.name == "" || cmp.Or(cmp.Compare(o.gap.Cause, worst.gap.Cause), cmp.Compare(worst.name, o.name)) > 0 {
 			worst = o
 		}
@@ -96,27 +115,32 @@ func (w *Window) checkInputs(r *Rule) error {
 	for writer, gap := range w.gaps {
 		// A rule that reads its own output is not held for having been held.
 		if writer != r || gap.To == gap.Cause {
-			consider(ShortOutput{name: writer.Name, recording: writer.Recording, interval: w.group.Interval, gap: gap})
+			consider(ShortOutput{name: writer.Name, recording: writer.Recording, interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(writer.reads)})
 		}
 	}
 	if worst.name == "" {
-		return nil
+		return false, nil
 	}
 	w.noteGap(r, worst.gap.Cause)
 	outcome := "its alerts neither fire nor resolve"
-	if r.Recording {
+	switch {
+	case r.Recording:
 		outcome = "what it records may be wrong"
+	case onlyLacksSeries && w.out.graph.judgesSeriesApart(r):
+		outcome = "it has no alerts for those; its others go on"
+	default:
+		suspended = true
 	}
-	return faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", clipTo(worst.name, maxErrorBytes/2), outcome)
+	return suspended, faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", clipTo(worst.name, maxErrorBytes/2), outcome)
 }
 
-// flush stores the output so far, and gives a gap to each rule of which series were left out.
+// flush stores the output so far, and gives a gap to each rule of which series were left out that a rule may read.
 func (w *Window) flush(ctx context.Context, store Store) error {
 	w.batch.forget(w.out.names.visibleTo)
 	if err := w.out.flush(ctx, store); err != nil {
 		return err
 	}
-	for r := range w.out.leftOut {
+	for r := range w.out.missed {
 		if r != nil {
 			w.noteGap(r, w.state.Next)
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	series "github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/model/regex"
 )
 
@@ -23,7 +24,7 @@ const (
 type selector struct {
 	// name is the metric, if the selector names one outright.
 	name string
-	// matchers are those on the metric's name, unless name is set, and on the alert's.
+	// matchers are those on the metric's name, unless name is set, and on the alert's. If it is not set, so are all those of equality.
 	matchers []*labels.Matcher
 	// back and ahead are how far its range and offsets reach from the evaluation time.
 	back, ahead time.Duration
@@ -70,11 +71,15 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 		s := selector{back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
 		ahead = max(ahead, s.ahead)
 
+		isName := func(m *labels.Matcher) bool {
+			return m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != ""
+		}
+		namesMetric := slices.ContainsFunc(v.LabelMatchers, isName)
 		for _, m := range v.LabelMatchers {
 			switch {
-			case m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value != "":
+			case isName(m):
 				s.name = m.Value
-			case m.Name == model.MetricNameLabel, m.Name == model.AlertNameLabel:
+			case m.Name == model.MetricNameLabel, m.Name == model.AlertNameLabel, m.Type == labels.MatchEqual && !namesMetric:
 				s.matchers = append(s.matchers, m)
 			}
 		}
@@ -184,6 +189,15 @@ func (g *Graph) isRead(r *Rule) bool {
 		return true
 	}
 	return slices.ContainsFunc(g.broadReads, func(s selector) bool { return s.sees(r.Name, r.Recording) })
+}
+
+// mayRead reports whether any rule of the tenant may read one series.
+func (g *Graph) mayRead(ls series.Labels) bool {
+	name := string(ls.Get(model.MetricNameLabel))
+	return g.readByName[name] || slices.ContainsFunc(g.broadReads, func(s selector) bool {
+		excludes := func(m *labels.Matcher) bool { return m.Type == labels.MatchEqual && string(ls.Get(m.Name)) != m.Value }
+		return (s.name == "" || s.name == name) && !slices.ContainsFunc(s.matchers, excludes)
+	})
 }
 
 // Dependencies returns the other groups whose output a group may read, in order of ID.

@@ -139,7 +139,7 @@ func (r *Rule) stateError(n int) string {
 
 // seriesError adds to a rule's error, which may be empty, that some of its series were left out.
 func (r *Rule) seriesError(before string, n int) string {
-	text := fmt.Sprintf("max_series: the tenant is at its limit, so %d new series of this rule were not recorded; its others were", n)
+	text := fmt.Sprintf("max_series: the tenant is at its limit, or a node is short of memory, so %d new series of this rule were not recorded; its others were", n)
 	if !r.Recording {
 		text = fmt.Sprintf("max_series: %d new series of ALERTS and ALERTS_FOR_STATE were not stored, to leave room for other series; the alerts themselves go on", n)
 	}

@@ -28,6 +28,8 @@ type output struct {
 	graph   *Graph
 	// leftOut counts the series of each rule that the flushes so far had no room for.
 	leftOut map[*Rule]int
+	// missed has the rules for which one of those is a series that some rule may read.
+	missed map[*Rule]bool
 }
 
 func (o *output) note(ls model.Labels) {
@@ -125,11 +127,15 @@ func (o *output) flush(ctx context.Context, store Store) error {
 	}
 	for _, ls := range leftOut {
 		if o.leftOut == nil {
-			o.leftOut = map[*Rule]int{}
+			o.leftOut, o.missed = map[*Rule]int{}, map[*Rule]bool{}
 		}
-		o.leftOut[writerOf()[string(ls)]]++
+		r := writerOf()[string(ls)]
+		o.leftOut[r]++
+		if r != nil && !o.missed[r] && o.graph.mayRead(ls) {
+			o.missed[r] = true
+		}
 	}
-	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut}
+	*o = output{at: o.at, graph: o.graph, leftOut: o.leftOut, missed: o.missed}
 	return nil
 }
 

@@ -210,16 +210,14 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 // certain is decided for a transition. Call it in the order of the windows.
 //
 // An alert that is kept firing may have outlived its series, which then count as unseen. If its end must wait for
-// those, so must all that follows it.
+// those, so must all that follows it. After an edit, an alert's recorded series may be unseen too: it has yet to be written.
 func (e *replay) certain(t rulestate.Transition) bool {
-	if !t.Firing() && e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= e.outlook.Unseen || e.outlook.Recorded != 0) && e.lingering[string(t.Labels)] == 0 {
+	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= e.outlook.Unseen || e.outlook.Recorded != 0)
+	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
+	if !t.Firing() && (kept || edited) && e.lingering[string(t.Labels)] == 0 {
 		e.lingering[string(t.Labels)] = t.Window
 	}
 	return e.lingering[string(t.Labels)] == 0 && e.decided(t.Labels, t.Window)
-}
-
-func (e *replay) overLimit(vector promql.Vector) bool {
-	return e.Group.Limit > 0 && len(vector) > e.Group.Limit
 }
 
 // alert takes a copy of the rule's alerts through the windows, and commits the new transitions of those that are decided.
@@ -233,7 +231,7 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 		if e.window(i) == next.next {
 			next.alerts = maps.Clone(alerts)
 		}
-		if e.window(i) < committed.Since || e.overLimit(vector) {
+		if e.window(i) < committed.Since {
 			continue
 		}
 		found, err := e.advance(ctx, alerts, vector, e.window(i))
@@ -347,7 +345,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 			next.outputs = maps.Clone(outputs)
 		}
 		change, err := e.rule.record(vector, rulestate.Rule{Outputs: outputs}, &out)
-		if err != nil || e.overLimit(vector) {
+		if err != nil {
 			continue // The group's own window will record nothing either.
 		}
 		for _, ls := range change.Appeared {
@@ -373,6 +371,9 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		next.outputs = outputs
 	}
 	if len(batch) > 0 {
+		if err := e.store.RecordAhead(ctx, e.last); err != nil {
+			return err
+		}
 		e.batch.forget(metricNames{e.rule.Name: {}}.visibleTo)
 		priority := e.rule.priority(e.Graph)
 		if _, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority }); err != nil {

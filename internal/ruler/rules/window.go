@@ -85,6 +85,7 @@ type Window struct {
 	// gaps are those of the group's own rules, with what this window has added.
 	gaps           map[*Rule]rulestate.Gap
 	dependencyGaps []ShortOutput
+	unrecorded     []string
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -101,8 +102,8 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 		}
 	}
 	var retired output
-	for _, r := range state.Rules {
-		if r.Retired && w.logged <= maxChangeBytes-maxResultBytes {
+	for _, r := range g.lacking(state) {
+		if (len(r.Outputs) > 0 || r.Error != "") && w.logged <= maxChangeBytes-maxResultBytes {
 			retired.retire(state.ID, r, graph)
 			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
 		}
@@ -111,6 +112,18 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 		w.placeMarkers(retired.markers)
 	}
 	return w
+}
+
+// lacking returns those of a state's rules that the group does not have. They are retired, or were kept to finish what they had recorded ahead.
+func (g *Group) lacking(state *rulestate.Group) []rulestate.Rule {
+	if len(state.Rules) == len(g.Rules) && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Retired }) {
+		return nil
+	}
+	has := make(map[rulestate.RuleKey]bool, len(g.Rules))
+	for _, r := range g.Rules {
+		has[r.Key] = true
+	}
+	return slices.DeleteFunc(slices.Clone(state.Rules), func(r rulestate.Rule) bool { return has[r.Key] })
 }
 
 // placeMarkers marks series stale at once, unless a rule of the group records their metric.
@@ -253,9 +266,17 @@ func size(c rulestate.Change) (n int) {
 
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
 	// A recording rule goes on with what there is, since its series would otherwise end.
-	shortInput := w.checkInputs(r)
-	if shortInput != nil && !r.Recording {
+	suspended, shortInput := w.checkInputs(r)
+	if suspended {
 		return rulestate.Change{}, shortInput
+	}
+	if !r.Recording {
+		if precedes, err := w.precedesInput(ctx, store, r); precedes || err != nil {
+			for _, a := range before.Alerts {
+				out.alert(a)
+			}
+			return rulestate.Change{Rule: r.Key}, err
+		}
 	}
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
@@ -283,6 +304,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	leftOut := fitAlerts(breaches, before, reserve)
 	change := r.transition(breaches, before, out)
 	change.Error = r.stateError(leftOut)
+	if shortInput != nil {
+		change.Error = clip(shortInput)
+	}
 	return change, nil
 }
 

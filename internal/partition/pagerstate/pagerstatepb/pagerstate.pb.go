@@ -33,7 +33,9 @@ type Alert struct {
 	ReceivedAt int64 `protobuf:"varint,6,opt,name=received_at,json=receivedAt,proto3" json:"received_at,omitempty"`
 	UpdatedAt  int64 `protobuf:"varint,7,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
 	// Set on a resolution after which the alert cannot fire again with the same starts_at.
-	Final         bool `protobuf:"varint,8,opt,name=final,proto3" json:"final,omitempty"`
+	Final bool `protobuf:"varint,8,opt,name=final,proto3" json:"final,omitempty"`
+	// Set on a late alert that is left firing although it was over at this time. It needs cluster version 3.
+	OverAt        int64 `protobuf:"varint,9,opt,name=over_at,json=overAt,proto3" json:"over_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -122,6 +124,13 @@ func (x *Alert) GetFinal() bool {
 		return x.Final
 	}
 	return false
+}
+
+func (x *Alert) GetOverAt() int64 {
+	if x != nil {
+		return x.OverAt
+	}
+	return 0
 }
 
 // A Silence mutes the alerts that all its matchers accept.
@@ -316,6 +325,10 @@ type Record struct {
 	Failure *Failure `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Why a template of the last notification could not be expanded.
 	TemplateError string `protobuf:"bytes,11,opt,name=template_error,json=templateError,proto3" json:"template_error,omitempty"`
+	// When the alert arrived from which group_wait runs, or 0 if the group is not in that wait. It needs cluster version 3.
+	BegunAt int64 `protobuf:"varint,12,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
+	// The alerts that were in this group at its last flush only because their own had no room. It needs cluster version 3.
+	Guests        []uint64 `protobuf:"fixed64,13,rep,packed,name=guests,proto3" json:"guests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -425,6 +438,20 @@ func (x *Record) GetTemplateError() string {
 		return x.TemplateError
 	}
 	return ""
+}
+
+func (x *Record) GetBegunAt() int64 {
+	if x != nil {
+		return x.BegunAt
+	}
+	return 0
+}
+
+func (x *Record) GetGuests() []uint64 {
+	if x != nil {
+		return x.Guests
+	}
+	return nil
 }
 
 type Thread struct {
@@ -919,7 +946,7 @@ var File_internal_partition_pagerstate_pagerstatepb_pagerstate_proto protoreflec
 
 const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc = "" +
 	"\n" +
-	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\xf2\x01\n" +
+	";internal/partition/pagerstate/pagerstatepb/pagerstate.proto\x12\x13tidemark.pagerstate\"\x8b\x02\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12#\n" +
@@ -930,7 +957,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"receivedAt\x12\x1d\n" +
 	"\n" +
 	"updated_at\x18\a \x01(\x03R\tupdatedAt\x12\x14\n" +
-	"\x05final\x18\b \x01(\bR\x05final\"\x88\x02\n" +
+	"\x05final\x18\b \x01(\bR\x05final\x12\x17\n" +
+	"\aover_at\x18\t \x01(\x03R\x06overAt\"\x88\x02\n" +
 	"\aSilence\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x128\n" +
 	"\bmatchers\x18\x02 \x03(\v2\x1c.tidemark.pagerstate.MatcherR\bmatchers\x12\x1b\n" +
@@ -946,7 +974,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
 	"\x05regex\x18\x03 \x01(\bR\x05regex\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xf4\x02\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xa7\x03\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -961,7 +989,9 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x06thread\x18\t \x01(\v2\x1b.tidemark.pagerstate.ThreadR\x06thread\x126\n" +
 	"\afailure\x18\n" +
 	" \x01(\v2\x1c.tidemark.pagerstate.FailureR\afailure\x12%\n" +
-	"\x0etemplate_error\x18\v \x01(\tR\rtemplateError\"@\n" +
+	"\x0etemplate_error\x18\v \x01(\tR\rtemplateError\x12\x19\n" +
+	"\bbegun_at\x18\f \x01(\x03R\abegunAt\x12\x16\n" +
+	"\x06guests\x18\r \x03(\x06R\x06guests\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"t\n" +

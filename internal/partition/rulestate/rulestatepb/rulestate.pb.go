@@ -78,6 +78,8 @@ type Op struct {
 	//	*Op_Remove
 	//	*Op_Deliver
 	//	*Op_Discard
+	//	*Op_RecordAhead
+	//	*Op_Stamp
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +185,24 @@ func (x *Op) GetDiscard() *Discard {
 	return nil
 }
 
+func (x *Op) GetRecordAhead() *RecordAhead {
+	if x != nil {
+		if x, ok := x.Op.(*Op_RecordAhead); ok {
+			return x.RecordAhead
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetStamp() *Stamp {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Stamp); ok {
+			return x.Stamp
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -215,6 +235,14 @@ type Op_Discard struct {
 	Discard *Discard `protobuf:"bytes,7,opt,name=discard,proto3,oneof"`
 }
 
+type Op_RecordAhead struct {
+	RecordAhead *RecordAhead `protobuf:"bytes,8,opt,name=record_ahead,json=recordAhead,proto3,oneof"`
+}
+
+type Op_Stamp struct {
+	Stamp *Stamp `protobuf:"bytes,9,opt,name=stamp,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -229,18 +257,24 @@ func (*Op_Deliver) isOp_Op() {}
 
 func (*Op_Discard) isOp_Op() {}
 
+func (*Op_RecordAhead) isOp_Op() {}
+
+func (*Op_Stamp) isOp_Op() {}
+
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Catalog       uint64                 `protobuf:"varint,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	Revision      uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	At            int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
-	Expect        int64                  `protobuf:"varint,6,opt,name=expect,proto3" json:"expect,omitempty"`
-	Next          int64                  `protobuf:"varint,7,opt,name=next,proto3" json:"next,omitempty"`
-	Delay         int64                  `protobuf:"varint,8,opt,name=delay,proto3" json:"delay,omitempty"`
-	Rules         []uint64               `protobuf:"fixed64,9,rep,packed,name=rules,proto3" json:"rules,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Group    uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Tenant   string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Catalog  uint64                 `protobuf:"varint,3,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Revision uint64                 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	At       int64                  `protobuf:"varint,5,opt,name=at,proto3" json:"at,omitempty"`
+	Expect   int64                  `protobuf:"varint,6,opt,name=expect,proto3" json:"expect,omitempty"`
+	Next     int64                  `protobuf:"varint,7,opt,name=next,proto3" json:"next,omitempty"`
+	Delay    int64                  `protobuf:"varint,8,opt,name=delay,proto3" json:"delay,omitempty"`
+	Rules    []uint64               `protobuf:"fixed64,9,rep,packed,name=rules,proto3" json:"rules,omitempty"`
+	// From cluster version 3: beside each rule, the hash of its name if it is an alerting rule, and otherwise 0.
+	Names         []uint64 `protobuf:"fixed64,10,rep,packed,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +368,13 @@ func (x *Define) GetDelay() int64 {
 func (x *Define) GetRules() []uint64 {
 	if x != nil {
 		return x.Rules
+	}
+	return nil
+}
+
+func (x *Define) GetNames() []uint64 {
+	if x != nil {
+		return x.Names
 	}
 	return nil
 }
@@ -801,6 +842,127 @@ func (x *Transition) GetWindow() int64 {
 	return 0
 }
 
+// RecordAhead precedes the writing of points for windows that a group has yet to evaluate. It needs cluster version 3.
+type RecordAhead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Expect        int64                  `protobuf:"varint,2,opt,name=expect,proto3" json:"expect,omitempty"`
+	Ahead         *Ahead                 `protobuf:"bytes,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordAhead) Reset() {
+	*x = RecordAhead{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordAhead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordAhead) ProtoMessage() {}
+
+func (x *RecordAhead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
+func (*RecordAhead) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecordAhead) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *RecordAhead) GetExpect() int64 {
+	if x != nil {
+		return x.Expect
+	}
+	return 0
+}
+
+func (x *RecordAhead) GetAhead() *Ahead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
+type Ahead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Through       int64                  `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	Source        []byte                 `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ahead) Reset() {
+	*x = Ahead{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ahead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ahead) ProtoMessage() {}
+
+func (x *Ahead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
+func (*Ahead) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Ahead) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Ahead) GetThrough() int64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *Ahead) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
 // Rewind brings back to the present a group that has run with a date far ahead.
 type Rewind struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -814,7 +976,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +988,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1001,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -882,7 +1044,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1056,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1069,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -945,7 +1107,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1119,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1132,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -1008,6 +1170,59 @@ func (x *Deliver) GetResolved() []uint64 {
 	return nil
 }
 
+// Stamp gives external labels to those of a tenant's pages that have none yet. It needs cluster version 3.
+type Stamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	External      []byte                 `protobuf:"bytes,2,opt,name=external,proto3" json:"external,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Stamp) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Stamp) GetExternal() []byte {
+	if x != nil {
+		return x.External
+	}
+	return nil
+}
+
 // Discard forgets resolved pages.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1020,7 +1235,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1247,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1260,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Discard) GetTenant() string {
@@ -1083,7 +1298,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1310,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1323,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -1149,13 +1364,14 @@ type Group struct {
 	Next          int64                  `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
 	Delay         int64                  `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
 	Rules         []*Rule                `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`
+	Ahead         *Ahead                 `protobuf:"bytes,9,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1383,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1396,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1239,6 +1455,13 @@ func (x *Group) GetRules() []*Rule {
 	return nil
 }
 
+func (x *Group) GetAhead() *Ahead {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 type Rule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1249,13 +1472,15 @@ type Rule struct {
 	Early         []*Transition          `protobuf:"bytes,6,rep,name=early,proto3" json:"early,omitempty"`
 	Outputs       [][]byte               `protobuf:"bytes,7,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	Gap           *Gap                   `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
+	Name          uint64                 `protobuf:"fixed64,9,opt,name=name,proto3" json:"name,omitempty"`
+	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1492,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1505,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -1339,6 +1564,20 @@ func (x *Rule) GetGap() *Gap {
 	return nil
 }
 
+func (x *Rule) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Rule) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
 type Page struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -1352,13 +1591,15 @@ type Page struct {
 	Group         uint64 `protobuf:"varint,8,opt,name=group,proto3" json:"group,omitempty"`
 	Rule          uint64 `protobuf:"fixed64,9,opt,name=rule,proto3" json:"rule,omitempty"`
 	Settled       bool   `protobuf:"varint,10,opt,name=settled,proto3" json:"settled,omitempty"`
+	External      []byte `protobuf:"bytes,11,opt,name=external,proto3" json:"external,omitempty"`
+	Stamped       bool   `protobuf:"varint,12,opt,name=stamped,proto3" json:"stamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1611,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1624,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Page) GetTenant() string {
@@ -1456,6 +1697,20 @@ func (x *Page) GetSettled() bool {
 	return false
 }
 
+func (x *Page) GetExternal() []byte {
+	if x != nil {
+		return x.External
+	}
+	return nil
+}
+
+func (x *Page) GetStamped() bool {
+	if x != nil {
+		return x.Stamped
+	}
+	return false
+}
+
 type Delivery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	To            uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
@@ -1467,7 +1722,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1734,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1747,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -1522,7 +1777,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x8a\x03\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x83\x04\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -1530,8 +1785,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06rewind\x18\x04 \x01(\v2\x1a.tidemark.rulestate.RewindH\x00R\x06rewind\x124\n" +
 	"\x06remove\x18\x05 \x01(\v2\x1a.tidemark.rulestate.RemoveH\x00R\x06remove\x127\n" +
 	"\adeliver\x18\x06 \x01(\v2\x1b.tidemark.rulestate.DeliverH\x00R\adeliver\x127\n" +
-	"\adiscard\x18\a \x01(\v2\x1b.tidemark.rulestate.DiscardH\x00R\adiscardB\x04\n" +
-	"\x02op\"\xd4\x01\n" +
+	"\adiscard\x18\a \x01(\v2\x1b.tidemark.rulestate.DiscardH\x00R\adiscard\x12D\n" +
+	"\frecord_ahead\x18\b \x01(\v2\x1f.tidemark.rulestate.RecordAheadH\x00R\vrecordAhead\x121\n" +
+	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stampB\x04\n" +
+	"\x02op\"\xea\x01\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1541,7 +1798,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06expect\x18\x06 \x01(\x03R\x06expect\x12\x12\n" +
 	"\x04next\x18\a \x01(\x03R\x04next\x12\x14\n" +
 	"\x05delay\x18\b \x01(\x03R\x05delay\x12\x14\n" +
-	"\x05rules\x18\t \x03(\x06R\x05rules\"\xcc\x01\n" +
+	"\x05rules\x18\t \x03(\x06R\x05rules\x12\x14\n" +
+	"\x05names\x18\n" +
+	" \x03(\x06R\x05names\"\xcc\x01\n" +
 	"\aAdvance\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0frevisions_since\x18\x02 \x01(\x04R\x0erevisionsSince\x12\x16\n" +
@@ -1579,7 +1838,15 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +
-	"\x06window\x18\x02 \x01(\x03R\x06window\"Z\n" +
+	"\x06window\x18\x02 \x01(\x03R\x06window\"l\n" +
+	"\vRecordAhead\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
+	"\x06expect\x18\x02 \x01(\x03R\x06expect\x12/\n" +
+	"\x05ahead\x18\x03 \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\"U\n" +
+	"\x05Ahead\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"Z\n" +
 	"\x06Rewind\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
@@ -1594,7 +1861,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06firing\x18\x04 \x03(\x04R\x06firing\x12\x1a\n" +
-	"\bresolved\x18\x05 \x03(\x04R\bresolved\"Q\n" +
+	"\bresolved\x18\x05 \x03(\x04R\bresolved\";\n" +
+	"\x05Stamp\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
+	"\bexternal\x18\x02 \x01(\fR\bexternal\"Q\n" +
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
@@ -1604,7 +1874,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
 	"\tlast_page\x18\x02 \x01(\x04R\blastPage\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.tidemark.rulestate.GroupR\x06groups\x12.\n" +
-	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\"\xcf\x01\n" +
+	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\"\x80\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -1613,7 +1883,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04last\x18\x05 \x01(\x03R\x04last\x12\x12\n" +
 	"\x04next\x18\x06 \x01(\x03R\x04next\x12\x14\n" +
 	"\x05delay\x18\a \x01(\x03R\x05delay\x12.\n" +
-	"\x05rules\x18\b \x03(\v2\x18.tidemark.rulestate.RuleR\x05rules\"\x8c\x02\n" +
+	"\x05rules\x18\b \x03(\v2\x18.tidemark.rulestate.RuleR\x05rules\x12/\n" +
+	"\x05ahead\x18\t \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\"\xb6\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -1622,7 +1893,10 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06alerts\x18\x05 \x03(\v2\x19.tidemark.rulestate.AlertR\x06alerts\x124\n" +
 	"\x05early\x18\x06 \x03(\v2\x1e.tidemark.rulestate.TransitionR\x05early\x12\x18\n" +
 	"\aoutputs\x18\a \x03(\fR\aoutputs\x12)\n" +
-	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xa0\x02\n" +
+	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x12\n" +
+	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
+	"\x05first\x18\n" +
+	" \x01(\x03R\x05first\"\xd6\x02\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -1636,7 +1910,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05group\x18\b \x01(\x04R\x05group\x12\x12\n" +
 	"\x04rule\x18\t \x01(\x06R\x04rule\x12\x18\n" +
 	"\asettled\x18\n" +
-	" \x01(\bR\asettled\"F\n" +
+	" \x01(\bR\asettled\x12\x1a\n" +
+	"\bexternal\x18\v \x01(\fR\bexternal\x12\x18\n" +
+	"\astamped\x18\f \x01(\bR\astamped\"F\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
@@ -1654,53 +1930,60 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
-	(*Entry)(nil),      // 0: tidemark.rulestate.Entry
-	(*Op)(nil),         // 1: tidemark.rulestate.Op
-	(*Define)(nil),     // 2: tidemark.rulestate.Define
-	(*Advance)(nil),    // 3: tidemark.rulestate.Advance
-	(*Change)(nil),     // 4: tidemark.rulestate.Change
-	(*Gap)(nil),        // 5: tidemark.rulestate.Gap
-	(*Alert)(nil),      // 6: tidemark.rulestate.Alert
-	(*Early)(nil),      // 7: tidemark.rulestate.Early
-	(*Transition)(nil), // 8: tidemark.rulestate.Transition
-	(*Rewind)(nil),     // 9: tidemark.rulestate.Rewind
-	(*Remove)(nil),     // 10: tidemark.rulestate.Remove
-	(*Deliver)(nil),    // 11: tidemark.rulestate.Deliver
-	(*Discard)(nil),    // 12: tidemark.rulestate.Discard
-	(*Snapshot)(nil),   // 13: tidemark.rulestate.Snapshot
-	(*Group)(nil),      // 14: tidemark.rulestate.Group
-	(*Rule)(nil),       // 15: tidemark.rulestate.Rule
-	(*Page)(nil),       // 16: tidemark.rulestate.Page
-	(*Delivery)(nil),   // 17: tidemark.rulestate.Delivery
+	(*Entry)(nil),       // 0: tidemark.rulestate.Entry
+	(*Op)(nil),          // 1: tidemark.rulestate.Op
+	(*Define)(nil),      // 2: tidemark.rulestate.Define
+	(*Advance)(nil),     // 3: tidemark.rulestate.Advance
+	(*Change)(nil),      // 4: tidemark.rulestate.Change
+	(*Gap)(nil),         // 5: tidemark.rulestate.Gap
+	(*Alert)(nil),       // 6: tidemark.rulestate.Alert
+	(*Early)(nil),       // 7: tidemark.rulestate.Early
+	(*Transition)(nil),  // 8: tidemark.rulestate.Transition
+	(*RecordAhead)(nil), // 9: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),       // 10: tidemark.rulestate.Ahead
+	(*Rewind)(nil),      // 11: tidemark.rulestate.Rewind
+	(*Remove)(nil),      // 12: tidemark.rulestate.Remove
+	(*Deliver)(nil),     // 13: tidemark.rulestate.Deliver
+	(*Stamp)(nil),       // 14: tidemark.rulestate.Stamp
+	(*Discard)(nil),     // 15: tidemark.rulestate.Discard
+	(*Snapshot)(nil),    // 16: tidemark.rulestate.Snapshot
+	(*Group)(nil),       // 17: tidemark.rulestate.Group
+	(*Rule)(nil),        // 18: tidemark.rulestate.Rule
+	(*Page)(nil),        // 19: tidemark.rulestate.Page
+	(*Delivery)(nil),    // 20: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
 	2,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
 	3,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
 	7,  // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	9,  // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	10, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	11, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	12, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	4,  // 8: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 9: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	5,  // 10: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 11: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	6,  // 12: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	14, // 13: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	16, // 14: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	15, // 15: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	6,  // 16: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 17: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 18: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	17, // 19: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	12, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	13, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	15, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	9,  // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	14, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	4,  // 10: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 11: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	5,  // 12: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 13: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	6,  // 14: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	10, // 15: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	17, // 16: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	19, // 17: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	18, // 18: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	10, // 19: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	6,  // 20: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	8,  // 21: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	5,  // 22: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	20, // 23: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -1716,6 +1999,8 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Remove)(nil),
 		(*Op_Deliver)(nil),
 		(*Op_Discard)(nil),
+		(*Op_RecordAhead)(nil),
+		(*Op_Stamp)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1723,7 +2008,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,129 @@
+package rules
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+)
+
+// Finishing returns the group that is to evaluate the windows for which an older revision has recorded series ahead. Each metric
+// that the two record differently is recorded as the older one did, and all else is as in g. If there is no such metric, it returns g.
+func (g *Group) Finishing(old *Group, graph *Graph) *Group {
+	before, after := old.recorders(), g.recorders()
+	for name, rules := range before {
+		if slices.EqualFunc(rules, after[name], recordsTheSame) || !graph.outlastEdits(rules) {
+			delete(before, name)
+		}
+	}
+	if len(before) == 0 {
+		return g
+	}
+	finishing := *g
+	finishing.Rules = nil
+	for _, r := range old.Rules {
+		if r.Recording && before[r.Name] != nil && after[r.Name] == nil {
+			finishing.Rules = append(finishing.Rules, r)
+		}
+	}
+	for _, r := range g.Rules {
+		if !r.Recording || before[r.Name] == nil {
+			finishing.Rules = append(finishing.Rules, r)
+		} else if r == after[r.Name][0] {
+			finishing.Rules = append(finishing.Rules, before[r.Name]...)
+		}
+	}
+	return &finishing
+}
+
+// recorders returns the group's recording rules by their metric.
+func (g *Group) recorders() map[string][]*Rule {
+	byName := map[string][]*Rule{}
+	for _, r := range g.Rules {
+		if r.Recording {
+			byName[r.Name] = append(byName[r.Name], r)
+		}
+	}
+	return byName
+}
+
+func recordsTheSame(a, b *Rule) bool {
+	return a.Expr.String() == b.Expr.String() && labels.Equal(a.Labels, b.Labels)
+}
+
+// outlastEdits reports whether rules can still be evaluated once they have left the catalog. Their group then waits neither
+// for the groups that they read nor for their negative offsets, so they must have none.
+func (g *Graph) outlastEdits(rules []*Rule) bool {
+	return !slices.ContainsFunc(rules, func(r *Rule) bool {
+		return g.readsRules(r.reads) || slices.ContainsFunc(r.reads, func(s selector) bool { return s.ahead > 0 })
+	})
+}
+
+// Names returns a rulestate.Rule's Name for each of the group's rules.
+func (g *Group) Names() []uint64 {
+	names := make([]uint64, len(g.Rules))
+	for i, r := range g.Rules {
+		if !r.Recording {
+			names[i] = xxh3.HashString(r.Name)
+		}
+	}
+	return names
+}
+
+// Records reports whether the group has a recording rule.
+func (f Flow) Records() bool { return len(f.records) > 0 }
+
+// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its windows.
+// began gives a group's first window or 0, and those of the rules that were added to it later.
+func (g *Graph) Unrecorded(reader uint64, window int64, began func(group uint64) (int64, map[rulestate.RuleKey]int64)) (metrics []string) {
+	var notBegun map[string]int
+	for _, d := range g.Dependencies(reader) {
+		first, added := began(d.ID)
+		running := first != 0 && first <= window
+		if !d.Named || (running && len(added) == 0) || g.inSameCycle(reader, d.ID) {
+			continue
+		}
+		f := g.flows[d.ID]
+		for i, name := range f.records {
+			if running && added[f.keys[i]] <= window {
+				continue
+			}
+			if notBegun == nil {
+				notBegun = map[string]int{}
+			}
+			notBegun[name]++
+			if notBegun[name] == len(g.records[name]) {
+				metrics = append(metrics, name)
+			}
+		}
+	}
+	return metrics
+}
+
+// SetUnrecorded tells the window of the metrics that Graph.Unrecorded has found.
+func (w *Window) SetUnrecorded(metrics []string) { w.unrecorded = metrics }
+
+// precedesInput reports whether a rule reads a metric that is absent only because its recording rule is newer than the
+// window. That happens when an alert is changed to read a new rule, and its group is behind the other.
+func (w *Window) precedesInput(ctx context.Context, store Store, r *Rule) (bool, error) {
+	for _, s := range r.reads {
+		if !slices.Contains(w.unrecorded, s.name) {
+			continue
+		}
+		// A sender may be writing the metric, or a rule that has since been replaced may have.
+		text := fmt.Sprintf("count({__name__=%q})", s.name)
+		expr, err := query.Parse(text)
+		if err != nil {
+			return false, fault{err}
+		}
+		if found, err := instant(ctx, store, query.PrepareParsed(text, expr), w.state.Next); err != nil || len(found) == 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
