@@ -206,6 +206,16 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Clocks
 
+- [S3: a node that started once with a wrong date deleted its history](bug-s3-wrong-date-deletes-history.md)
+- [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](bug-k1-pagers-by-a-wrong-clock.md)
+- [K2: a node that was out of service for its clock answered 400 to good points](bug-k2-good-points-rejected.md)
+- [K3: a wrong clock without a majority against it stopped alerts for hours, or paged falsely](bug-k3-no-majority-against-a-clock.md)
+- [K7: one start with an old date made rules evaluate all the time since](bug-k7-old-date-replays-rules.md)
+- [K4: a machine that was suspended paged for the senders that could not reach it](bug-k4-suspended-machine.md)
+- [K5: a step of the clock expired tokens at once](bug-k5-step-expires-tokens.md)
+- [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](bug-k6-busy-intake-outvoted.md)
+- [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](bug-n15-date-set-back-in-the-pager.md)
+
 ### Tenants, strangers and overload
 
 ### Queries, the UI and the commands

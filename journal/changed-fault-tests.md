@@ -599,3 +599,18 @@ The reader of 462202d wrote neither the simulation nor the change. **It is stric
 
 Two things are still loose. The new condition is the watermark's own explanation, and not the simulation's record, so a wrong wait that called itself a roll call would be excused. And it may be any node's roll call, not only the removed one's.
 Both matter only in a cluster that began alone, and for the 13 minutes that were excused before.
+
+## A step forwards may be a suspension
+
+Three cases in `internal/heartbeat` demanded that a step of the clock forwards delays nothing. A node cannot tell that from [a suspension](bug-k4-suspended-machine.md), after which it must wait for its senders.
+
+| Case | Before | Now |
+|---|---|---|
+| `TestFaults`, "all clocks 10 min ahead, 5 s" and "single node 10 min ahead, 100 s" | No watermark over 17 s behind | None over 107 s, which is one retry horizon more. The delay is 106.5 s |
+| `TestScenarios/clocks`, the second case | The freeze begins when the step is believed | It begins at the step. The watermark at the end is the same |
+
+Faults, timing and seeds are as they were, and so is the demand for no false page and no short window. The row for a step back still allows no delay.
+
+The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `NodeTime`, as real ones do. That draws no random number.
+
+No second reader has checked this yet.

@@ -13,9 +13,22 @@ const (
 	stepTrialAlone = 10 * minute
 	// slewDivisor limits a small correction to one part in so many of the time that passes.
 	slewDivisor = 100
+	// senderTolerance is how far a request's newest timestamp may be from a time and still agree with it.
+	senderTolerance = 30 * second
 )
 
-// steadyClock is an intake's time: the wall clock at its start, plus monotonic time.
+// A testimony is what an intake's senders say of its time, by their timestamps. Those that are behind say nothing,
+// since they may have a backlog.
+type testimony uint32
+
+const (
+	noTestimony testimony = iota // the cluster version allows none yet
+	sendersAgree
+	sendersSilent
+	sendersAhead
+)
+
+// steadyClock is a node's own time: the wall clock at its start, plus monotonic time.
 // A step of the wall clock therefore moves no watermark, until it proves to have
 // been a correction.
 type steadyClock struct {
@@ -25,6 +38,8 @@ type steadyClock struct {
 	step               int64 // how far the wall clock is ahead, if beyond tolerance
 	steppedAt, trialAt int64 // monotonic
 	forWall, forSteady int   // senders' timestamps that were nearer to each
+
+	agreeing, ahead int // senders' timestamps, since the clock was last set or stepped
 }
 
 func (s *steadyClock) at(mono int64) int64 { return mono + s.offset }
@@ -33,13 +48,35 @@ func (s *steadyClock) adopt(wall, mono int64) { *s = steadyClock{offset: wall - 
 
 // vote takes the newest timestamp of a request as a vote on what time it is.
 func (s *steadyClock) vote(timestamp, mono int64) {
-	switch ahead := timestamp - s.at(mono); {
+	ahead := timestamp - s.at(mono)
+	if ahead > senderTolerance {
+		s.ahead++
+	} else if ahead >= -senderTolerance {
+		s.agreeing++
+	}
+	switch {
 	case s.step == 0:
 	case abs(ahead-s.step) < abs(ahead):
 		s.forWall++
 	default:
 		s.forSteady++
 	}
+}
+
+func (s *steadyClock) testimony() testimony {
+	switch {
+	case s.agreeing > s.ahead:
+		return sendersAgree
+	case s.ahead > 0:
+		return sendersAhead
+	}
+	return sendersSilent
+}
+
+// isSeconded reports whether a step has had its trial without any sender to ask, and has led to the time of another
+// intake that had some. That one is so far ahead.
+func (s *steadyClock) isSeconded(ahead, mono int64) bool {
+	return s.step != 0 && ahead != 0 && abs(ahead-s.step) <= tolerance && mono-s.steppedAt >= stepTrial && s.forSteady == 0
 }
 
 // follow moves towards the wall clock, and reports whether it did so by a jump.
@@ -58,20 +95,25 @@ func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 		s.trialAt = mono
 		s.forWall = 0
 		s.forSteady = 0
+		s.agreeing, s.ahead = 0, 0
 	}
 	s.step = ahead
-	believed := outvoted
+	believed, confirmed := outvoted, false
 	if mono-s.trialAt >= stepTrial {
 		if s.forSteady > 0 {
 			s.steppedAt = mono
 		}
-		believed = believed || s.forWall > 2*s.forSteady || mono-s.steppedAt >= stepTrialAlone
+		confirmed = s.forWall > 2*s.forSteady
+		believed = believed || confirmed || mono-s.steppedAt >= stepTrialAlone
 		s.trialAt = mono
 		s.forWall = 0
 		s.forSteady = 0
 	}
 	if believed {
 		s.adopt(wall, mono)
+	}
+	if confirmed {
+		s.agreeing++
 	}
 	return believed
 }

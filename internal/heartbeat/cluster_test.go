@@ -53,10 +53,12 @@ type node struct {
 	draining bool
 	unread   atomic.Bool  // requests lie in its sockets
 	skew     atomic.Int64 // of the wall clock
+	proven   int64        // the time that its disk keeps
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
 
 	handlers map[rpc.Method]rpc.Handler
+	time     *heartbeat.NodeTime
 	sender   *heartbeat.Sender
 	proposer *heartbeat.Proposer
 	marks    *heartbeat.Watermarks
@@ -207,12 +209,17 @@ func (n *node) start() {
 	n.handlers = map[rpc.Method]rpc.Handler{}
 	n.down = false
 	n.draining = false
-	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n})
-	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n})
-	n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
+	n.time = heartbeat.NewNodeTime(n, n.proven)
+	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n, Time: n.time})
+	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
+	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
 		CatchUp: n.catchUp,
-	})
+	}
+	if n.intake {
+		cfg.Time = n.time
+	}
+	n.sender = heartbeat.NewSender(cfg)
 	n.resume()
 }
 
@@ -246,6 +253,9 @@ func (n *node) pause() {
 
 func (n *node) kill() {
 	n.pause()
+	if n.time != nil && !n.down {
+		n.proven = n.time.Proven()
+	}
 	n.down, n.paused = true, false
 }
 

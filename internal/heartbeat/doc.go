@@ -8,6 +8,8 @@
 //     leads (leader.go), and tells each intake what has been committed.
 //   - Watermarks reads the resulting watermarks from any node.
 //
+// The heartbeats are also how nodes compare their clocks (agreement.go). NodeTime is the time that comes of it.
+//
 // Invariants:
 //   - A heartbeat says that every request which the intake has seen is either acknowledged or under one of its holds. So
 //     a query begun after a watermark was read sees all points up to it, whichever replica it was read from.
@@ -21,6 +23,7 @@
 //     still holds their partitions. If it reaches none of a partition's majority, the cluster may have split, and its
 //     heartbeats say so.
 //   - Within an epoch, an intake's time advances with its monotonic clock.
+//   - No tick is dated before its partition's clock, unless senders agree with the earlier time or none can be asked.
 //   - A leader counts an intake's silence in ticks that it has committed, never in time. So a leader that is slow
 //     itself takes no intake for lost.
 //

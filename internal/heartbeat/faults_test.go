@@ -30,6 +30,7 @@ const (
 	sec        = time.Second
 	healthy    = 17 * sec
 	slowAtMost = 10 * sec
+	oneFreeze  = healthy + 90*sec
 	oneRuleRun = healthy + 30*sec
 )
 
@@ -440,9 +441,9 @@ func clockFaults() []fault {
 		}
 	}
 	return []fault{
-		{name: "all clocks 10 min ahead, 5 s", within: healthy, script: stepAll(10*time.Minute, 5*sec)},
+		{name: "all clocks 10 min ahead, 5 s", within: oneFreeze, script: stepAll(10*time.Minute, 5*sec)},
 		{name: "all clocks 10 min back, 100 s", within: healthy, script: stepAll(-10*time.Minute, 100*sec)},
-		{name: "single node 10 min ahead, 100 s", nodes: 1, within: healthy, script: stepAll(10*time.Minute, 100*sec)},
+		{name: "single node 10 min ahead, 100 s", nodes: 1, within: oneFreeze, script: stepAll(10*time.Minute, 100*sec)},
 		{name: "restart 10 min ahead", script: func(w *trial) {
 			w.nodes[0].skew.Store(int64(10 * time.Minute))
 			w.crash(w.nodes[0], sec)

@@ -28,10 +28,11 @@ type arrival struct {
 	holds      map[model.Partition][]watermark.Hold
 	everywhere []watermark.Hold
 	received   int64 // monotonic
+	senders    testimony
 }
 
 func newArrival(m *message, mono int64) *arrival {
-	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono}
+	a := &arrival{heartbeat: m.Heartbeat, complete: m.complete, holds: map[model.Partition][]watermark.Hold{}, received: mono, senders: m.senders}
 	a.heartbeat.Holds = nil
 	for i, h := range m.Holds {
 		if m.targets[i] == nil {
@@ -46,9 +47,11 @@ func newArrival(m *message, mono int64) *arrival {
 
 // A round is what a node knows when it writes its partitions' ticks.
 type round struct {
-	now      int64
-	arrivals map[rpc.NodeID]*arrival // recent, and from intakes whose clocks are right
-	senders  []rpc.NodeID            // the keys of arrivals, sorted
+	verdict
+	// uncompared says that no other clock has had a say in now.
+	uncompared bool
+	arrivals   map[rpc.NodeID]*arrival // recent, and from intakes whose clocks may be right
+	senders    []rpc.NodeID            // the keys of arrivals, sorted
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
 }
@@ -79,6 +82,9 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		return intakes[i], true
 	}
 	returning := r.now-state.LastTick() > absence
+	if returning && r.uncompared && state.Clock() != 0 {
+		return nil, nil // A wrong clock would take the watermarks with it, or date a loss that holds until then.
+	}
 	unawaited := slices.ContainsFunc(r.senders, func(id rpc.NodeID) bool {
 		in, _ := intakeOf(id)
 		return in.Away && !r.arrivals[id].complete.has(l.partition)
@@ -91,7 +97,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		l.waited = 0
 	}
 
-	tick := &watermark.Tick{Now: r.now, IntakesVersion: version}
+	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
 	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {
 		if _, known := intakeOf(id); returning && !known && state.Clock() != 0 {
@@ -105,7 +111,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			continue
 		}
 		hb := a.heartbeat
-		hb.Holds = needed(state, refusals, a.holds[l.partition], a.everywhere)
+		hb.Holds = needed(state, refusals, shifted(a.holds[l.partition], hb.At-r.now), shifted(a.everywhere, hb.At-r.now))
 		hb.Stored = awaited(state, hb.Stored)
 		in, _ := intakeOf(id)
 		if in.Name == hb.Name {
@@ -117,6 +123,36 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		}
 	}
 	return tick, live
+}
+
+// dateFor returns the time of a partition's tick. It is before the partition's clock only if that is to be set back.
+// Otherwise a loss would be dated in the past, and hold nothing.
+func (r *round) dateFor(state *watermark.State) int64 {
+	if clock := state.Clock(); r.setBack || r.now >= clock-watermark.MaxClockLead {
+		return max(r.now, clock)
+	}
+	return r.now
+}
+
+// shifted returns the holds of an intake whose clock is so far ahead, in the cluster's time. Nobody could outvote
+// that intake, and by its own date they would begin too late and last too long.
+func shifted(holds []watermark.Hold, ahead int64) []watermark.Hold {
+	if ahead <= tolerance {
+		return holds
+	}
+	holds = slices.Clone(holds)
+	for i := range holds {
+		h := &holds[i]
+		h.Seen -= ahead
+		h.Until -= ahead
+		if h.Longest != 0 {
+			h.Longest -= ahead
+		}
+		if h.Unread { // The times of any other are its points'.
+			h.From -= ahead
+		}
+	}
+	return holds
 }
 
 // checkIntakes sets the tick's All, Lost and Removed.
@@ -152,7 +188,7 @@ func (l *leaderState) checkIntakes(r *round, intakes []watermark.Intake, tick *w
 			tick.All = a.heartbeat.At
 		}
 	}
-	if !everyone || r.now-tick.All > maxTrail {
+	if !everyone || r.now-tick.All > maxTrail || tick.All-r.now > tolerance {
 		tick.All = 0
 	}
 	return live

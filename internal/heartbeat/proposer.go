@@ -33,7 +33,9 @@ type ProposerConfig struct {
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
 	Network rpc.Caller
+	// Clock is the machine's. Time is the node's, which the Proposer helps to keep, or nil if nobody else reads it.
 	Clock   clock.Clock
+	Time    *NodeTime
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -47,9 +49,16 @@ type Proposer struct {
 	arrivals map[rpc.NodeID]*arrival
 	offsets  map[rpc.NodeID]clockOffset
 	skews    map[rpc.NodeID]int64 // of the intakes whose heartbeats are ignored
+	disputes map[rpc.NodeID]int64 // the skews of those that are ahead, and may be right
 	leaders  map[model.Partition]*leaderState
 	next     *roundResult
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
+
+	voices    []voice // of the intakes, in the last round
+	agreement agreement
+	own       steadyClock // the node's, unless it has an intake
+	compared  bool        // another node's clock has had a say in the time, or there is none
+	ledRounds int         // in which it led any partition
 }
 
 // A clockOffset is an intake's time less this node's monotonic time. Within an epoch
@@ -59,6 +68,7 @@ type clockOffset struct{ epoch, offset int64 }
 // A roundResult is what a round left behind, for the acks of the heartbeats that it used.
 type roundResult struct {
 	done     chan struct{}
+	began    int64 // monotonic
 	led      []Replica
 	released int64
 	awaited  []uint64
@@ -68,6 +78,10 @@ type roundResult struct {
 func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
+	if cfg.Time == nil {
+		p.cfg.Time = NewNodeTime(cfg.Clock, 0)
+	}
+	p.own.adopt(cfg.Clock.Now().UnixMilli(), p.mono())
 	p.loggedBytes = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
@@ -103,6 +117,12 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 	}
 	p.mu.Lock()
 	answer := ack{skew: p.skews[from], released: next.released, awaited: next.awaited}
+	if m.senders != noTestimony {
+		answer.disputedSkew = p.disputes[from]
+	}
+	if m.senders == sendersSilent {
+		answer.confirmedAhead = confirmedOther(p.voices, m.At+next.began-a.received)
+	}
 	p.mu.Unlock()
 	for _, replica := range next.led {
 		s := partitionAck{partition: replica.ID()}
@@ -130,15 +150,21 @@ func (p *Proposer) Run(ctx context.Context) error {
 // runRound runs one round, and returns the cluster's time at its start.
 func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
+	replicas := p.cfg.Replicas.All()
+	var recorded int64
+	for _, replica := range replicas {
+		recorded = max(recorded, replica.Watermark().Clock())
+	}
 	p.mu.Lock()
-	round := p.beginRound(members)
 	result := p.next
+	result.began = p.mono()
+	round := p.beginRound(members, result.began, recorded)
 	p.next = &roundResult{done: make(chan struct{})}
 	p.mu.Unlock()
 	defer close(result.done)
 
 	leaders := map[model.Partition]*leaderState{}
-	for _, replica := range p.cfg.Replicas.All() {
+	for _, replica := range replicas {
 		if status := replica.Status(); status.Leading {
 			d := p.leaders[replica.ID()]
 			if d == nil || d.term != status.Term {
@@ -150,6 +176,9 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 		}
 	}
 	p.leaders = leaders
+	if len(leaders) > 0 {
+		p.ledRounds++
+	}
 
 	finished := make(chan struct{}, len(leaders))
 	proposed := 0
@@ -213,34 +242,21 @@ func (p *Proposer) propose(replica Replica, d *leaderState, round *round, finish
 	return tick
 }
 
-// beginRound finds the cluster's time, which is the median of the clocks that this
-// node hears, and sets aside the heartbeats that a majority of them contradict.
-func (p *Proposer) beginRound(members []rpc.NodeID) *round {
-	mono := p.mono()
+// beginRound finds the cluster's time, and sets aside the heartbeats of the clocks that it shows to be wrong.
+// recorded is the latest of the partitions' clocks.
+func (p *Proposer) beginRound(members []rpc.NodeID, mono, recorded int64) *round {
 	maps.DeleteFunc(p.arrivals, func(_ rpc.NodeID, a *arrival) bool { return mono-a.received > fresh })
 	maps.DeleteFunc(p.offsets, func(id rpc.NodeID, _ clockOffset) bool { return p.arrivals[id] == nil && !slices.Contains(members, id) })
-	var clocks []int64
-	for id := range p.arrivals {
-		clocks = append(clocks, mono+p.offsets[id].offset)
-	}
-	if len(clocks) == 0 && p.offset != 0 {
-		clocks = append(clocks, mono+p.offset) // Nobody could contradict a step of the wall clock.
-	} else if p.arrivals[p.cfg.Network.Self()] == nil {
-		clocks = append(clocks, p.cfg.Clock.Now().UnixMilli())
-	}
-	slices.Sort(clocks)
-	round := &round{now: clocks[(len(clocks)-1)/2], arrivals: maps.Clone(p.arrivals)}
-	if len(p.arrivals) > 0 {
-		p.offset = round.now - mono
-	}
-	voices := len(clocks)
-	agreeing := len(slices.DeleteFunc(clocks, func(t int64) bool { return abs(t-round.now) > tolerance }))
-
+	round := &round{verdict: p.findTime(mono, recorded), arrivals: maps.Clone(p.arrivals)}
+	round.uncompared = !p.compared && (p.awaitsOthers() || len(p.arrivals) == 0)
+	p.disputes = map[rpc.NodeID]int64{}
 	p.skews = map[rpc.NodeID]int64{}
 	for id, a := range p.arrivals {
-		if skew := a.heartbeat.At + mono - a.received - round.now; abs(skew) > tolerance && 2*agreeing > voices {
+		if skew := a.heartbeat.At + mono - a.received - round.now; round.outvotes(skew) {
 			p.skews[id] = skew
 			delete(round.arrivals, id)
+		} else if skew > tolerance {
+			p.disputes[id] = skew
 		}
 	}
 	round.senders = slices.Sorted(maps.Keys(round.arrivals))
@@ -252,3 +268,69 @@ func (p *Proposer) beginRound(members []rpc.NodeID) *round {
 	}
 	return round
 }
+
+// findTime weighs the clocks that this node knows of, and brings the node's time up to date.
+func (p *Proposer) findTime(mono, recorded int64) verdict {
+	t := p.cfg.Time
+	p.voices = nil
+	for _, id := range slices.Sorted(maps.Keys(p.arrivals)) {
+		a := p.arrivals[id]
+		p.voices = append(p.voices, voice{
+			node: id, time: mono + p.offsets[id].offset, senders: cmp.Or(a.senders, sendersAgree), kept: a.heartbeat.At - a.heartbeat.Epoch,
+		})
+	}
+	if !t.hasIntake.Load() {
+		p.own.followIntakes(p.voices, p.cfg.Clock.Now().UnixMilli(), mono)
+		t.own.Store(p.own.offset)
+	}
+	// That the intake has been answered is read first, so that an objection in the answer is not missed.
+	p.compared = p.compared || t.answered.Load() || slices.ContainsFunc(p.voices, func(v voice) bool { return v.node != p.cfg.Network.Self() })
+	objection := t.objection.Load()
+	voices := p.allVoices(mono, objection)
+	v := p.agreement.decide(voices, mono, recorded)
+	if len(p.arrivals) > 0 {
+		p.offset = v.now - mono
+	}
+	t.cluster.Store(v.now - mono)
+
+	var doubt error
+	switch {
+	case v.setBack:
+		doubt = errSetBack
+	case p.awaitsOthers():
+		doubt = errUncompared
+	case v.disputed:
+		doubt = errDisputed
+	}
+	if old := *t.doubt.Swap(&doubt); doubt != old && (v.setBack || v.disputed) {
+		p.cfg.Logger.Warn("the time is in doubt", "because", doubt)
+	}
+	t.prove(!v.disputed && slices.ContainsFunc(near(voices, v.now), func(v voice) bool { return v.kept >= probation }))
+	return v
+}
+
+// allVoices adds to the intakes' voices this node's own, and that of the nodes which object to it. Those may have
+// no intake, and so no other way to be heard.
+func (p *Proposer) allVoices(mono int64, o *objection) []voice {
+	self := p.cfg.Network.Self()
+	voices := slices.Clone(p.voices)
+	if len(voices) == 0 && p.offset != 0 && !p.cfg.Time.hasIntake.Load() {
+		voices = append(voices, voice{node: self, time: mono + p.offset, senders: sendersSilent}) // Nobody could contradict its own.
+	} else if p.arrivals[self] == nil {
+		voices = append(voices, voice{node: self, time: mono + p.cfg.Time.own.Load(), senders: sendersSilent})
+	}
+	if o == nil {
+		return voices
+	}
+	if o.outvotes {
+		voices = slices.DeleteFunc(voices, func(v voice) bool { return v.node == self })
+	}
+	if len(near(voices, mono+o.offset)) == 0 {
+		voices = append(voices, voice{time: mono + o.offset, senders: sendersSilent})
+	}
+	return voices
+}
+
+// awaitsOthers reports whether another node's clock may yet have its first say. A node that has led for some rounds would
+// have heard of one. It may be the only one left, as after a recovery.
+func (p *Proposer) awaitsOthers() bool { return !p.compared && p.ledRounds < graceRounds }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net"
 	"slices"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -211,10 +210,10 @@ func (s *Sender) awaited(partitions []model.Partition) (changed <-chan struct{},
 	case s.skew == 0 && s.heard && s.unanswered > unheardTimeout/second:
 		// No partition could be told that the request is waiting here, so it must not wait.
 		return nil, 0, errCutOff
+	case s.skew != 0:
+		return nil, 0, s.outvoted()
 	case i < 0:
 		return nil, 0, nil
-	case s.skew != 0:
-		return nil, 0, fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(s.skew) * time.Millisecond).Round(time.Second))
 	}
 	return s.changed, partitions[i], nil
 }

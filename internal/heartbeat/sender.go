@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -59,10 +60,14 @@ type SenderConfig struct {
 	CatchUp func(context.Context) bool
 	// Unreachable reports whether senders seem unable to reach the cluster. Nil means that they always can.
 	Unreachable func() bool
-	Network     rpc.Caller
-	Clock       clock.Clock
-	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// ClusterVersion says what heartbeats may carry. Nil means the newest.
+	ClusterVersion func() release.Version
+	Network        rpc.Caller
+	// Clock is the machine's. Time is the node's, which the Sender helps to keep, or nil if nobody else reads it.
+	Clock   clock.Clock
+	Time    *NodeTime
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
 }
 
 // A Sender is an intake's source of heartbeats. It is safe for concurrent use.
@@ -93,9 +98,9 @@ type Sender struct {
 
 // A peer is a node that holds replicas, as of its last ack.
 type peer struct {
-	answered int64 // the time of the heartbeat
-	leads    partitionSet
-	skew     int64
+	answered                           int64 // the time of the heartbeat
+	leads                              partitionSet
+	skew, disputedSkew, confirmedAhead int64
 }
 
 // NewSender returns a Sender that is silent until Run.
@@ -107,12 +112,21 @@ func NewSender(cfg SenderConfig) *Sender {
 	if cfg.CatchUp == nil {
 		cfg.CatchUp = func(context.Context) bool { return true }
 	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
+	}
+	if cfg.Time == nil {
+		cfg.Time = NewNodeTime(cfg.Clock, 0)
+		cfg.Time.doubt.Store(new(error))
+	}
 	s := &Sender{
 		cfg: cfg, wake: wakeup.New(), changed: make(chan struct{}),
 		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
 		waitedFor: make([]bool, cfg.Partitions),
 	}
 	s.time.adopt(cfg.Clock.Now().UnixMilli(), s.mono())
+	cfg.Time.hasIntake.Store(true)
+	cfg.Time.own.Store(s.time.offset)
 	metrics := promauto.With(cfg.Metrics)
 	s.sentBytes = metrics.NewCounter(prometheus.CounterOpts{
 		Name: "tidemark_heartbeat_sent_bytes_total", Help: "Bytes of heartbeats that this intake has sent.",
@@ -151,7 +165,7 @@ func (s *Sender) Now() time.Time {
 func (s *Sender) Ready() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.ready && s.goodbye == 0
+	return s.ready && s.goodbye == 0 && s.skew == 0
 }
 
 // Run sends a heartbeat at the start of every second, as all intakes do, until ctx ends.
@@ -312,12 +326,14 @@ func (s *Sender) complete(hb watermark.Heartbeat) map[rpc.NodeID]*message {
 		}
 	}
 	beyondReach := s.beyondReach()
+	senders := s.time.testimony()
 	s.mu.Unlock()
 	hb.Split = mayBeSplit(beyondReach, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	messages := splitByNode(hb, holds, leads, s.cfg.Partitions, s.cfg.Placement)
 	if len(messages) > manyPeers && !hb.Goodbye {
 		skipFollowers(messages, leads, upToDate, s.cfg.Partitions, s.cfg.Placement)
 	}
+	s.testify(messages, senders)
 	return messages
 }
 
@@ -327,11 +343,11 @@ func (s *Sender) wasPaused(now int64) bool { return s.lastSent != 0 && now-s.las
 // senders may have been missed since the last.
 func (s *Sender) checkContinuity() {
 	mono := s.mono()
-	wasStepped := s.time.step != 0
+	oldStep := s.time.step
 	gap := mono - s.time.followed
 	lostTouch := s.checkTouch(mono)
 	var why string
-	switch jumped := s.time.follow(s.cfg.Clock.Now().UnixMilli(), mono, s.skew != 0); {
+	switch jumped := s.time.follow(s.cfg.Clock.Now().UnixMilli(), mono, s.skew != 0 || s.isSeconded(mono)); {
 	case jumped:
 		why = "its clock was set"
 		s.forgetOldTime()
@@ -339,9 +355,14 @@ func (s *Sender) checkContinuity() {
 		why = "it was paused"
 	case lostTouch:
 		why = "no partition records its heartbeats"
-	case s.time.step != 0 && !wasStepped:
+	case s.time.step != 0 && s.time.step-oldStep > tolerance:
+		// Monotonic time stands still in a suspension, and the senders that it kept out return with points of the old time.
+		why = "its clock was stepped forwards, or its machine was suspended"
+	}
+	if s.time.step != 0 && oldStep == 0 {
 		s.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(s.time.step)*time.Millisecond)
 	}
+	s.cfg.Time.own.Store(s.time.offset)
 	s.last = max(s.now(), s.last+1)
 	if s.epoch == 0 {
 		s.epoch = s.last
@@ -365,6 +386,7 @@ func (s *Sender) forgetOldTime() {
 	s.lastSent = 0
 	s.woke = 0
 	s.skew = 0
+	s.cfg.Time.objection.Store(nil)
 	s.tracker.active = active
 	for f := range active {
 		f.began, f.arrived = s.now(), s.now()
@@ -406,8 +428,11 @@ func (s *Sender) send(ctx context.Context, to rpc.NodeID, m *message) {
 		delete(s.peers, to)
 	default:
 		s.peers[to] = s.applyAck(reply, m.At)
-		if reply.skew != 0 || s.skew != 0 {
+		if reply.skew != 0 || reply.disputedSkew != 0 || s.skew != 0 || s.cfg.Time.objection.Load() != nil {
 			s.checkSkew()
+		}
+		if to != s.cfg.Network.Self() {
+			s.cfg.Time.answered.Store(true)
 		}
 		s.notifyChanged()
 	}
@@ -417,6 +442,8 @@ func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
 	node := &peer{answered: sentAt}
 	if s.now()-sentAt <= longPause { // Any older, and it looked like the heartbeat of a slow clock.
 		node.skew = reply.skew
+		node.disputedSkew = reply.disputedSkew
+		node.confirmedAhead = reply.confirmedAhead
 	}
 	mono := s.mono()
 	progress := false
@@ -445,27 +472,4 @@ func (s *Sender) applyAck(reply *ack, sentAt int64) *peer {
 	s.tracker.release(reply.released)
 	s.tracker.retries.await(reply.awaited)
 	return node
-}
-
-func (s *Sender) checkSkew() {
-	var skew int64
-	voters, against := 0, 0
-	for id, node := range s.peers {
-		if node.answered < s.last-unheardTimeout {
-			delete(s.peers, id)
-			continue
-		}
-		voters++
-		if node.skew != 0 {
-			against++
-			skew = node.skew
-		}
-	}
-	if 2*against <= voters {
-		skew = 0
-	}
-	if skew != 0 && s.skew == 0 {
-		s.cfg.Logger.Error("this intake's clock disagrees with the cluster's; it takes no writes until the clock is set right", "ahead", time.Duration(skew)*time.Millisecond)
-	}
-	s.skew = skew
 }

@@ -39,13 +39,14 @@ type message struct {
 	complete partitionSet
 	// targets are the partitions of each hold. None means all.
 	targets [][]model.Partition
+	senders testimony
 }
 
 func (m *message) encode() []byte {
 	targets := codec.Convert(m.targets, func(partitions []model.Partition) *heartbeatpb.Targets {
 		return &heartbeatpb.Targets{Partitions: partitionsToProto(partitions)}
 	})
-	return codec.AppendProto(nil, &heartbeatpb.Message{Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets})
+	return codec.AppendProto(nil, &heartbeatpb.Message{Heartbeat: m.ToProto(), Complete: m.complete, Targets: targets, Senders: uint32(m.senders)})
 }
 
 func decodeMessage(body []byte) (*message, error) {
@@ -61,7 +62,7 @@ func decodeMessage(body []byte) (*message, error) {
 		return nil, fmt.Errorf("%w: a heartbeat has %d holds and targets for %d", codec.ErrMalformed, len(hb.Holds), len(m.Targets))
 	}
 	targets := codec.Convert(m.Targets, func(t *heartbeatpb.Targets) []model.Partition { return partitionsFromProto(t.Partitions) })
-	return &message{Heartbeat: hb, complete: m.Complete, targets: targets}, nil
+	return &message{Heartbeat: hb, complete: m.Complete, targets: targets, senders: testimony(m.Senders)}, nil
 }
 
 func partitionsToProto(partitions []model.Partition) []uint32 {
@@ -77,6 +78,10 @@ type ack struct {
 	// skew, unless it is zero, is how far the intake's clock is ahead of the
 	// cluster's. Its heartbeats are being ignored.
 	skew int64
+	// disputedSkew is the same if nothing shows which time is right. Its heartbeats count.
+	disputedSkew int64
+	// confirmedAhead, unless it is zero, is how far ahead is another intake, whose senders agree with it.
+	confirmedAhead int64
 	// released is the time of the latest release in the partitions that the node leads.
 	released int64
 	// awaited are the keys of failed requests whose retries those partitions await.
@@ -92,7 +97,7 @@ type partitionAck struct {
 }
 
 func (a *ack) encode(sentAt int64) []byte {
-	m := &heartbeatpb.Ack{Skew: a.skew, Released: a.released, AwaitedRetries: a.awaited}
+	m := &heartbeatpb.Ack{Skew: a.skew, DisputedSkew: a.disputedSkew, ConfirmedAhead: a.confirmedAhead, Released: a.released, AwaitedRetries: a.awaited}
 	for _, p := range a.led {
 		m.Partitions = append(m.Partitions, uint32(p.partition))
 		m.Behind = append(m.Behind, sentAt-p.at)
@@ -109,7 +114,7 @@ func decodeAck(body []byte, sentAt int64) (*ack, error) {
 	if len(m.Behind) != len(m.Partitions) || len(m.Awaited) != len(m.Partitions) {
 		return nil, fmt.Errorf("%w: the lists of a heartbeat's ack differ in length", codec.ErrMalformed)
 	}
-	a := &ack{skew: m.Skew, released: m.Released, awaited: append([]uint64(nil), m.AwaitedRetries...)}
+	a := &ack{skew: m.Skew, disputedSkew: m.DisputedSkew, confirmedAhead: m.ConfirmedAhead, released: m.Released, awaited: append([]uint64(nil), m.AwaitedRetries...)}
 	for i, p := range m.Partitions {
 		a.led = append(a.led, partitionAck{partition: model.Partition(p), at: sentAt - m.Behind[i], awaited: m.Awaited[i]})
 	}

@@ -228,6 +228,12 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	b := &j.builder
+	if tooOld, tooNew := b.OutOfBounds(); tooOld || tooNew {
+		// Senders drop what is rejected, so that takes a time which is not in doubt.
+		if err := in.heartbeats.CheckRejection(tooNew); err != nil {
+			return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+		}
+	}
 	if cost := b.Cost() + r.newMetadata; cost > 0 {
 		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
 			return Written{}, refusal
@@ -346,9 +352,11 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	s := &r.tenant.Settings
 	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
 	// and only points that agree with the new time can show that, so points are accepted by either time.
-	latest := max(now.UnixMilli(), in.clock.Now().UnixMilli())
+	wall := in.clock.Now().UnixMilli()
+	earliest := min(in.heartbeats.Earliest().UnixMilli(), wall)
+	latest := max(now.UnixMilli(), wall)
 	return decode.Rules{
-		MinT: now.Add(-s.Retention()).UnixMilli(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
+		MinT: earliest - s.Retention().Milliseconds(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel, Reserve: reserve,
 	}
 }

@@ -33,7 +33,7 @@ type leadership struct {
 func (l *leadership) lasts() bool {
 	status := l.replica.Status()
 	open, _ := l.cfg.Replicas.Get(l.replica.ID())
-	return status.Leading && status.Term == l.term && open == l.replica
+	return status.Leading && status.Term == l.term && open == l.replica && l.cfg.Clock.Doubt() == nil
 }
 
 func (l *leadership) read(tenant string) *pagerstate.Tenant { return l.replica.Pagers().Tenant(tenant) }

@@ -9,6 +9,7 @@
 //   - A notification is sent only just after the log has confirmed that this node leads.
 //   - It is recorded only after the receiver has taken it. So none is lost, and one is repeated only if its
 //     outcome is unknown: the attempt timed out, or the node failed before it could record it.
+//   - Nothing is sent or committed while the node's time is in doubt, except by a pager that runs without a log.
 //   - An attempt that waits for a receiver holds nothing that another tenant needs, beyond its share of memory.
 package pager
 
@@ -48,6 +49,15 @@ type Catalog interface {
 	Version() uint64
 }
 
+// Clock is the node's time.
+type Clock interface {
+	clock.Clock
+	// Earliest returns a time that has surely come.
+	Earliest() time.Time
+	// Doubt returns why the time is not to be gone by, or nil.
+	Doubt() error
+}
+
 // Config is what a Service needs.
 type Config struct {
 	Catalog  Catalog
@@ -67,7 +77,7 @@ type Config struct {
 	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
 
-	Clock   clock.Clock
+	Clock   Clock
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 }

@@ -129,6 +129,9 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 	if !r.Status().Leading {
 		return nil, errNotLeader
 	}
+	if err := s.cfg.Clock.Doubt(); err != nil {
+		return nil, err
+	}
 	// An alert that was posted after a change of configuration should not be routed by the one before. But
 	// if this node is cut off from the catalog, that is better than no page.
 	if s.cfg.Catalog.Version() < c.Revision {

@@ -118,6 +118,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}
 	r.planner.OldRecords = r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion() < release.GroupMemory
+	r.planner.Unproven = max(now-r.cfg.Clock.Earliest().UnixMilli(), 0)
 	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
 		p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
 		return err

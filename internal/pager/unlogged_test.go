@@ -61,7 +61,7 @@ func TestAnAlertAboutAnOutagePagesWithoutALog(t *testing.T) {
 	s := New(Config{
 		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}), Sandbox: receiver.NewSandbox(turns, 1, 64<<20, nil),
 		Scheduler: turns, Memory: budget.New(clock.System(), plenty(), plenty).Notifications,
-		ExternalURL: func(string) string { return "" }, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+		ExternalURL: func(string) string { return "" }, Clock: sureClock{clock.System()}, Logger: slog.New(slog.DiscardHandler),
 	})
 	go s.Run(t.Context())
 
@@ -114,7 +114,7 @@ func TestAnAlertAboutAnOutageStaysWithThePagersThatHaveIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				network := &pagers{cutOff: cutOff{&catalog.Pager{Created: 1}}}
-				s := New(Config{Catalog: network, Network: network, Clock: clock.System()})
+				s := New(Config{Catalog: network, Network: network, Clock: sureClock{clock.System()}})
 				for i, p := range posts {
 					network.down = strings.Fields(p.down)
 					network.took = nil
@@ -136,7 +136,7 @@ func TestAnAlertAboutAnOutageStaysWithThePagersThatHaveIt(t *testing.T) {
 func TestANewAlertAboutAnOutageWaitsOutAnElection(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		network := &pagers{cutOff: cutOff{&catalog.Pager{Created: 1}}, down: []string{"log"}}
-		s := New(Config{Catalog: network, Network: network, Clock: clock.System()})
+		s := New(Config{Catalog: network, Network: network, Clock: sureClock{clock.System()}})
 		alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: s.Now(), EndsAt: s.Now() + time.Hour.Milliseconds()}
 		time.Sleep(5 * time.Second)
 		require.ErrorIs(t, s.PutDespiteOutage(t.Context(), "t", alert), ErrUnavailable)
@@ -145,3 +145,9 @@ func TestANewAlertAboutAnOutageWaitsOutAnElection(t *testing.T) {
 		require.Equal(t, []string{"memory2"}, network.took)
 	})
 }
+
+// A sureClock is never in doubt.
+type sureClock struct{ clock.Clock }
+
+func (c sureClock) Earliest() time.Time { return c.Now() }
+func (sureClock) Doubt() error          { return nil }

@@ -73,6 +73,8 @@ const (
 	GroupMemory Version = 3
 	// LateAlertEnds tells a pager when an alert ended that is left firing only because it came late.
 	LateAlertEnds Version = 3
+	// WitnessedClocks has a heartbeat say whether the timestamps of the intake's senders agree with its time.
+	WitnessedClocks Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -47,7 +47,9 @@ type node struct {
 	network      *rpc.Network
 	catalog      *catalog.Catalog
 	bootstrapper *bootstrap.Bootstrapper
-	startedAt    time.Duration
+	// time is what everything goes by that stores a time or acts on one. The machine's clock, in env, may be wrong.
+	time      *heartbeat.NodeTime
+	startedAt time.Duration
 	// bootstrappedAlone says that the node has just created a cluster of which it is the only member.
 	bootstrappedAlone bool
 	saved             savedCatalog

@@ -86,7 +86,7 @@ func (n *node) exportGauges() {
 		return 0
 	})
 	gauge("tidemark_tokens_expiring", "Tokens that will expire within a week.", func() (count int64) {
-		now := n.env.clock.Now()
+		now := n.time.Now()
 		for _, t := range n.catalog.Tokens() {
 			if !t.ExpiredAt(now) && t.ExpiredAt(now.AddDate(0, 0, 7)) {
 				count++

@@ -238,7 +238,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	if err != nil {
 		return err
 	}
-	n.catalog, err = catalog.New(catalog.Config{Network: n.network, Clock: n.env.clock, Logger: n.cfg.Logger}, snapshot)
+	n.time = n.openTime()
+	n.catalog, err = catalog.New(catalog.Config{Network: n.network, Clock: n.time, Logger: n.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}

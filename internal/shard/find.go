@@ -73,7 +73,7 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
 	retention := s.cfg.Retention(sel.Tenant)
-	wall := s.cfg.Clock.Now().UnixMilli()
+	wall := s.cfg.Earliest().UnixMilli()
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]
 	for _, p := range sel.Partitions {

@@ -54,7 +54,7 @@ func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 	defer sh.mu.RUnlock()
 	p := &sh.period
 	backfilled := p.backfilledPoints >= max(minBackfillPoints, p.points/4) && now-p.backfilledAt >= backfillPause.Milliseconds()
-	expired := p.openedAt != 0 && sh.policy.CutBetween(p.openedAt, now)
+	expired := p.openedAt != 0 && (sh.policy.CutBetween(p.openedAt, now) || (0 < now && now < p.openedAt)) // The clock may have been set back.
 	return p.number, expired || backfilled || p.full(sh.table.Len())
 }
 

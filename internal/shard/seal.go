@@ -82,7 +82,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
-	wall := sh.store.cfg.Clock.Now().UnixMilli()
+	wall := sh.store.cfg.Earliest().UnixMilli()
 	for _, t := range c.tenants {
 		retention := sh.store.cfg.Retention(t.name)
 		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: retentionCutoff(retention, sh.clock.Load(), wall)})

@@ -22,8 +22,8 @@ const (
 	// retention is how long losses, releases and departed intakes are remembered,
 	// and so the longest freeze, whatever a tenant's retry horizon.
 	retention = 60 * minute
-	// maxClockLead is how far the clock must be ahead of everyone to be set back.
-	maxClockLead = minute
+	// MaxClockLead is how far the clock must be ahead of everyone to be set back.
+	MaxClockLead = minute
 )
 
 // Shard is what a State asks of its partition's series. The answers follow from the log, and times are on the partition's clock.
@@ -307,7 +307,7 @@ func (s *State) advance(limit int64) {
 	}
 	switch {
 	case !s.anyInService():
-	case max(newest, limit) < s.Clock()-maxClockLead:
+	case max(newest, limit) < s.Clock()-MaxClockLead:
 		s.rewind(min(oldest, limit))
 	default:
 		s.clock.Store(max(s.Clock(), min(oldest, limit)))

@@ -57,6 +57,10 @@ type Authorizer struct {
 	// node then holds the tenant's watermark for the retry.
 	OnLookupFailure func(tenant, sender, why string)
 
+	// Earliest returns a time that has surely come. A token that has expired only by the clock, and not by
+	// that, is told to try again. It is the clock's time unless it is replaced.
+	Earliest func() time.Time
+
 	adminHash []byte
 	catalog   Catalog
 	clock     clock.Clock
@@ -64,7 +68,7 @@ type Authorizer struct {
 
 // NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
-	a := &Authorizer{catalog: c, clock: clk}
+	a := &Authorizer{catalog: c, clock: clk, Earliest: clk.Now}
 	if adminToken != "" {
 		a.adminHash = hash(adminToken)
 	}
@@ -75,10 +79,12 @@ func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
 type Denial struct {
 	Status int
 	Reason string
+	// expired says that the token probably has. It must not hold its tenant's watermark by retrying.
+	expired bool
 }
 
 func deny(status int, format string, args ...any) *Denial {
-	return &Denial{status, fmt.Sprintf(format, args...)}
+	return &Denial{Status: status, Reason: fmt.Sprintf(format, args...)}
 }
 
 // A Caller is whoever sent a request that may go on.
@@ -108,7 +114,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	named := r.Header.Get("X-Scope-OrgID")
 	token, denial := a.identify(r)
 	if denial != nil {
-		if denial.Status == http.StatusServiceUnavailable && need == rest.Write && !rest.IsBackfill(r) {
+		if denial.Status == http.StatusServiceUnavailable && !denial.expired && need == rest.Write && !rest.IsBackfill(r) {
 			a.reportRetry(r, named, denial.Reason)
 		}
 		return Caller{}, denial
@@ -168,6 +174,12 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
 	}
 	if token.ExpiredAt(a.clock.Now()) {
+		if !token.ExpiredAt(a.Earliest()) {
+			denial := deny(http.StatusServiceUnavailable,
+				"the token has expired by this node's date, which has lately leapt and may be wrong; check the node's clock, or ask for a new token")
+			denial.expired = true
+			return catalog.Token{}, denial
+		}
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token expired at %s; ask an administrator for a new one",
 			time.UnixMilli(token.ExpiresAt).UTC().Format(time.RFC3339))
 	}

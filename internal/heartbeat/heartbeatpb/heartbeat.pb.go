@@ -29,7 +29,10 @@ type Message struct {
 	// A bitmap, least significant bit first, of the partitions for which no hold has been left out.
 	Complete []byte `protobuf:"bytes,2,opt,name=complete,proto3" json:"complete,omitempty"`
 	// One for each hold.
-	Targets       []*Targets `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
+	Targets []*Targets `protobuf:"bytes,3,rep,name=targets,proto3" json:"targets,omitempty"`
+	// What the senders' timestamps say of the intake's time: 1 that it is right, 2 nothing, and 3 that it is behind.
+	// It is left out before cluster version 3, and then counts as 1.
+	Senders       uint32 `protobuf:"varint,15,opt,name=senders,proto3" json:"senders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +86,13 @@ func (x *Message) GetTargets() []*Targets {
 		return x.Targets
 	}
 	return nil
+}
+
+func (x *Message) GetSenders() uint32 {
+	if x != nil {
+		return x.Senders
+	}
+	return 0
 }
 
 // Targets are the partitions that a hold is for. None means all.
@@ -144,9 +154,14 @@ type Ack struct {
 	// The message's time, less that of the last heartbeat of this epoch that the partition has committed (which is 0 if none).
 	Behind []int64 `protobuf:"zigzag64,5,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// Whether the partition's clock waits for the intake.
-	Awaited       []bool `protobuf:"varint,6,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaited []bool `protobuf:"varint,6,rep,packed,name=awaited,proto3" json:"awaited,omitempty"`
+	// The fields that follow answer only a message that has senders.
+	// Unless it is zero, how far the intake's clock is ahead of the time that the node goes by, when nothing shows which is right.
+	DisputedSkew int64 `protobuf:"zigzag64,14,opt,name=disputed_skew,json=disputedSkew,proto3" json:"disputed_skew,omitempty"`
+	// Unless it is zero, how far ahead of this intake is another, whose senders agree with it.
+	ConfirmedAhead int64 `protobuf:"zigzag64,15,opt,name=confirmed_ahead,json=confirmedAhead,proto3" json:"confirmed_ahead,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Ack) Reset() {
@@ -219,6 +234,20 @@ func (x *Ack) GetAwaited() []bool {
 		return x.Awaited
 	}
 	return nil
+}
+
+func (x *Ack) GetDisputedSkew() int64 {
+	if x != nil {
+		return x.DisputedSkew
+	}
+	return 0
+}
+
+func (x *Ack) GetConfirmedAhead() int64 {
+	if x != nil {
+		return x.ConfirmedAhead
+	}
+	return 0
 }
 
 // Questions are the request of heartbeat.marks, heartbeat.explain and heartbeat.release.
@@ -422,15 +451,16 @@ var File_internal_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescrip
 
 const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\n" +
-	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\x99\x01\n" +
+	".internal/heartbeat/heartbeatpb/heartbeat.proto\x12\x12tidemark.heartbeat\x1a.internal/watermark/watermarkpb/watermark.proto\"\xb3\x01\n" +
 	"\aMessage\x12;\n" +
 	"\theartbeat\x18\x01 \x01(\v2\x1d.tidemark.watermark.HeartbeatR\theartbeat\x12\x1a\n" +
 	"\bcomplete\x18\x02 \x01(\fR\bcomplete\x125\n" +
-	"\atargets\x18\x03 \x03(\v2\x1b.tidemark.heartbeat.TargetsR\atargets\")\n" +
+	"\atargets\x18\x03 \x03(\v2\x1b.tidemark.heartbeat.TargetsR\atargets\x12\x18\n" +
+	"\asenders\x18\x0f \x01(\rR\asenders\")\n" +
 	"\aTargets\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
-	"partitions\"\xb0\x01\n" +
+	"partitions\"\xfe\x01\n" +
 	"\x03Ack\x12\x12\n" +
 	"\x04skew\x18\x01 \x01(\x12R\x04skew\x12\x1a\n" +
 	"\breleased\x18\x02 \x01(\x03R\breleased\x12'\n" +
@@ -439,7 +469,9 @@ const file_internal_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\rR\n" +
 	"partitions\x12\x16\n" +
 	"\x06behind\x18\x05 \x03(\x12R\x06behind\x12\x18\n" +
-	"\aawaited\x18\x06 \x03(\bR\aawaited\"G\n" +
+	"\aawaited\x18\x06 \x03(\bR\aawaited\x12#\n" +
+	"\rdisputed_skew\x18\x0e \x01(\x12R\fdisputedSkew\x12'\n" +
+	"\x0fconfirmed_ahead\x18\x0f \x01(\x12R\x0econfirmedAhead\"G\n" +
 	"\tQuestions\x12:\n" +
 	"\tquestions\x18\x01 \x03(\v2\x1c.tidemark.heartbeat.QuestionR\tquestions\"[\n" +
 	"\bQuestion\x12/\n" +

@@ -78,13 +78,14 @@ type Builder struct {
 
 	exemplarPairs []pair
 
-	open     pendingSeries
-	symbols  [][]byte
-	bad      int
-	firstBad string
-	wasted   int   // on the labels of series that were dropped
-	granted  int   // by Reserve
-	err      error // ends the request
+	open           pendingSeries
+	symbols        [][]byte
+	bad            int
+	tooOld, tooNew bool
+	firstBad       string
+	wasted         int   // on the labels of series that were dropped
+	granted        int   // by Reserve
+	err            error // ends the request
 }
 
 // A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
@@ -224,7 +225,12 @@ func (b *Builder) Invalidate(format string, args ...any) {
 	b.open.invalid = true
 }
 
+// OutOfBounds reports whether any point was before Rules.MinT, and whether any was after Rules.MaxT.
+func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew }
+
 func (b *Builder) outOfBounds(t int64) {
+	b.tooOld = b.tooOld || t < b.rules.MinT
+	b.tooNew = b.tooNew || t > b.rules.MaxT
 	switch {
 	case b.open.invalid || b.bad > 0:
 		b.open.invalid = true

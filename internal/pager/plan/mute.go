@@ -16,7 +16,9 @@ import (
 // SilencedBy returns the IDs of the silences that mute an alert at a time. As in package match, the caller must check ctx.
 func (v *View) SilencedBy(ctx context.Context, a *Alert, at int64) (ids []string) {
 	for _, s := range v.state.Silences {
-		if s.StartsAt <= at && at < s.EndsAt && v.planner.accepts(ctx, s, a) {
+		// One that was expired by hand has its end in the future only if the date has been set back since.
+		void := s.EndsAt <= s.UpdatedAt && s.EndsAt > v.now
+		if !void && s.StartsAt <= at && at < s.EndsAt && v.planner.accepts(ctx, s, a) {
 			ids = append(ids, s.Id)
 		}
 	}

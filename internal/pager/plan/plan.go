@@ -31,6 +31,8 @@ const (
 	maxExpiredBytes = 48 << 10
 	// clockTolerance is how far in the future a stored time may be before it is put down to a wrong date.
 	clockTolerance = time.Minute
+	// leadersApart is how far a leader's clock may be behind the last one's when neither is wrong.
+	leadersApart = 5 * time.Second
 )
 
 // MaxAttemptsAtOnce bounds the notifications under way to one integration, and MaxTenantAttempts those of a tenant.
@@ -342,7 +344,7 @@ func (w *planning) forgetRecords() {
 func (w *planning) forgetAlerts(room int64) {
 	var keptBytes int64
 	for _, a := range slices.Backward(w.Alerts) {
-		if !w.reached(a.until) || w.needed[a] {
+		if !w.reached(pagerstate.Until(a.Alert)) || w.needed[a] {
 			continue
 		}
 		keptBytes += pagerstate.Size(a.Alert)
@@ -353,14 +355,15 @@ func (w *planning) forgetAlerts(room int64) {
 }
 
 func (w *planning) forgetSilences() {
-	expired := slices.DeleteFunc(slices.Clone(w.state.Silences), func(s *pagerstate.Silence) bool { return !w.reached(s.EndsAt) })
+	unproven := w.planner.Unproven
+	expired := slices.DeleteFunc(slices.Clone(w.state.Silences), func(s *pagerstate.Silence) bool { return !w.reached(s.EndsAt + unproven) })
 	slices.SortFunc(expired, func(a, b *pagerstate.Silence) int {
 		return cmp.Or(cmp.Compare(b.EndsAt, a.EndsAt), cmp.Compare(a.Id, b.Id))
 	})
 	var keptBytes int64
 	for _, s := range expired {
 		keptBytes += pagerstate.Memory(s)
-		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+keepExpiredFor.Milliseconds()) {
+		if keptBytes > maxExpiredBytes || w.reached(s.EndsAt+unproven+keepExpiredFor.Milliseconds()) {
 			w.change.ForgetSilences = append(w.change.ForgetSilences, s.Id)
 		}
 	}

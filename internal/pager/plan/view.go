@@ -44,6 +44,8 @@ type Planner struct {
 	OldRecords bool
 	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.
 	AlertBytes int64
+	// Unproven is how far ahead the time may be. Silences are kept that much longer.
+	Unproven int64
 
 	config *amconfig.Config
 	// configuredAt is when the revision was made.
@@ -97,7 +99,16 @@ func (a *Alert) FiresAt(t int64) bool { return t < a.until }
 // wouldFireAt is FiresAt for a rule's late alert as well, which is resolved after a few minutes however long it really fired.
 // It goes by that length, so the alert cannot fall between two flushes that it would not have fallen between on time.
 func (a *Alert) wouldFireAt(t int64) bool {
-	return a.FiresAt(t) || (a.Final && t < a.ReceivedAt+a.EndsAt-a.StartsAt)
+	return a.FiresAt(t) || (a.Final && a.until != 0 && t < a.ReceivedAt+a.EndsAt-a.StartsAt)
+}
+
+// firesUntil is pagerstate.Until, except for an alert that was resolved at a date which has since been set back.
+// That one fires at no time.
+func firesUntil(a *pagerstate.Alert, now int64) int64 {
+	if a.EndsAt <= a.UpdatedAt && a.UpdatedAt > now+leadersApart.Milliseconds() {
+		return 0
+	}
+	return pagerstate.Until(a)
 }
 
 // A Group is the alerts of one route that are notified together.
@@ -169,7 +180,7 @@ func (p *Planner) view(ctx context.Context, state *pagerstate.Tenant, now int64,
 		v.records[r.Key] = r
 	}
 	for _, stored := range state.Alerts {
-		v.Alerts = append(v.Alerts, &Alert{Alert: stored, id: pagerstate.ID(stored), until: pagerstate.Until(stored)})
+		v.Alerts = append(v.Alerts, &Alert{Alert: stored, id: pagerstate.ID(stored), until: firesUntil(stored, now)})
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}

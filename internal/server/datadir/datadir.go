@@ -36,6 +36,7 @@ const (
 	lostFile       = nodeDir + "/lost"
 	wroteAloneFile = nodeDir + "/wrote-alone"
 	displacedFile  = nodeDir + "/displaced"
+	timeFile       = "time"
 	cacheDir       = "cache"
 	discardedDir   = "discarded"
 )
@@ -164,6 +165,18 @@ func (d Dir) WroteAlone() (at int64, err error) {
 
 // SaveWroteAlone sets what WroteAlone returns.
 func (d Dir) SaveWroteAlone(at int64) error { return d.save(wroteAloneFile, at) }
+
+// ProvenTime returns a time that the node has run through, in Unix milliseconds, or 0 if none has been saved.
+func (d Dir) ProvenTime() (at int64, err error) {
+	err = d.load(timeFile, &at)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return at, err
+}
+
+// SaveProvenTime sets what ProvenTime returns.
+func (d Dir) SaveProvenTime(at int64) error { return d.save(timeFile, at) }
 
 // Displacement records that this folder must not be served at a peer address, which belongs to a cluster that may lack its data.
 type Displacement struct {

@@ -94,19 +94,20 @@ func (n *node) start() {
 	l.set.Attach(l)
 	local := heartbeat.Local(l.set)
 	l.monitor = l.newMonitor()
+	nodeTime := heartbeat.NewNodeTime(l, 0)
 	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
-		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, CatchUp: l.catchUp, Unreachable: l.monitor.Down,
+		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Unreachable: l.monitor.Down,
 	})
 	l.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
-		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l,
+		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l, Time: nodeTime,
 	})
-	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: l})
+	l.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: local, Placement: l, Network: l, Clock: nodeTime})
 	scheduler := ruler.NewScheduler(ruler.Config{
-		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Processors: l, Writer: l, Network: l, Clock: steady{l}, Logger: slog.New(slog.DiscardHandler),
+		Catalog: l, Replicas: ruler.ReplicasOf(l.set), Engine: l, Processors: l, Writer: l, Network: l, Clock: nodeTime, Logger: slog.New(slog.DiscardHandler),
 		Marks: l.marks,
 		Notifier: notify.NewClient(notify.Config{
 			TenantURLs: func(string) []string { return []string{"http://pager"} }, Transport: l,
-			Network: l, Nodes: func() []rpc.NodeID { return l.view.Load().members }, Clock: steady{l},
+			Network: l, Nodes: func() []rpc.NodeID { return l.view.Load().members }, Clock: nodeTime,
 		}),
 	})
 	n.life = l
@@ -264,11 +265,6 @@ func (l *life) catchUp(ctx context.Context) bool {
 	})
 	return read
 }
-
-// steady is the scheduler's clock, as in package node.
-type steady struct{ *life }
-
-func (s steady) Now() time.Time { return s.sender.Now() }
 
 func (l *life) Now() time.Time                     { return time.Now().Add(l.skew + time.Duration(l.step.Load())) }
 func (l *life) Mono() time.Duration                { return time.Since(l.w.began) }

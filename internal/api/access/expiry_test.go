@@ -1,0 +1,31 @@
+package access
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+)
+
+type oneTokenCatalog struct {
+	currentCatalog
+	token *catalog.Token
+}
+
+func (c oneTokenCatalog) Token(string) (catalog.Token, bool) { return *c.token, true }
+
+func TestATokenThatOnlyALeapHasExpiredIsToldToTryAgain(t *testing.T) {
+	token := &catalog.Token{Tenant: "team", Scopes: []string{"write"}, ExpiresAt: time.Now().Add(-time.Hour).UnixMilli()}
+	g := NewAuthorizer("secret", oneTokenCatalog{token: token}, clock.System())
+	g.OnLookupFailure = func(string, string, string) { t.Error("the token holds its tenant's watermark") }
+	issued := g.sign("tm_id_secret_team")
+	token.Hash = hash(issued)
+	require.Equal(t, http.StatusUnauthorized, status(t.Context(), g, issued, rest.Write))
+	g.Earliest = func() time.Time { return time.Now().Add(-2 * time.Hour) }
+	require.Equal(t, http.StatusServiceUnavailable, status(t.Context(), g, issued, rest.Write))
+}

@@ -1,0 +1,97 @@
+package heartbeat
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// This file is the Sender's part in keeping the node's time.
+
+// Earliest is that of the node's time.
+func (s *Sender) Earliest() time.Time { return s.cfg.Time.Earliest() }
+
+// CheckRejection is called before points are rejected for being too old, or else too new. It returns nil if the
+// intake's time is sure enough for that, and otherwise why their sender should try again.
+func (s *Sender) CheckRejection(tooNew bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if tooNew {
+		s.time.ahead++
+	}
+	switch {
+	case s.skew != 0:
+		return s.outvoted()
+	case !s.inTouch:
+		return errUncompared
+	}
+	return *s.cfg.Time.doubt.Load()
+}
+
+func (s *Sender) outvoted() error {
+	return fmt.Errorf("this intake is out of service: its clock is off by %s; set it right", (time.Duration(s.skew) * time.Millisecond).Round(time.Second))
+}
+
+// testify adds to the messages what the senders say of the time, for the nodes that can read it.
+func (s *Sender) testify(messages map[rpc.NodeID]*message, senders testimony) {
+	everyone := s.cfg.ClusterVersion() >= release.WitnessedClocks
+	for to, m := range messages {
+		if everyone || to == s.cfg.Network.Self() {
+			m.senders = senders
+		}
+	}
+	if len(messages) == 1 && messages[s.cfg.Network.Self()] != nil {
+		s.cfg.Time.answered.Store(true) // There is nobody else to ask.
+	}
+}
+
+func (s *Sender) isSeconded(mono int64) bool {
+	for _, node := range s.peers {
+		if s.time.isSeconded(node.confirmedAhead, mono) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSkew takes the intake out of service if half of the nodes ignore its heartbeats. A node does so
+// only on evidence, whereas one that accepts them may merely be unable to tell.
+func (s *Sender) checkSkew() {
+	var skew int64
+	var outvoting, disputing []int64 // the skews that other nodes report
+	voters, against := 0, 0
+	for id, node := range s.peers {
+		if node.answered < s.last-unheardTimeout {
+			delete(s.peers, id)
+			continue
+		}
+		voters++
+		if node.skew != 0 {
+			against++
+			skew = node.skew
+		}
+		switch {
+		case id == s.cfg.Network.Self():
+		case node.skew != 0:
+			outvoting = append(outvoting, node.skew)
+		case node.disputedSkew != 0:
+			disputing = append(disputing, node.disputedSkew)
+		}
+	}
+	if 2*against < voters {
+		skew = 0
+	}
+	if skew != 0 && s.skew == 0 {
+		s.cfg.Logger.Error("this intake's clock disagrees with the cluster's; it takes no writes until the clock is set right", "ahead", time.Duration(skew)*time.Millisecond)
+	}
+	s.skew = skew
+
+	// This node's own word is left out here, or an objection would keep itself up.
+	var o *objection
+	if all := append(outvoting, disputing...); len(all) > 0 && 2*len(all) >= voters {
+		o = &objection{offset: s.time.offset - all[0], outvotes: len(outvoting) > 0}
+	}
+	s.cfg.Time.objection.Store(o)
+}

@@ -1,0 +1,34 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+)
+
+// saveTimeEvery is well within the leap that a node takes for granted, so that a crash does not look like a wrong date.
+const saveTimeEvery = 5 * time.Minute
+
+// openTime starts the node's time from the machine's clock, and from how far it had come when it last ran.
+func (n *node) openTime() *heartbeat.NodeTime {
+	proven, err := n.dir.ProvenTime()
+	if err != nil {
+		n.cfg.Logger.Warn("the record of when this node last ran is unreadable, so nothing expires for some hours", "error", err)
+		proven = 1
+	}
+	return heartbeat.NewNodeTime(n.env.clock, proven)
+}
+
+// keepProvenTime saves the proven time now and then. A failure only makes the next start more careful.
+func (n *node) keepProvenTime(ctx context.Context) error {
+	for {
+		if err := n.dir.SaveProvenTime(n.time.Proven()); err != nil {
+			n.cfg.Logger.Debug("the time could not be saved", "error", err)
+		}
+		if !clock.Sleep(ctx, saveTimeEvery) {
+			return nil
+		}
+	}
+}
