@@ -203,6 +203,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 - [D1: a failed sync, a restart and a reboot left a hole in the log](bug-d1-failed-sync.md)
 - [D2: a node that was out of files exited when it trimmed its log](bug-d2-trim-without-descriptors.md)
+- [Y1: an import stored one series' points under another's name](bug-y1-reused-series-number.md)
+- [Y2: an import dropped points whose series the log does not name, in silence](bug-y2-unnamed-points.md)
+- [Y3: an import passed over what it had copied into a tenant that was gone](bug-y3-progress-of-another-tenant.md)
+- [Y4: series that Prometheus moved to a block during an import were lost](bug-y4-series-moved-during-import.md)
+- [Y5: an import brought back deleted points, and dropped ones that were sent again](bug-y5-deletions-in-the-log.md)
+- [Y6: an import left out all that was beyond the retention, and exited with 0](bug-y6-import-beyond-retention.md)
+- [Y7: one frozen node hung an export](bug-y7-export-hangs.md)
 
 ### Clocks
 

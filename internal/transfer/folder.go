@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -14,13 +15,9 @@ import (
 // FolderParts returns the parts of a Prometheus data folder: those of its blocks, oldest first, and then its
 // write-ahead log.
 func FolderParts(f *promdir.Folder, sel Selection) (parts []Part) {
-	matches := func(ls labels.Labels) bool {
-		return !slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) })
-	}
-	filter := func(s Span) promdir.Filter { return promdir.Filter{MinT: s.MinT, MaxT: s.MaxT, Matches: matches} }
 	for _, b := range f.Blocks {
 		read := func(ctx context.Context, s Span, yield func(*promql.Series) error) error {
-			return b.Read(ctx, filter(s), yield)
+			return b.Read(ctx, sel.filter(s), yield)
 		}
 		for s := range (Span{max(sel.MinT, b.MinTime), min(sel.MaxT, b.MaxTime-1)}).cut() {
 			parts = append(parts, Part{Span: s, Origin: "block " + b.ULID, read: read})
@@ -28,19 +25,35 @@ func FolderParts(f *promdir.Folder, sel Selection) (parts []Part) {
 	}
 	if f.HasLog() {
 		read := func(ctx context.Context, s Span, yield func(*promql.Series) error) error {
-			return f.ReadLog(ctx, filter(s), yield)
+			return f.ReadLog(ctx, sel.filter(s), yield)
 		}
 		parts = append(parts, Part{Span: sel.Span, Origin: "the write-ahead log", read: read})
 	}
 	return parts
 }
 
-// Oldest returns the time at which a folder's blocks begin, or math.MaxInt64 if it has none.
-func Oldest(f *promdir.Folder) int64 {
-	if len(f.Blocks) == 0 {
-		return math.MaxInt64
+func (sel Selection) filter(s Span) promdir.Filter {
+	return promdir.Filter{MinT: s.MinT, MaxT: s.MaxT, Matches: func(ls labels.Labels) bool {
+		return !slices.ContainsFunc(sel.Matchers, func(m *labels.Matcher) bool { return !m.Matches(ls.Get(m.Name)) })
+	}}
+}
+
+// FolderHasEarlier reports whether a folder has a point of a selection's series from before its span.
+func FolderHasEarlier(ctx context.Context, f *promdir.Folder, sel Selection) (bool, error) {
+	earlier := sel.filter(Span{math.MinInt64, sel.MinT - 1})
+	var err error
+	for _, b := range f.Blocks {
+		if err == nil && b.MinTime < sel.MinT {
+			err = b.Read(ctx, earlier, stopAtAPoint)
+		}
 	}
-	return f.Blocks[0].MinTime
+	if err == nil {
+		err = f.ReadLog(ctx, earlier, stopAtAPoint)
+	}
+	if errors.Is(err, errFound) || errors.Is(err, promdir.ErrUnnamed) {
+		return true, nil
+	}
+	return false, err
 }
 
 // Blocks is a Sink that writes each part as one of Prometheus's blocks, in the folder that it names. The parts must

@@ -1,0 +1,171 @@
+package transfer
+
+import (
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/record"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+	"github.com/prometheus/prometheus/util/compression"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/client"
+)
+
+// A prometheus is Prometheus's own database, which can be restarted.
+type prometheus struct {
+	*tsdb.DB
+	t       *testing.T
+	dir     string
+	options tsdb.Options
+}
+
+func startPrometheus(t *testing.T, configure func(*tsdb.Options)) *prometheus {
+	p := &prometheus{t: t, dir: t.TempDir(), options: *tsdb.DefaultOptions()}
+	p.options.MaxBlockChunkSegmentSize = 1 << 20
+	configure(&p.options)
+	p.restart()
+	t.Cleanup(func() { _ = p.Close() })
+	return p
+}
+
+func (p *prometheus) restart() {
+	if p.DB != nil {
+		require.NoError(p.t, p.Close())
+	}
+	options := p.options
+	db, err := tsdb.Open(p.dir, nil, nil, &options, nil)
+	require.NoError(p.t, err)
+	db.DisableCompactions()
+	p.DB = db
+}
+
+func (p *prometheus) add(metric string, at int64, v float64) {
+	a := p.Appender(p.t.Context())
+	_, err := a.Append(0, labels.FromStrings("__name__", metric), at, v)
+	require.NoError(p.t, err)
+	require.NoError(p.t, a.Commit())
+}
+
+// scrape gives some metrics a point every minute, and compacts whenever the server would.
+func (p *prometheus) scrape(fromMinute, toMinute int64, metrics ...string) {
+	for m := fromMinute; m < toMinute; m++ {
+		for _, metric := range metrics {
+			p.add(metric, m*minute, float64(m))
+		}
+		require.NoError(p.t, p.Compact(p.t.Context()))
+	}
+}
+
+func (p *prometheus) delete(metric string, fromMinute, toMinute int64) {
+	require.NoError(p.t, p.Delete(p.t.Context(), fromMinute*minute, toMinute*minute, labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)))
+}
+
+// requireCopy requires that some parts have exactly what the server answers.
+func (p *prometheus) requireCopy(parts []Part) {
+	got := points{}
+	require.NoError(p.t, copyAll(p.t, parts, got))
+	want := pointsOf(p.t, p.DB)
+	require.Equal(p.t, countByMetric(want), countByMetric(got), "points of each metric, in Prometheus and in the import")
+	require.Equal(p.t, want, got)
+}
+
+func countByMetric(all points) map[string]int {
+	counts := map[string]int{}
+	for key := range all {
+		counts[key[:strings.Index(key, "}")+1]]++
+	}
+	return counts
+}
+
+// The newest series ends and leaves the head. After a start from a snapshot, the next new series gets its number.
+func TestASeriesThatGetsAnEarlierOnesNumberKeepsItsPoints(t *testing.T) {
+	p := startPrometheus(t, func(o *tsdb.Options) { o.EnableMemorySnapshotOnShutdown = true })
+	p.scrape(0, 10, "up")
+	p.scrape(10, 20, "up", "ALERTS")
+	p.scrape(20, 200, "up")
+	p.restart()
+	p.scrape(200, 260, "up", "orders_total")
+	p.requireCopy(partsOf(t, p.dir, allTime))
+}
+
+// Prometheus 2.53 leaves such a log. A series that has come back has two numbers. After a restart the server knows only
+// the first, so its next checkpoint drops the record of the second, and keeps that one's points. The server still has them.
+func TestPointsWhoseSeriesTheLogDoesNotNameAreNotLeftOutInSilence(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(slog.New(slog.DiscardHandler), nil, filepath.Join(dir, "wal"), compression.None)
+	require.NoError(t, err)
+	var e record.Encoder
+	require.NoError(t, log.Log(
+		e.Series([]record.RefSeries{{Ref: 1, Labels: labels.FromStrings("__name__", "up")}}, nil),
+		e.Samples([]record.RefSample{{Ref: 2, T: 1 * minute, V: 1}, {Ref: 2, T: 2 * minute, V: 1}}, nil),
+		e.Samples([]record.RefSample{{Ref: 1, T: 3 * minute, V: 1}}, nil),
+	))
+	require.NoError(t, log.Close())
+
+	got := points{}
+	require.ErrorContains(t, copyAll(t, partsOf(t, dir, allTime), got), "2 points are left out")
+	require.Len(t, got, 1)
+
+	// An import sends the rest, and goes on.
+	var requests atomic.Int64
+	cluster := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { requests.Add(1) }))
+	defer cluster.Close()
+	to := Backfill{To: client.Cluster{URL: cluster.URL}}
+	progress, err := Copy(t.Context(), partsOf(t, dir, allTime), to, ProgressFile{Path: filepath.Join(t.TempDir(), "progress")}, func(Part, Progress) {})
+	require.NoError(t, err)
+	require.Len(t, progress.Rejections, 1)
+	require.EqualValues(t, 1, requests.Load())
+}
+
+// The log is read last, perhaps hours after the folder was opened.
+func TestSeriesThatPrometheusMovesToABlockDuringTheImportAreCopied(t *testing.T) {
+	p := startPrometheus(t, func(*tsdb.Options) {})
+	p.scrape(0, 100, "up", "of_an_old_pod")
+	p.add("of_an_old_pod", 100*minute, math.Float64frombits(value.StaleNaN))
+	parts := partsOf(t, p.dir, allTime)
+	require.NoError(t, p.CompactStaleHead())
+	p.requireCopy(parts)
+}
+
+// The series has two numbers in the log, and the deletion names only the first.
+func TestADeletionCoversASeriesThatHadComeBack(t *testing.T) {
+	p := startPrometheus(t, func(*tsdb.Options) {})
+	p.scrape(0, 10, "up", "secret")
+	p.scrape(10, 200, "up")
+	p.scrape(200, 260, "up", "secret")
+	p.restart()
+	p.delete("secret", 0, 300)
+	p.requireCopy(partsOf(t, p.dir, allTime))
+}
+
+func TestADeletionSparesWhatWasSentAgainLater(t *testing.T) {
+	p := startPrometheus(t, func(o *tsdb.Options) { o.OutOfOrderTimeWindow = 10 * hour })
+	p.scrape(0, 100, "load")
+	p.delete("load", 30, 60)
+	p.scrape(100, 200, "load")
+	for m := int64(30); m <= 60; m++ {
+		p.add("load", m*minute, -1)
+	}
+	p.requireCopy(partsOf(t, p.dir, allTime))
+}
+
+// Points that were deleted in a block of stale series are still in the log, and must stay deleted.
+func TestADeletionInABlockOfStaleSeriesHolds(t *testing.T) {
+	p := startPrometheus(t, func(*tsdb.Options) {})
+	p.scrape(0, 100, "up", "of_an_old_pod")
+	p.add("of_an_old_pod", 100*minute, math.Float64frombits(value.StaleNaN))
+	require.NoError(t, p.CompactStaleHead())
+	p.delete("of_an_old_pod", 30, 60)
+	p.scrape(110, 130, "up", "of_an_old_pod")
+	p.requireCopy(partsOf(t, p.dir, allTime))
+}
