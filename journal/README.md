@@ -210,6 +210,21 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Y5: an import brought back deleted points, and dropped ones that were sent again](bug-y5-deletions-in-the-log.md)
 - [Y6: an import left out all that was beyond the retention, and exited with 0](bug-y6-import-beyond-retention.md)
 - [Y7: one frozen node hung an export](bug-y7-export-hangs.md)
+- [S4: one tenant's rule made every full backup impossible to restore](bug-s4-restore-stops-at-a-refusal.md)
+- [S7: a backup older than its retention restored nothing, and said that it succeeded](bug-s7-old-backup-restores-nothing.md)
+- [S10: replicas dropped their copies on the leader's word that a block was in the bucket](bug-s10-dropped-on-the-leaders-word.md)
+- [D6: one frozen node hung every backup, and one stalled answer hung a restore](bug-d6-commands-hang.md)
+- [S5: one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions](bug-s5-one-lost-block.md)
+- [S8: a backup took partitions from another cluster, and said that it succeeded](bug-s8-backup-from-another-cluster.md)
+- [S12: a copy of a cluster on the same bucket spoiled the restore from it](bug-s12-copy-on-the-same-bucket.md)
+- [S13: a restore gave a later tenant a deleted tenant's points and dashboards](bug-s13-backup-across-a-reused-name.md)
+- [S14: a block that was damaged before its first snapshot went into a backup that said success](bug-s14-block-damaged-before-its-snapshot.md)
+- [S16: a restore did not replace settings, and could refuse a deleted tenant](bug-s16-restore-keeps-settings.md)
+- [S17: a version 1 bucket could give a later tenant a deleted one's points](bug-s17-version-1-bucket.md)
+- [D3: a late PUT set the bucket's catalog or dashboards back](bug-d3-late-put.md)
+- [D4: a backup that was killed and run again said success, and could not be restored](bug-d4-late-upload.md)
+- [D5: a restore from the bucket succeeded with less, if a listing was short](bug-d5-short-listing.md)
+- [S9: on a single node, one flipped bit and a backup took the partition down](bug-s9-only-replica-taken-down.md)
 
 ### Clocks
 

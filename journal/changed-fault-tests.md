@@ -612,5 +612,18 @@ Three cases in `internal/heartbeat` demanded that a step of the clock forwards d
 Faults, timing and seeds are as they were, and so is the demand for no false page and no short window. The row for a step back still allows no delay.
 
 The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `NodeTime`, as real ones do. That draws no random number.
+## Storage, backups and imports
+
+| Test | Change | Why |
+|---|---|---|
+| Three checks in `disaster_test.go` and `history_test.go` that restore a damaged backup, or one whose earlier backup is gone | They demand status 3, not 1, with the same message | A restore now loads the rest and names what it left out |
+| `TestOfListsThatRecordNoGenerationsALaterTenantGetsOnlyTheNewest` | Replaced by `TestALaterTenantGetsNothingOfAListThatDoesNotSayWhoseItIs`, which keeps its four cases under `--trust-reused-names` | It demanded bug S17 |
+| S5's `TestOneLostBlockDoesNotStopARuleGroupForGood` | The operator gives the block up after sending the points again | The cluster cannot know that those were all of the block's points. A rule that ran without that step would run on a short answer |
+| S13's `TestABackupGivesALaterTenantNothingOfADeletedOne` | The tenant is replaced before the last reading of the catalog, not the first, and the later tenant must be restored | There are now two readings, and the test would have passed without meeting the case |
+| D3's `TestALatePutDoesNotSetTheBucketsCopyBack` | The numbered names of one record count as one name, whose first PUT is held back | Otherwise every save would be held, and each would land with its own content |
+| S14's test | It damages the block wherever it lies, and does not skip if a snapshot has just moved it | Tests never skip |
+| The tests of S9 and S10 | They wait for a write or a complete answer for the usual three minutes, not one minute or 30 s | Tests do not assert how long real time took. Without the fixes those never come |
+| The tests of D6 and Y7 | They demand success within three minutes, not an end within seven or three. Y7's tenant has `max_query_seconds` of 10 | Stricter, and short enough for CI |
+| Y2's and D5's tests | They demand the message, and that the rest is loaded or the status is 3, where any failure would do | Stricter |
 
 No second reader has checked this yet.

@@ -9,6 +9,9 @@
 //
 // Invariants:
 //   - A backup holds everything that was acknowledged before it began.
+//   - Every archive is of the cluster whose catalog is in the manifest.
+//   - Whatever a backup or a restore leaves out, it names.
+//   - No request waits for ever.
 //   - No archive has a file that failed its checksum on the node that sent it.
 //   - The manifest is written last, so a backup without one is not a backup.
 //   - No archive is read before its checksum has been compared with the manifest's.
@@ -29,11 +32,10 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"net/http"
-	"strings"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -59,27 +61,50 @@ type Manifest struct {
 	Archives []Archive        `json:"archives"`
 	// Silences has those of each tenant's pager that had not expired.
 	Silences map[string][]Silence `json:"silences,omitempty"`
+	// LaterTenants took the name of a deleted tenant while the backup ran. What the archives have under that name may be the deleted one's.
+	LaterTenants []string `json:"later_tenants,omitempty"`
 }
 
 // Archive describes the file of one partition.
 type Archive struct {
+	// Tag is a part of the file's name, and is empty before release.TaggedArchives.
+	Tag    string `json:"tag,omitempty"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
 	// Blocks names the blocks that are in it.
 	Blocks []string `json:"blocks,omitempty"`
 	// Earlier lists the archives of other backups that have the rest of the partition's blocks.
 	Earlier []EarlierArchive `json:"earlier,omitempty"`
+	// Lost names the blocks that it lacks because the cluster had lost them.
+	Lost []string `json:"lost,omitempty"`
 	// Dashboards has, in a backup of one tenant, the JSON of its dashboards in this partition, by id.
 	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`
 }
 
-func archiveName(p model.Partition) string { return fmt.Sprintf("partition-%04d.tar", p) }
+// baseName is the name of a partition's file, without its extension.
+func baseName(p model.Partition, tag string) string {
+	if tag == "" {
+		return fmt.Sprintf("partition-%04d", p)
+	}
+	return fmt.Sprintf("partition-%04d.%s", p, tag)
+}
+
+func archiveName(p model.Partition, tag string) string { return baseName(p, tag) + ".tar" }
 
 func (m Manifest) fileName(p model.Partition) string {
 	if m.Tenant != "" {
-		return extractName(p)
+		return extractName(p, m.Archives[p].Tag)
 	}
-	return archiveName(p)
+	return archiveName(p, m.Archives[p].Tag)
+}
+
+// newTag returns the tag for one attempt to store a file. A store may complete an upload
+// long after it was given up, and that must not take the place of a later attempt's file.
+func (m Manifest) newTag() string {
+	if m.Catalog.Versions.Current < release.TaggedArchives {
+		return ""
+	}
+	return fmt.Sprintf("%016x", rand.Uint64())
 }
 
 // manifestFile is a Manifest with its checksum, as it is stored.
@@ -130,14 +155,36 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, s
 	if err != nil {
 		return err
 	}
-	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
-		return copyArchive(ctx, node, p, earlier[p], to)
+	if err := get(ctx, from, catalogPath, &m.Catalog); err != nil {
+		return err
+	}
+	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {
+		return copyArchive(ctx, s, p, m.newTag(), earlier[p], to)
 	})
 	if err != nil {
 		return err
 	}
-	// The catalog comes last, so that it knows every tenant that the archives do, and its shard size.
-	return get(ctx, from, catalogPath, &m.Catalog)
+	// The catalog that is kept comes last, so that it knows every tenant that the archives do, and its shard size.
+	last, err := m.catalogNow(ctx, from)
+	if err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(last.Tenants)) {
+		if last.Tenants[id].Generation != m.Catalog.Tenants[id].Generation {
+			m.LaterTenants = append(m.LaterTenants, id)
+		}
+	}
+	m.Catalog = last
+	return nil
+}
+
+// catalogNow reads the catalog again, once the partitions have been copied.
+func (m *Manifest) catalogNow(ctx context.Context, from client.Cluster) (now catalog.Snapshot, err error) {
+	err = get(ctx, from, catalogPath, &now)
+	if err == nil && clusterOf(now) != clusterOf(m.Catalog) {
+		err = fmt.Errorf("%s has answered for two clusters, %s and %s", from.URL, clusterOf(m.Catalog), clusterOf(now))
+	}
+	return now, err
 }
 
 func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store, progress Progress) error {
@@ -149,59 +196,20 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store
 	if err != nil {
 		return err
 	}
-	return m.copyPartitions(ctx, from, progress, func(ctx context.Context, node client.Cluster, p model.Partition) (Archive, error) {
+	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {
 		if !mayHold(p, t) {
 			return Archive{}, nil
 		}
-		return copyExtract(ctx, node, p, t, to)
+		return copyExtract(ctx, s, p, m.newTag(), t, to)
 	})
-}
-
-// A copier stores the file of one partition, which it reads from the given node.
-type copier func(context.Context, client.Cluster, model.Partition) (Archive, error)
-
-func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, progress Progress, copyOne copier) error {
-	var partitions []struct{ Replicas []string }
-	var nodes []struct{ ID, URL string }
-	if err := errors.Join(from.Get(ctx, "/admin/partitions", &partitions), from.Get(ctx, "/admin/nodes", &nodes)); err != nil {
+	if err != nil {
 		return err
 	}
-	urls := map[string]string{}
-	for _, n := range nodes {
-		urls[n.ID] = n.URL
+	last, err := m.catalogNow(ctx, from)
+	if record, exists := last.Tenants[t.ID]; err == nil && (!exists || record.Generation != t.Generation) {
+		err = fmt.Errorf("tenant %s was deleted while it was being copied", t.ID)
 	}
-	m.Archives = make([]Archive, len(partitions))
-	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(copyConcurrency)
-	for p, placed := range partitions {
-		copies.Go(func() error {
-			defer progress(len(partitions))
-			attempt := -1
-			return retry(copying, func() (err error) {
-				attempt++
-				// Each replica gets its turn, and then the node that was named, in case they have moved.
-				node := from
-				if i := attempt % (len(placed.Replicas) + 1); i < len(placed.Replicas) {
-					node.URL = urls[placed.Replicas[(p+i)%len(placed.Replicas)]]
-				}
-				if m.Archives[p], err = copyOne(copying, node, model.Partition(p)); err != nil {
-					return fmt.Errorf("partition %d from %s, whose log may say more: %w", p, node.URL, err)
-				}
-				return nil
-			})
-		})
-	}
-	return copies.Wait()
-}
-
-func openArchive(ctx context.Context, node client.Cluster, p model.Partition, omit ...string) (io.ReadCloser, error) {
-	method := http.MethodGet
-	if len(omit) > 0 {
-		method = http.MethodPost
-	}
-	path := fmt.Sprintf("/admin/backup/partitions/%d", p)
-	// The files are compressed already.
-	return node.Open(ctx, method, path, []byte(strings.Join(omit, "\n")), "Accept-Encoding", "identity")
+	return err
 }
 
 func put(ctx context.Context, to Store, name string, body io.Reader) (Archive, error) {

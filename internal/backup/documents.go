@@ -4,16 +4,11 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
-	"path"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -22,6 +17,8 @@ type documents struct {
 	Format     int                                   `json:"format"`
 	Dashboards map[string]map[string]json.RawMessage `json:"dashboards"`
 	Silences   map[string][]Silence                  `json:"silences"`
+	// HasBlocks says that the partition has sealed points into the bucket, so that a list of its blocks must be there.
+	HasBlocks bool `json:"has_blocks,omitempty"`
 	// Origin is stored from cluster version 2.
 	Origin *origin `json:"origin,omitempty"`
 }
@@ -30,6 +27,8 @@ type documents struct {
 type origin struct {
 	// Life is that of the partition's log.
 	Life uint64 `json:"life"`
+	// Index is how far that log was committed. Within one life it falls only if the cluster goes on from an old copy of its disks.
+	Index uint64 `json:"index,omitempty"`
 	// Generations has those of the tenants, unless they are 0.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Versions has each dashboard's, by dashboardKey.
@@ -45,10 +44,6 @@ type version struct {
 	Over int64 `json:"over,omitempty"`
 }
 
-func documentsName(cluster uint64, p model.Partition) string {
-	return path.Join(blockstore.ClusterFolder(cluster), "documents", fmt.Sprintf("%04d", p))
-}
-
 func newDocuments(life uint64) documents {
 	return documents{
 		Format: formatVersion, Dashboards: map[string]map[string]json.RawMessage{}, Silences: map[string][]Silence{},
@@ -56,18 +51,15 @@ func newDocuments(life uint64) documents {
 	}
 }
 
-// readDocuments returns none if none were saved.
-func readDocuments(ctx context.Context, from bucket.Bucket, name string) (documents, error) {
-	data, err := bucket.ReadRecord(ctx, from, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return documents{}, nil
-	}
+// readDocuments fails with fs.ErrNotExist if none were saved.
+func readDocuments(ctx context.Context, from bucket.Bucket, record changingRecord) (documents, error) {
+	data, err := record.read(ctx, from)
 	if err != nil {
 		return documents{}, err
 	}
 	var docs documents
 	if err := json.Unmarshal(data, &docs); err != nil || docs.Format != formatVersion {
-		return documents{}, fmt.Errorf("%s has format %d, and this build reads %d", name, docs.Format, formatVersion)
+		return documents{}, fmt.Errorf("%s has format %d, and this build reads %d", record.name, docs.Format, formatVersion)
 	}
 	return docs, nil
 }
@@ -99,11 +91,11 @@ func (d documents) count() (n int) {
 
 // orphans returns those of the stored documents that must outlast a save of the partition's own.
 //
-// While a partition lives, all that it lacks or has changed is out of date. After a reset or a recovery, the copy may be
+// While a partition lives, all that it lacks or has changed is out of date. After a reset, a recovery or a start from an old disk, the copy may be
 // the only one of what the partition lacks or has in an older version. That stays until the partition changes it.
 func (d documents) orphans(own documents) documents {
 	from := cmp.Or(d.Origin, new(origin))
-	sameLife := d.Origin != nil && from.Life == own.Origin.Life
+	sameLife := d.Origin != nil && from.Life == own.Origin.Life && from.Index <= own.Origin.Index
 	orphans := newDocuments(own.Origin.Life)
 	orphans.Origin.Generations = from.Generations
 	for tenant, texts := range d.Dashboards {
@@ -143,14 +135,14 @@ func (d documents) add(orphans documents) {
 	maps.Copy(d.Origin.Generations, orphans.Origin.Generations)
 }
 
-// replayDocuments restores some tenants' dashboards and silences from a partition's copy, if one was saved.
-func (r *restore) replayDocuments(ctx context.Context, from bucket.Bucket, name string, users []*tenant.Tenant) error {
-	docs, err := readDocuments(ctx, from, name)
-	if err != nil {
-		return err
-	}
+// replayDocuments restores some tenants' dashboards and silences from a partition's copy.
+func (r *bucketRestore) replayDocuments(ctx context.Context, docs documents, users []*tenant.Tenant) error {
 	for _, t := range users {
-		if !docs.areOf(t) {
+		if !docs.areOf(t) || len(docs.Dashboards[t.ID])+len(docs.Silences[t.ID]) == 0 {
+			continue
+		}
+		if docs.Origin == nil && t.Generation != 0 && !r.TrustReusedNames {
+			r.leaveOut("the dashboards and silences of tenant %s: %v", t.ID, errUnknownOwner)
 			continue
 		}
 		if err := r.saveDashboards(ctx, t, docs.Dashboards[t.ID]); err != nil {

@@ -38,10 +38,28 @@ func TestACopyKeepsOnlyWhatAResetOrARecoveryTookFromThePartition(t *testing.T) {
 	save(2, nil, `{"lost":2, "behind":9}`)
 }
 
-func TestOfListsThatRecordNoGenerationsALaterTenantGetsOnlyTheNewest(t *testing.T) {
-	first, later := &tenant.Tenant{ID: "a"}, &tenant.Tenant{ID: "a", Generation: 7}
-	require.True(t, owns(first, shard.SavedList{}, false))
-	require.True(t, owns(later, shard.SavedList{}, true))
-	require.False(t, owns(later, shard.SavedList{}, false))
-	require.False(t, owns(later, shard.SavedList{Generations: map[string]uint64{"a": 0}}, true))
+func TestAStartFromAnOldDiskKeepsTheNewerDashboards(t *testing.T) {
+	stored, old := newDocuments(0), newDocuments(0)
+	stored.Origin.Index, old.Origin.Index = 90, 40
+	stored.setDashboard("a", "changed", json.RawMessage("2"), version{SavedAt: 2})
+	stored.setDashboard("a", "added", json.RawMessage("3"), version{SavedAt: 3})
+	old.setDashboard("a", "changed", json.RawMessage("1"), version{SavedAt: 1})
+	old.add(stored.orphans(old))
+	require.Equal(t, stored.Dashboards, old.Dashboards)
+}
+
+func TestALaterTenantGetsNothingOfAListThatDoesNotSayWhoseItIs(t *testing.T) {
+	first, later := []*tenant.Tenant{{ID: "a"}}, []*tenant.Tenant{{ID: "a", Generation: 7}}
+	silent := shard.SavedList{Tenants: []string{"a"}}
+	r := &bucketRestore{}
+	require.Equal(t, first, r.owners(first, silent, false, 0))
+	require.Empty(t, r.owners(later, shard.SavedList{}, true, 0))
+	require.Empty(t, r.done.LeftOut)
+	require.Empty(t, r.owners(later, silent, true, 0))
+	require.Len(t, r.done.LeftOut, 1)
+
+	r.TrustReusedNames = true
+	require.Equal(t, later, r.owners(later, silent, true, 0))
+	require.Empty(t, r.owners(later, silent, false, 0))
+	require.Empty(t, r.owners(later, shard.SavedList{Tenants: []string{"a"}, Generations: map[string]uint64{"a": 0}}, true, 0))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -81,17 +82,18 @@ type holdings struct {
 	// generations has those of these tenants, unless they are 0.
 	generations map[string]uint64
 	withOrigin  bool
+	hasBlocks   bool
 }
 
 func (h holdings) equal(other holdings) bool {
 	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
-		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin
+		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin && h.hasBlocks == other.hasBlocks
 }
 
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
-		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins,
+		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins, hasBlocks: r.Shard().HasBlocksInBucket(),
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {
@@ -120,14 +122,15 @@ func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]u
 func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generations map[string]uint64, last *origin) (savedCopy, error) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	name := documentsName(s.Catalog.Cluster().ID, r.ID())
-	stored, err := readDocuments(ctx, s.Bucket, name)
-	if err != nil && !errors.Is(err, bucket.ErrDamaged) {
+	record := documentsRecord(s.Catalog.Cluster().ID, r.ID())
+	stored, err := readDocuments(ctx, s.Bucket, record)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
 		return savedCopy{}, err
 	}
 	stored.Origin = cmp.Or(stored.Origin, last)
 	// A node that only believes that it leads must not replace a newer copy, nor give a deleted tenant's documents a later generation.
-	if _, err := s.Host.Barrier(ctx, multiraft.Group(r.ID())); err != nil {
+	index, err := s.Host.Barrier(ctx, multiraft.Group(r.ID()))
+	if err != nil {
 		return savedCopy{}, err
 	}
 	h := s.holdingsOf(r, generations)
@@ -135,6 +138,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generatio
 	if err != nil {
 		return savedCopy{}, err
 	}
+	docs.Origin.Index = index
 	orphans := stored.orphans(docs)
 	if stored.Origin == nil {
 		orphans.Origin.Generations = generations
@@ -155,7 +159,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generatio
 	if err != nil {
 		return savedCopy{}, err
 	}
-	return saved, bucket.WriteRecord(ctx, s.Bucket, name, data)
+	return saved, record.write(ctx, s.Bucket, data, s.Catalog.Versions().Current)
 }
 
 // stillWanted leaves out the documents of tenants and pagers that have been deleted, and silences that have ended.
@@ -190,6 +194,7 @@ func (s DocumentSaver) stillWanted(orphans documents) documents {
 
 func (h holdings) documents(life uint64) (documents, error) {
 	docs := newDocuments(life)
+	docs.HasBlocks = h.hasBlocks
 	maps.Copy(docs.Origin.Generations, h.generations)
 	for d, id := range h.dashboards {
 		text, err := dashboard.JSON(d)

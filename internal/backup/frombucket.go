@@ -87,22 +87,22 @@ func (s CatalogSaver) save(ctx context.Context, first bool) error {
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	name := path.Join(catalogsFolder, blockstore.ClusterFolder(s.Catalog.Cluster().ID))
+	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: WithoutSecrets(s.Catalog)})
 	// A recovery stops every node, so only a leader's first save can follow one.
 	if err == nil && first {
-		err = s.keepWhatWasLost(ctx, name, data)
+		err = s.keepWhatWasLost(ctx, record, data)
 	}
 	if err != nil {
 		return err
 	}
-	return bucket.WriteRecord(ctx, s.Bucket, name, data)
+	return record.write(ctx, s.Bucket, data, s.Catalog.Versions().Current)
 }
 
 // keepWhatWasLost copies the saved catalog to a name of its own, if the cluster has since been recovered and
 // has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
-func (s CatalogSaver) keepWhatWasLost(ctx context.Context, name string, replacement []byte) error {
-	data, err := bucket.ReadRecord(ctx, s.Bucket, name)
+func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord, replacement []byte) error {
+	data, err := record.read(ctx, s.Bucket)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, name string, replacem
 	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
 		return err
 	}
-	kept := fmt.Sprintf("%s-before-recovery-%d", name, saved.Catalog.Version)
+	kept := fmt.Sprintf("%s-before-recovery-%d", record.name, saved.Catalog.Version)
 	if err := bucket.WriteRecord(ctx, s.Bucket, kept, data); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func EachCatalog(ctx context.Context, from bucket.Bucket, cluster string, visit 
 		if strings.HasSuffix(name, ".tmp") || (cluster != "" && name != cluster) {
 			continue
 		}
-		data, err := bucket.ReadRecord(ctx, from, path.Join(catalogsFolder, name))
+		data, err := catalogRecord(name).read(ctx, from)
 		if err != nil {
 			return err
 		}
@@ -175,41 +175,65 @@ func findCatalog(ctx context.Context, from bucket.Bucket, cluster string) (Manif
 	return found, fmt.Errorf("the bucket has the catalogs of several clusters, or one from before a recovery; choose one with --cluster-id: %s", strings.Join(choices, ", "))
 }
 
+// BucketOptions say what to restore from a bucket.
+type BucketOptions struct {
+	// Cluster is the name of a catalog. It is needed if the bucket has several with tenants.
+	Cluster string
+	// TrustReusedNames gives a tenant that has a deleted one's name what the bucket last saved under the name, if that does not say whose it is.
+	TrustReusedNames bool
+}
+
+var errUnknownOwner = errors.New("they were saved at cluster version 1, and may be those of a deleted tenant of that name; " +
+	"give --trust-reused-names if the tenant may have them")
+
+type bucketRestore struct {
+	restore
+	BucketOptions
+	from bucket.Bucket
+}
+
 // RestoreBucket is Restore for what a cluster has left in its bucket, which it only reads.
-func RestoreBucket(ctx context.Context, from bucket.Bucket, cluster string, to client.Cluster, only []string, progress Progress) (Restored, error) {
-	m, err := findCatalog(ctx, from, cluster)
+func RestoreBucket(ctx context.Context, from bucket.Bucket, o BucketOptions, to client.Cluster, only []string, progress Progress) (Restored, error) {
+	from = watchedBucket{from}
+	m, err := findCatalog(ctx, from, o.Cluster)
 	if err != nil {
 		return Restored{}, err
 	}
-	source := m.Catalog.InitialCluster.Cluster
 	m.Silences = map[string][]Silence{}
-	r := &restore{Manifest: m, to: to}
-	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
-		err := r.replayDocuments(ctx, from, documentsName(source.ID, p), users)
-		if err == nil {
-			err = r.replayLists(ctx, from, blockstore.PartitionFolder(source.ID, p), p, users)
-		}
-		if err != nil {
-			return fmt.Errorf("partition %d: %w", p, err)
-		}
-		return nil
-	}
-	return r.run(ctx, source.Partitions, only, progress)
+	r := &bucketRestore{restore: restore{Manifest: m, to: to}, BucketOptions: o, from: from}
+	r.replay = r.replayPartition
+	return r.run(ctx, m.Catalog.InitialCluster.Cluster.Partitions, only, progress)
 }
 
-// replayLists replays a partition's latest list. One that was reset or recovered also has a list from before that.
-func (r *restore) replayLists(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, users []*tenant.Tenant) error {
-	lists, err := readLists(ctx, from, folder)
+// replayPartition replays a partition's documents and its latest list. One that was reset or recovered also has a list from before that.
+func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
+	cluster := r.Catalog.InitialCluster.Cluster.ID
+	// Every partition saves its documents, even if it has none.
+	docs, err := readDocuments(ctx, r.from, documentsRecord(cluster, p))
+	if err == nil {
+		err = r.replayDocuments(ctx, docs, users)
+	}
+	if err := r.goOn(err, "any dashboards and silences in partition %d", p); err != nil {
+		return err
+	}
+	folder := blockstore.PartitionFolder(cluster, p)
+	objects, err := r.from.List(ctx, folder)
+	if err != nil {
+		return err
+	}
+	if len(block.LatestLists(objects)) == 0 && (docs.HasBlocks || len(objects) > 0) {
+		r.leaveOut("the points in partition %d: the bucket shows no list of its blocks in %s", p, folder)
+	}
+	lists, err := r.readLists(ctx, folder, objects)
 	if err != nil {
 		return err
 	}
 	for i, list := range lists {
-		owners := slices.DeleteFunc(slices.Clone(users), func(t *tenant.Tenant) bool { return !owns(t, list, i == 0) })
-		replica, err := downloadReplica(ctx, from, folder, p, list.State)
-		if err != nil {
-			return err
+		replica, err := r.downloadReplica(ctx, folder, p, list, lists)
+		if err == nil {
+			err = r.replayReplica(ctx, replica, r.owners(users, list, i == 0, p), time.UnixMilli(list.Clock))
 		}
-		if err := r.replayReplica(ctx, replica, owners); err != nil {
+		if err := r.goOn(err, "the points in partition %d", p); err != nil {
 			return err
 		}
 	}
@@ -217,50 +241,59 @@ func (r *restore) replayLists(ctx context.Context, from bucket.Bucket, folder st
 }
 
 // readLists returns the last list of each of a partition's lives, the newest first.
-func readLists(ctx context.Context, from bucket.Bucket, folder string) (lists []shard.SavedList, _ error) {
-	objects, err := from.List(ctx, folder)
-	if err != nil {
-		return nil, err
-	}
+func (r *bucketRestore) readLists(ctx context.Context, folder string, objects []string) (lists []shard.SavedList, _ error) {
 	for _, name := range block.LatestLists(objects) {
-		state, err := bucket.ReadRecord(ctx, from, path.Join(folder, name))
-		if err != nil {
+		var list shard.SavedList
+		state, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
+		if err == nil {
+			list, err = shard.DecodeSavedList(state)
+		}
+		if err == nil {
+			lists = append(lists, list)
+		}
+		if err := r.goOn(err, "the points in the blocks that %s/%s lists", folder, name); err != nil {
 			return nil, err
 		}
-		list, err := shard.DecodeSavedList(state)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		lists = append(lists, list)
 	}
 	slices.SortFunc(lists, func(a, b shard.SavedList) int { return cmp.Compare(b.Clock, a.Clock) })
 	return lists, nil
 }
 
-// owns reports whether a list's points under a tenant's name are that tenant's, and not those of another of the name.
-// A list from before cluster version 2 does not say, so if there has been another, only the newest is believed.
-func owns(t *tenant.Tenant, list shard.SavedList, newest bool) bool {
-	if generation, recorded := list.Generations[t.ID]; recorded {
-		return generation == t.Generation
+// owners returns the tenants whose names in a list stand for them, and not for a deleted tenant.
+// A list from before cluster version 2 does not say. Even the newest may be from before the deletion, if the partition has since been reset.
+func (r *bucketRestore) owners(users []*tenant.Tenant, list shard.SavedList, newest bool, p model.Partition) (owners []*tenant.Tenant) {
+	for _, t := range users {
+		generation, recorded := list.Generations[t.ID]
+		switch {
+		case recorded && generation != t.Generation, !slices.Contains(list.Tenants, t.ID):
+		case recorded, t.Generation == 0, r.TrustReusedNames && newest:
+			owners = append(owners, t)
+		case newest:
+			r.leaveOut("the points of tenant %s in partition %d: %v", t.ID, p, errUnknownOwner)
+		}
 	}
-	return t.Generation == 0 || newest
+	return owners
 }
 
-func downloadReplica(ctx context.Context, from bucket.Bucket, folder string, p model.Partition, state []byte) (*tempReplica, error) {
-	list, err := shard.SnapshotBlocks(state)
-	if err != nil {
-		return nil, err
-	}
-	return newTempReplica(p, func(dir vfs.FS, r *tempReplica) (func(), error) {
-		for _, m := range list.Blocks {
-			if err := download(ctx, from, folder, m, dir); err != nil {
+// downloadReplica opens one of a partition's lists, with those of its blocks that the bucket still has.
+func (r *bucketRestore) downloadReplica(ctx context.Context, folder string, p model.Partition, list shard.SavedList, all []shard.SavedList) (*tempReplica, error) {
+	return newTempReplica(p, func(dir vfs.FS, replica *tempReplica) (func(), error) {
+		for _, m := range list.Blocks.Blocks {
+			err := download(ctx, r.from, folder, m, dir)
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+				_ = dir.Remove(m.Name) // There is no file of a block that is missing.
+			} else if err != nil {
 				return nil, fmt.Errorf("block %s: %w", m.Name, err)
 			}
 		}
-		sh, err := r.store.Open(p, dir, state)
+		sh, err := replica.store.Open(p, dir, list.State)
 		if err != nil {
 			return nil, err
 		}
+		// A list that was forked from another names blocks which that one went on to merge, and whose points it has.
+		replica.lost = slices.DeleteFunc(sh.SkipRemoteBlocks(), func(b shard.LostBlock) bool {
+			return slices.ContainsFunc(all, func(other shard.SavedList) bool { return other.Blocks.HasReplaced(b.Name) })
+		})
 		return sh.Close, nil
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -19,6 +18,7 @@ import (
 type EarlierArchive struct {
 	// Backup is the name of a backup that is beside this one.
 	Backup string `json:"backup"`
+	Tag    string `json:"tag,omitempty"`
 	SHA256 string `json:"sha256"`
 	// Blocks are those that are needed from it.
 	Blocks []string `json:"blocks"`
@@ -37,7 +37,7 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 	archivesOf := map[string][]Archive{name: base.Archives}
 	byPartition := map[model.Partition][]EarlierArchive{}
 	for p, a := range base.Archives {
-		for _, e := range append(a.Earlier, EarlierArchive{Backup: name, SHA256: a.SHA256, Blocks: a.Blocks}) {
+		for _, e := range append(a.Earlier, EarlierArchive{Backup: name, Tag: a.Tag, SHA256: a.SHA256, Blocks: a.Blocks}) {
 			archives, loaded := archivesOf[e.Backup]
 			if !loaded {
 				// The blocks of a backup that cannot be read are copied again.
@@ -55,16 +55,16 @@ func loadEarlier(ctx context.Context, to Store, name string) (map[model.Partitio
 }
 
 // copyArchive stores a partition, but for the blocks that earlier archives have. It relies on none that has been deleted.
-func copyArchive(ctx context.Context, node client.Cluster, p model.Partition, earlier []EarlierArchive, to Store) (Archive, error) {
+func copyArchive(ctx context.Context, from source, p model.Partition, tag string, earlier []EarlierArchive, to Store) (Archive, error) {
 	earlier = slices.DeleteFunc(slices.Clone(earlier), func(e EarlierArchive) bool {
-		r, err := to.sibling(e.Backup).open(ctx, archiveName(p))
+		r, err := to.sibling(e.Backup).open(ctx, archiveName(p, e.Tag))
 		return err != nil || r.Close() != nil
 	})
 	var omit []string
 	for _, e := range earlier {
 		omit = append(omit, e.Blocks...)
 	}
-	body, err := openArchive(ctx, node, p, omit...)
+	body, lost, err := from.openArchive(ctx, p, omit...)
 	if err != nil {
 		return Archive{}, err
 	}
@@ -74,14 +74,16 @@ func copyArchive(ctx context.Context, node client.Cluster, p model.Partition, ea
 	if err != nil {
 		return Archive{}, err
 	}
-	a, err := put(ctx, to, archiveName(p), io.MultiReader(&start, body))
+	a, err := put(ctx, to, archiveName(p, tag), io.MultiReader(&start, body))
+	a.Tag = tag
+	a.Lost = lost
 	for _, e := range earlier {
 		e.Blocks = slices.DeleteFunc(slices.Clone(e.Blocks), func(name string) bool { return !slices.Contains(needed, name) })
 		if len(e.Blocks) > 0 {
 			a.Earlier = append(a.Earlier, e)
 		}
 	}
-	a.Blocks = slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(omit, name) })
+	a.Blocks = slices.DeleteFunc(needed, func(name string) bool { return slices.Contains(omit, name) || slices.Contains(lost, name) })
 	return a, err
 }
 
@@ -108,7 +110,7 @@ func neededBlocks(r io.Reader) (names []string, _ error) {
 // unpackEarlier puts into dir the blocks that are needed from earlier archives.
 func unpackEarlier(ctx context.Context, from Store, p model.Partition, earlier []EarlierArchive, dir vfs.FS) error {
 	for _, e := range earlier {
-		body, err := from.sibling(e.Backup).open(ctx, archiveName(p))
+		body, err := from.sibling(e.Backup).open(ctx, archiveName(p, e.Tag))
 		if err == nil {
 			_, err = readChecked(body, &e.SHA256, dir, func(name string) bool { return slices.Contains(e.Blocks, name) })
 			_ = body.Close()

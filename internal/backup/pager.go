@@ -65,9 +65,7 @@ func (m *Manifest) takeSilences(ctx context.Context, from client.Cluster) error 
 
 // addSilences notes more silences for restorePager. Several partitions may call it at once.
 func (r *restore) addSilences(id string, silences []Silence) {
-	r.adding.Lock()
-	defer r.adding.Unlock()
-	r.Silences[id] = append(r.Silences[id], silences...)
+	r.note(func() { r.Silences[id] = append(r.Silences[id], silences...) })
 }
 
 // restorePager gives a tenant its routes and receivers, and those of its silences that it lacks.
@@ -103,7 +101,8 @@ func (r *restore) restorePager(ctx context.Context, id string) error {
 		if err != nil {
 			return err
 		}
-		if err := send(ctx, to, http.MethodPost, silencesPath, body); err != nil {
+		err = send(ctx, to, http.MethodPost, silencesPath, body)
+		if err := r.goOn(err, "the silence %v of tenant %s", s.Matchers, id); err != nil {
 			return err
 		}
 	}

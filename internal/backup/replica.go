@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -36,7 +37,9 @@ type tempReplica struct {
 	folder     string
 	store      *shard.Store
 	dashboards *dashboard.Store
-	close      func()
+	// lost are the blocks that the folder lacks.
+	lost  []shard.LostBlock
+	close func()
 }
 
 // newTempReplica has fill put a replica's files into a temporary folder, and open it.
@@ -45,7 +48,7 @@ func newTempReplica(p model.Partition, fill func(vfs.FS, *tempReplica) (closeRep
 	if err != nil {
 		return nil, client.Permanent{Err: err}
 	}
-	// The folder has every block, so the block store needs no bucket.
+	// The folder has every block that can be had, so the block store needs no bucket.
 	blocks, err := blockstore.New(blockstore.Config{FS: vfs.Sub(vfs.OS(folder), "cache")})
 	if err != nil {
 		return nil, client.Permanent{Err: errors.Join(err, os.RemoveAll(folder))}
@@ -74,6 +77,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 			return nil, err
 		}
 		r.dashboards = machine.(*partition.Replica).Dashboards()
+		r.lost = machine.(*partition.Replica).Shard().SkipRemoteBlocks()
 		return machine.Close, nil
 	})
 }
@@ -84,6 +88,11 @@ func (r *tempReplica) Close() {
 	_ = os.RemoveAll(r.folder) // The system clears its temporary folder in the end.
 }
 
+func (r *tempReplica) lostOf(t *tenant.Tenant) []shard.LostBlock {
+	return slices.DeleteFunc(slices.Clone(r.lost), func(b shard.LostBlock) bool { return !slices.Contains(b.Tenants, t.ID) })
+}
+
+// seriesOf goes on past a series that is damaged, and fails at the end.
 func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries {
 	return func(visit func(model.Labels, *shard.Samples) error) error {
 		set, err := r.store.Select(ctx, shard.Selection{
@@ -94,14 +103,18 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		}
 		defer set.Close()
 		var samples shard.Samples
+		var damage error
 		for i := range set.Len() {
-			if err := set.Read(ctx, i, &samples); err != nil {
-				return err
+			if err := set.Read(ctx, i, &samples); ctx.Err() != nil {
+				return ctx.Err()
+			} else if err != nil {
+				damage = cmp.Or(damage, err)
+				continue
 			}
 			if err := visit(set.Labels(i, nil), &samples); err != nil {
 				return err
 			}
 		}
-		return nil
+		return damage
 	}
 }

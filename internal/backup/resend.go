@@ -1,7 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"net/http"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -19,46 +22,71 @@ const requestBytes = 2 << 20
 
 // A sender builds remote write requests.
 type sender struct {
-	to     client.Cluster
-	tenant *tenant.Tenant
+	to client.Cluster
+	// retention is the tenant's in that cluster.
+	retention time.Duration
 	// oldest leaves out points that would expire on their way, and be refused.
 	oldest int64
-	sent   int64
+	// expired is the time before which the source no longer served points, so that nobody will miss them.
+	expired      int64
+	sent, tooOld int64
+	// refusal is the first reason for which points were left out, other than their age.
+	refusal error
 
 	request timeseries.List
 }
 
-// resend sends a tenant's points as backfill, and returns how many.
-func resend(ctx context.Context, each eachSeries, to client.Cluster, t *tenant.Tenant) (int64, error) {
-	s := sender{to: to, tenant: t}
-	err := s.flush(ctx)
-	if err == nil {
-		err = each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
+// resend sends a tenant's points, as of some time, as backfill. Unless there is an outage, it sends all that it can before it fails.
+func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant, asOf time.Time) error {
+	s := sender{to: r.to.As(t.ID), retention: r.retentions[t.ID], expired: asOf.Add(-t.Settings.Retention()).UnixMilli()}
+	s.moveOldest()
+	err := each(func(ls model.Labels, samples *shard.Samples) error { return s.add(ctx, ls, samples) })
+	if !isOutage(err) {
+		err = errors.Join(err, s.flush(ctx), s.refusal)
 	}
-	if err == nil {
-		err = s.flush(ctx)
-	}
-	return s.sent, err
+	r.note(func() {
+		r.done.Points += s.sent
+		if s.tooOld > 0 {
+			r.tooOld[t.ID] += s.tooOld
+		}
+	})
+	return err
 }
 
-func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples) (err error) {
+func (s *sender) add(ctx context.Context, l model.Labels, samples *shard.Samples) error {
 	s.request.Begin(l)
-	for i := 0; i < len(samples.T) && err == nil; i++ {
-		if samples.T[i] >= s.oldest {
-			s.request.AddFloat(samples.T[i], samples.V[i])
-			err = s.countPoint(ctx)
+	for i, t := range samples.T {
+		if !s.retains(t) {
+			continue
+		}
+		s.request.AddFloat(t, samples.V[i])
+		if err := s.countPoint(ctx); err != nil {
+			return err
 		}
 	}
 	var h histogram.FloatHistogram
-	for i := 0; i < len(samples.Histograms) && err == nil; i++ {
-		stored := samples.Histograms[i]
-		err = model.DecodeHistogram(stored.Data, &h)
-		if err == nil && stored.T >= s.oldest {
-			s.request.AddHistogram(stored.T, &h)
-			err = s.countPoint(ctx)
+	for _, stored := range samples.Histograms {
+		if !s.retains(stored.T) {
+			continue
+		}
+		if err := model.DecodeHistogram(stored.Data, &h); err != nil {
+			s.refusal = cmp.Or(s.refusal, err)
+			continue
+		}
+		s.request.AddHistogram(stored.T, &h)
+		if err := s.countPoint(ctx); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
+}
+
+// retains reports whether the cluster would keep a point, and counts it if not.
+func (s *sender) retains(t int64) bool {
+	if s.expired <= t && t < s.oldest {
+		s.tooOld++
+	}
+	return t >= s.oldest
 }
 
 // countPoint follows the adding of a point, and sends the request if that has filled it.
@@ -70,12 +98,22 @@ func (s *sender) countPoint(ctx context.Context) error {
 	return s.flush(ctx)
 }
 
-func (s *sender) flush(ctx context.Context) (err error) {
-	if request := s.request.Take(); len(request) > 0 {
-		body := snappy.Encode(nil, request)
-		err = retry(ctx, func() error { return s.to.As(s.tenant.ID).Backfill(ctx, body) })
+// flush fails only for an outage. A cluster that refuses some of a request's points stores the others.
+func (s *sender) flush(ctx context.Context) error {
+	defer s.moveOldest()
+	request := s.request.Take()
+	if len(request) == 0 {
+		return nil
 	}
-	retention := s.tenant.Settings.Retention()
-	s.oldest = time.Now().Add(min(retryTimeout, retention/10) - retention).UnixMilli()
-	return err
+	err := send(ctx, s.to, http.MethodPost, "/api/v1/write", snappy.Encode(nil, request),
+		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")
+	if isOutage(err) {
+		return err
+	}
+	s.refusal = cmp.Or(s.refusal, err)
+	return nil
+}
+
+func (s *sender) moveOldest() {
+	s.oldest = time.Now().Add(min(retryTimeout, s.retention/10) - s.retention).UnixMilli()
 }

@@ -2,13 +2,12 @@ package backup
 
 import (
 	"context"
-	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,11 +18,13 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// Restored counts what a restore has sent.
+// Restored says what a restore has sent, and what it could not.
 type Restored struct {
 	Tenants    int   `json:"tenants"`
 	RuleGroups int   `json:"rule_groups"`
 	Points     int64 `json:"points"`
+	// LeftOut has a sentence for each thing that the source had, or should have had, and that the cluster has not got.
+	LeftOut []string `json:"left_out,omitempty"`
 }
 
 type restore struct {
@@ -33,11 +34,20 @@ type restore struct {
 	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
 	tenants []*tenant.Tenant
-	points  atomic.Int64
-	adding  sync.Mutex // to the manifest's silences
+
+	// mu guards the rest, and the manifest's silences.
+	mu   sync.Mutex
+	done Restored
+	// lifted has the tenants whose limits may have been lifted.
+	lifted map[string]bool
+	// retentions are those in the cluster, of the tenants that it has taken.
+	retentions map[string]time.Duration
+	// tooOld counts each tenant's points that are beyond that retention.
+	tooOld map[string]int64
 }
 
 // Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.
+// It goes on past what is damaged, missing or refused. It fails only if the store or the cluster does.
 //
 // A tenant's limits are lifted while its history comes in. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
@@ -48,26 +58,38 @@ func Restore(ctx context.Context, from Store, to client.Cluster, only []string, 
 	}
 	r := &restore{Manifest: m, to: to}
 	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
-		if err := r.replayFile(ctx, from, p, users); err != nil {
-			return fmt.Errorf("%s: %w", r.fileName(p), err)
-		}
-		return nil
+		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
+		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
 	}
 	return r.run(ctx, len(m.Archives), only, progress)
 }
 
-func (r *restore) run(ctx context.Context, partitions int, only []string, progress Progress) (done Restored, err error) {
+func (r *restore) run(ctx context.Context, partitions int, only []string, progress Progress) (Restored, error) {
 	if err := r.plan(only); err != nil {
-		return done, err
+		return Restored{}, err
 	}
 	if len(only) == 0 && r.Tenant == "" {
-		if err := r.restoreTemplate(ctx); err != nil {
-			return done, err
+		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
+			return Restored{}, err
 		}
 	}
-	if err := r.eachTenant(ctx, r.liftLimits); err != nil {
-		return done, err
+	err := r.load(ctx, partitions, progress)
+	// The limits come back also after a failure or an interrupt, for as long as the cluster answers.
+	err = errors.Join(err, r.eachTenant(context.WithoutCancel(ctx), r.restoreLimits))
+	r.done.Tenants = len(r.tenants)
+	for id, points := range r.tooOld {
+		r.leaveOut("%d points of tenant %s, which are beyond its retention_days; raise that and restore again if you want them", points, id)
 	}
+	slices.Sort(r.done.LeftOut)
+	r.done.LeftOut = slices.Compact(r.done.LeftOut)
+	return r.done, err
+}
+
+func (r *restore) load(ctx context.Context, partitions int, progress Progress) error {
+	if err := r.eachTenant(ctx, r.begin); err != nil {
+		return err
+	}
+	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.lifted[t.ID] })
 	replays, replaying := errgroup.WithContext(ctx)
 	replays.SetLimit(2 * copyConcurrency)
 	for i := range partitions {
@@ -75,26 +97,22 @@ func (r *restore) run(ctx context.Context, partitions int, only []string, progre
 			defer progress(partitions)
 			p := model.Partition(i)
 			users := slices.DeleteFunc(slices.Clone(r.tenants), func(t *tenant.Tenant) bool { return !mayHold(p, t) })
-			if len(users) == 0 {
-				return nil
+			if len(users) == 0 || replaying.Err() != nil {
+				return replaying.Err()
 			}
-			if err := r.replay(replaying, p, users); err != nil {
-				return fmt.Errorf("%w; the tenants' limits stay lifted until a restore ends", err)
-			}
-			return nil
+			return r.replay(replaying, p, users)
 		})
 	}
-	if err := replays.Wait(); err != nil {
-		return done, err
+	if err := errors.Join(replays.Wait(), context.Cause(ctx)); err != nil {
+		return err
 	}
-	done = Restored{Tenants: len(r.tenants), Points: r.points.Load()}
-	for _, t := range r.tenants {
-		done.RuleGroups += len(r.catalog.RuleGroups(t.ID))
-	}
-	return done, r.eachTenant(ctx, r.finish)
+	return r.eachTenant(ctx, r.finish)
 }
 
 func (r *restore) plan(only []string) (err error) {
+	r.lifted = map[string]bool{}
+	r.retentions = map[string]time.Duration{}
+	r.tooOld = map[string]int64{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
 	if err != nil {
 		return err
@@ -107,7 +125,7 @@ func (r *restore) plan(only []string) (err error) {
 		r.tenants = append(r.tenants, t)
 	}
 	if len(only) == 0 {
-		r.tenants = r.catalog.Tenants()
+		r.tenants = slices.Clone(r.catalog.Tenants())
 	}
 	return nil
 }
@@ -121,131 +139,101 @@ func (r *restore) eachTenant(ctx context.Context, do func(context.Context, *tena
 	return all.Wait()
 }
 
-func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) error {
-	body, err := json.Marshal(o)
-	if err != nil {
-		return err
-	}
-	return send(ctx, r.to, http.MethodPut, tenantPath(id), body)
+// note runs a function that uses what the goroutines of a restore share.
+func (r *restore) note(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
 }
 
-const tenantsPath = "/admin/tenants"
-
-func tenantPath(id string) string { return tenantsPath + "/" + url.PathEscape(id) }
-
-func writeLimits() []string {
-	return []string{
-		"max_series", "max_new_series_per_second", "max_points_per_second",
-		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "max_dashboard_bytes", "rejected_metrics",
-	}
+func (r *restore) leaveOut(format string, args ...any) {
+	r.note(func() { r.done.LeftOut = append(r.done.LeftOut, fmt.Sprintf(format, args...)) })
 }
 
-// restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
-func (r *restore) restoreTemplate(ctx context.Context) error {
-	var tenants []struct{}
-	var here tenant.Settings
-	if err := get(ctx, r.to, tenantsPath, &tenants); err != nil {
+func isOutage(err error) bool { return errors.As(err, new(outage)) }
+
+// goOn takes the error of restoring one thing, which it names. It returns an outage, and notes anything else as left out.
+func (r *restore) goOn(err error, format string, args ...any) error {
+	if err == nil {
+		return nil
+	}
+	err = fmt.Errorf("%s: %w", fmt.Sprintf(format, args...), err)
+	if isOutage(err) {
 		return err
 	}
-	if err := get(ctx, r.to, tenantPath(tenant.Template), &here); err != nil {
-		return err
-	}
-	o := r.Catalog.Template.Merge(nil)
-	if len(tenants) > 0 && here.RetentionDays > r.catalog.Template().RetentionDays {
-		delete(o, "retention_days")
-	}
-	return r.configure(ctx, tenant.Template, o)
+	r.leaveOut("%v", err)
+	return nil
 }
 
-// liftLimits gives a tenant its settings from the backup, but no write limits. If the tenant already has a larger
-// shard size or a longer retention in this cluster, it keeps them: a shard size cannot be lowered, and a shorter
-// retention would delete points.
-func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) error {
-	var here tenant.Settings
-	err := get(ctx, r.to, tenantPath(t.ID), &here)
-	exists := err == nil
-	if client.StatusOf(err) == http.StatusNotFound {
-		err = get(ctx, r.to, tenantPath(tenant.Template), &here)
-	}
-	if err != nil {
-		return err
-	}
-
-	o := r.catalog.Overrides(t.ID).Merge(nil)
-	for _, name := range writeLimits() {
-		o[name] = json.RawMessage("0")
-	}
-	o["rejected_metrics"] = json.RawMessage("[]")
-	if here.Partitions > t.Settings.Partitions {
-		delete(o, "partitions")
-	}
-	if here.RetentionDays < t.Settings.RetentionDays {
-		o["retention_days"] = json.RawMessage(fmt.Sprint(t.Settings.RetentionDays))
-	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
-		delete(o, "retention_days")
-	}
-	return r.configure(ctx, t.ID, o)
+func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
+	retention, err := r.liftLimits(ctx, t)
+	r.note(func() { r.retentions[t.ID] = retention })
+	return r.goOn(err, "all of tenant %s", t.ID)
 }
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 	// The silences must be in place before any rule can fire.
-	if err := r.restorePager(ctx, t.ID); err != nil {
+	if err := r.goOn(r.restorePager(ctx, t.ID), "the pager of tenant %s", t.ID); err != nil {
 		return err
 	}
 	for _, g := range r.catalog.RuleGroups(t.ID) {
-		path := "/prometheus/config/v1/rules/" + url.PathEscape(g.Namespace)
-		if err := send(ctx, r.to.As(t.ID), http.MethodPost, path, g.YAML); err != nil {
-			return err
+		err := send(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
+		if err == nil {
+			r.note(func() { r.done.RuleGroups++ })
 		}
-	}
-	o := tenant.Overrides{}
-	for _, name := range writeLimits() {
-		o[name] = r.catalog.Overrides(t.ID)[name] // Without one it is null, and the default again.
-	}
-	return r.configure(ctx, t.ID, o)
-}
-
-func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
-	body, err := from.open(ctx, r.fileName(p))
-	if err != nil {
-		return err
-	}
-	defer body.Close()
-	if r.Tenant != "" {
-		if err := r.saveDashboards(ctx, users[0], r.Archives[p].Dashboards); err != nil {
-			return err
-		}
-		return r.resend(ctx, readExtract(body, r.Archives[p].SHA256), users[0])
-	}
-	replica, err := unpackReplica(p, body, &r.Archives[p].SHA256, func(dir vfs.FS) error {
-		return unpackEarlier(ctx, from, p, r.Archives[p].Earlier, dir)
-	})
-	if err != nil {
-		return err
-	}
-	return r.replayReplica(ctx, replica, users)
-}
-
-// replayReplica also closes the replica.
-func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users []*tenant.Tenant) error {
-	defer replica.Close()
-	for _, t := range users {
-		dashboards, err := replica.dashboardsOf(t)
-		if err != nil {
-			return err
-		}
-		if err := r.saveDashboards(ctx, t, dashboards); err != nil {
-			return err
-		}
-		if err := r.resend(ctx, replica.seriesOf(ctx, t), t); err != nil {
+		if err := r.goOn(err, "the rule group %q in namespace %q of tenant %s", g.Name, g.Namespace, t.ID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *restore) resend(ctx context.Context, each eachSeries, t *tenant.Tenant) error {
-	sent, err := resend(ctx, each, r.to, t)
-	r.points.Add(sent)
-	return err
+func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
+	a := r.Archives[p]
+	if r.Tenant != "" {
+		for _, name := range a.Lost {
+			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
+		}
+		if err := r.saveDashboards(ctx, users[0], a.Dashboards); err != nil {
+			return err
+		}
+	}
+	body, err := from.open(ctx, r.fileName(p))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if r.Tenant != "" {
+		return r.resend(ctx, readExtract(body, a.SHA256), users[0], r.Began)
+	}
+	replica, err := unpackReplica(p, body, &a.SHA256, func(dir vfs.FS) error { return unpackEarlier(ctx, from, p, a.Earlier, dir) })
+	if err != nil {
+		return err
+	}
+	return r.replayReplica(ctx, replica, users, r.Began)
 }
+
+// replayReplica also closes the replica, whose contents are as of some time.
+func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users []*tenant.Tenant, asOf time.Time) error {
+	defer replica.Close()
+	for _, t := range users {
+		for _, b := range replica.lostOf(t) {
+			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",
+				t.ID, formatMillis(b.MinT), formatMillis(b.MaxT), b.Name, replica.partition)
+		}
+		dashboards, err := replica.dashboardsOf(t)
+		if err == nil {
+			err = r.saveDashboards(ctx, t, dashboards)
+		}
+		if err := r.goOn(err, "the dashboards of tenant %s", t.ID); err != nil {
+			return err
+		}
+		err = r.resend(ctx, replica.seriesOf(ctx, t), t, asOf)
+		if err := r.goOn(err, "some points of tenant %s in partition %d", t.ID, replica.partition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatMillis(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }

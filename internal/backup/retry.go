@@ -2,30 +2,95 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
 )
 
-// retryTimeout is how long a step is tried again, while a node fails over or refuses for load.
-const retryTimeout = 5 * time.Minute
+const (
+	// retryTimeout is how long a step is tried again, while a node fails over or refuses for load.
+	retryTimeout = 5 * time.Minute
+	// patience is how long a node or a store may send nothing, before that request is given up.
+	patience = time.Minute
+)
 
-// send makes a change that is safe to repeat, until the cluster takes it.
-func send(ctx context.Context, to client.Cluster, method, path string, body []byte) error {
-	return retry(ctx, func() error {
-		if _, err := to.Send(ctx, method, path, body); err != nil {
-			return fmt.Errorf("%s %s: %w", method, path, err)
-		}
+// An outage is an error that says nothing of the data: the cluster or the store is not answering as it should.
+// It ends a restore, since every later step would wait as long and fail as well.
+type outage struct{ error }
+
+func (o outage) Unwrap() error { return o.error }
+
+func outageIf(err error) error {
+	if err == nil {
 		return nil
-	})
+	}
+	return outage{err}
 }
 
-// get asks until the cluster answers.
+// call makes a request that is safe to repeat, until the cluster answers it. Its error is an outage,
+// unless the cluster has refused this request in particular.
+func call(ctx context.Context, c client.Cluster, method, path string, body []byte, headers ...string) (answer []byte, _ error) {
+	err := retry(ctx, func() (err error) {
+		answer, err = callOnce(ctx, c, method, path, body, headers...)
+		return err
+	})
+	switch client.StatusOf(err) {
+	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return nil, err
+	}
+	if err != nil {
+		return nil, outage{fmt.Errorf("%s %s: %w", method, path, err)}
+	}
+	return answer, nil
+}
+
+func callOnce(ctx context.Context, c client.Cluster, method, path string, body []byte, headers ...string) ([]byte, error) {
+	answer, err := client.UnlessStalled(ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
+		return c.Open(ctx, method, path, body, headers...)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	return io.ReadAll(answer)
+}
+
+// send is call for a change whose answer does not matter.
+func send(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
+	_, err := call(ctx, to, method, path, body, headers...)
+	return err
+}
+
+// get is call for a question whose answer is JSON.
 func get(ctx context.Context, from client.Cluster, path string, answer any) error {
-	return retry(ctx, func() error { return from.Get(ctx, path, answer) })
+	data, err := call(ctx, from, http.MethodGet, path, nil)
+	if err != nil {
+		return err
+	}
+	return decodeAnswer(from, data, answer)
+}
+
+func decodeAnswer(from client.Cluster, data []byte, answer any) error {
+	if err := json.Unmarshal(data, answer); err != nil {
+		return outage{fmt.Errorf("%s does not answer as Tidemark does: %w", from.URL, err)}
+	}
+	return nil
 }
 
 func retry(ctx context.Context, try func() error) error {
 	return client.Retry(ctx, retryTimeout, nil, try)
+}
+
+// pathSegment also escapes a name that is only dots, which a server would take for a step along the path.
+func pathSegment(name string) string {
+	if strings.Trim(name, ".") == "" {
+		return strings.ReplaceAll(name, ".", "%2E")
+	}
+	return url.PathEscape(name)
 }

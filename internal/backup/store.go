@@ -3,10 +3,12 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/client"
@@ -21,15 +23,16 @@ type Store struct {
 }
 
 // OpenStore returns the Store at a folder, or at s3://bucket/prefix. With create, it makes the folder if need be.
-func OpenStore(place string, create bool) (s Store, err error) {
+func OpenStore(place string, create bool) (Store, error) {
 	if strings.HasPrefix(place, "s3://") {
-		s.bucket, err = bucket.Open(place)
-		return s, err
+		b, err := bucket.Open(place)
+		return Store{bucket: watchedBucket{b}}, err
 	}
+	var err error
 	if create {
 		err = vfs.OS(place).MkdirAll(".")
 	}
-	return Store{bucket: bucket.InFolder(vfs.OS(place))}, err
+	return Store{bucket: watchedBucket{bucket.InFolder(vfs.OS(place))}}, err
 }
 
 // sibling returns the Store of another name in the same folder as this one.
@@ -48,3 +51,124 @@ func (s Store) put(ctx context.Context, name string, r io.Reader) error {
 func (s Store) open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return s.bucket.Get(ctx, path.Join(s.folder, name), 0, bucket.ToTheEnd)
 }
+
+const (
+	// readAttempts is how many requests in a row may bring nothing of an object.
+	readAttempts = 3
+	// uploadPatience is how long a store may take over one part of an upload, or over a listing.
+	uploadPatience = 5 * time.Minute
+	// anyLength is beyond the end of every object.
+	anyLength = 1 << 50
+)
+
+// A watchedBucket gives up requests that stall, and takes a read up again where it broke off. An error from reading
+// it is either an outage or says something of the object, such as that it is missing.
+type watchedBucket struct{ bucket.Bucket }
+
+func (b watchedBucket) Put(ctx context.Context, name string, r io.Reader, size int64) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(uploadPatience, func() { cancel(fmt.Errorf("the store has taken nothing of %s for %v", name, uploadPatience)) })
+	defer stalled.Stop()
+	err := b.Bucket.Put(ctx, name, watchedUpload{r, stalled}, size)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// A watchedUpload has a timer run while the store, and not the reader, is being waited for.
+type watchedUpload struct {
+	io.Reader
+	stalled *time.Timer
+}
+
+func (u watchedUpload) Read(p []byte) (int, error) {
+	u.stalled.Stop()
+	defer u.stalled.Reset(uploadPatience)
+	return u.Reader.Read(p)
+}
+
+func (b watchedBucket) List(ctx context.Context, folder string) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, uploadPatience)
+	defer cancel()
+	names, err := b.Bucket.List(ctx, folder)
+	return names, outageIf(err)
+}
+
+func (b watchedBucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	r := &resumingReader{ctx: ctx, bucket: b.Bucket, name: name, offset: offset, end: offset + length}
+	if length == bucket.ToTheEnd {
+		r.end = anyLength
+	}
+	if err := r.open(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+type resumingReader struct {
+	ctx         context.Context
+	bucket      bucket.Bucket
+	name        string
+	offset, end int64
+	body        io.ReadCloser
+	attempts    int // since the last byte
+	err         error
+}
+
+func (r *resumingReader) open() error {
+	length := r.end - r.offset
+	if length == anyLength {
+		length = bucket.ToTheEnd
+	}
+	for {
+		r.attempts++
+		body, err := client.UnlessStalled(r.ctx, patience, func(ctx context.Context) (io.ReadCloser, error) {
+			return r.bucket.Get(ctx, r.name, r.offset, length)
+		})
+		switch {
+		case err == nil:
+			r.body = body
+			return nil
+		case errors.Is(err, fs.ErrNotExist):
+			return err
+		case r.attempts >= readAttempts || errors.Is(err, bucket.ErrRefused):
+			return r.failure(err)
+		}
+	}
+}
+
+// failure takes an error of the disk, such as a bad sector, to concern only this file.
+func (r *resumingReader) failure(err error) error {
+	if _, ofTheDisk := errors.AsType[*fs.PathError](err); ofTheDisk {
+		return err
+	}
+	return outage{fmt.Errorf("reading %s: %w", r.name, err)}
+}
+
+func (r *resumingReader) Read(p []byte) (int, error) {
+	for r.err == nil {
+		n, err := r.body.Read(p)
+		r.offset += int64(n)
+		if n > 0 {
+			r.attempts = 0
+		}
+		switch {
+		case err == nil || err == io.EOF:
+			return n, err
+		case n > 0:
+			return n, nil // The next read meets the error again.
+		case r.offset == r.end:
+			r.err = io.EOF
+		case r.attempts >= readAttempts:
+			r.err = r.failure(err)
+		default:
+			_ = r.body.Close()
+			r.err = r.open()
+		}
+	}
+	return 0, r.err
+}
+
+func (r *resumingReader) Close() error { return r.body.Close() }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -25,7 +24,7 @@ import (
 // The files of a partition mix its tenants. A backup of one tenant therefore stores no archives.
 // It opens each archive in a temporary folder, and stores an extract: that tenant's series and nothing else.
 
-func extractName(p model.Partition) string { return fmt.Sprintf("partition-%04d.series.zst", p) }
+func extractName(p model.Partition, tag string) string { return baseName(p, tag) + ".series.zst" }
 
 // keepOnlyTenant removes from the manifest's catalog whatever concerns other tenants, and returns the tenant that is left.
 func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
@@ -47,8 +46,8 @@ func (m *Manifest) keepOnlyTenant() (*tenant.Tenant, error) {
 }
 
 // copyExtract stores one tenant's series in a partition.
-func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t *tenant.Tenant, to Store) (Archive, error) {
-	body, err := openArchive(ctx, node, p)
+func copyExtract(ctx context.Context, from source, p model.Partition, tag string, t *tenant.Tenant, to Store) (Archive, error) {
+	body, _, err := from.openArchive(ctx, p)
 	if err != nil {
 		return Archive{}, err
 	}
@@ -69,10 +68,14 @@ func copyExtract(ctx context.Context, node client.Cluster, p model.Partition, t 
 		defer close(written)
 		w.CloseWithError(writeExtract(w, replica.seriesOf(ctx, t)))
 	}()
-	stored, err := put(ctx, to, extractName(p), r)
+	stored, err := put(ctx, to, extractName(p, tag), r)
 	r.CloseWithError(err)
 	<-written
+	stored.Tag = tag
 	stored.Dashboards = dashboards
+	for _, b := range replica.lostOf(t) {
+		stored.Lost = append(stored.Lost, b.Name)
+	}
 	return stored, err
 }
 

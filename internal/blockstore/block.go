@@ -18,6 +18,8 @@ type Block struct {
 	partition *Partition
 	users     int // guarded by the partition's lock
 	released  atomic.Bool
+	// uploaded says that this node has seen the block in its bucket.
+	uploaded atomic.Bool
 
 	mu    sync.Mutex // held while the local copy changes
 	local atomic.Pointer[file]

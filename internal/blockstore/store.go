@@ -38,6 +38,9 @@ import (
 // ErrUnavailable says that a block cannot be read just now. It says nothing against this node's own files.
 var ErrUnavailable = errors.New("a block is unavailable")
 
+// ErrNotInBucket says that the bucket has answered, and lacks a block.
+var ErrNotInBucket = errors.New("this node's bucket lacks a block")
+
 var errNoBucket = errors.New("it is in a bucket, and this node was started without --bucket")
 
 // A Ref identifies a block's bytes.
@@ -80,6 +83,8 @@ type Store struct {
 	cacheRoom atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
+	// lost has the names of the blocks that CopyFromBucket last found missing or damaged.
+	lost sync.Map
 
 	mu         sync.Mutex
 	partitions map[model.Partition]*Partition

@@ -223,7 +223,39 @@ func (b *Block) Upload(ctx context.Context) error {
 	if err := b.copyFrom(ctx, b.readBucket, io.Discard); err != nil {
 		return fmt.Errorf("reading %s back from the bucket: %w", b.Name, err)
 	}
+	b.uploaded.Store(true)
 	return nil
+}
+
+// ConfirmUpload returns nil once this node has seen the block in its bucket. It reads only the last
+// byte, since the node that uploaded the block has checked the rest.
+func (b *Block) ConfirmUpload(ctx context.Context) error {
+	if b.uploaded.Load() {
+		return nil
+	}
+	_, err := b.readBucket(ctx, b.Size-1, 1)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fmt.Errorf("%w: %s; check that every node has the same --bucket", ErrNotInBucket, b.Name)
+	case err != nil:
+		return fmt.Errorf("%w: looking for %s in the bucket: %v", ErrUnavailable, b.Name, err)
+	}
+	b.uploaded.Store(true)
+	return nil
+}
+
+// HasGoodCopy reports whether this node, a replica that answers or, if it should be there, the bucket has all of the block.
+func (b *Block) HasGoodCopy(ctx context.Context, inBucket bool) (bool, error) {
+	for _, from := range append([]source{b.readHere}, b.peers()...) {
+		if b.copyFrom(ctx, from, io.Discard) == nil {
+			return true, nil
+		}
+	}
+	if !inBucket {
+		return false, ctx.Err()
+	}
+	lost, err := b.IsLost(ctx)
+	return !lost, err
 }
 
 // IsUploaded reports whether the bucket has a good copy.
@@ -235,17 +267,37 @@ func (b *Block) IsUploaded(ctx context.Context) bool {
 // If the bucket does not answer, that says nothing of the block, and is an error.
 func (b *Block) IsLost(ctx context.Context) (bool, error) {
 	err := b.copyFrom(ctx, b.readBucket, io.Discard)
-	if errors.Is(err, errWrongHash) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+	if showsLoss(err) {
 		// It may have been spoilt on the way.
 		return !b.IsUploaded(ctx), ctx.Err()
 	}
 	return false, err
 }
 
+// showsLoss reports whether an error from reading the bucket says that a block is missing or damaged there.
+func showsLoss(err error) bool {
+	return errors.Is(err, errWrongHash) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+}
+
+// IsKnownLost reports whether the last CopyFromBucket of a block found it missing or damaged, or it is missing now.
+func (s *Store) IsKnownLost(ctx context.Context, id model.Partition, ref Ref) bool {
+	if _, lost := s.lost.Load(ref.Name); lost {
+		return true
+	}
+	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
+	return errors.Is(b.ConfirmUpload(ctx), ErrNotInBucket)
+}
+
 // CopyFromBucket writes a block to w, and fails at the end if its hash was wrong.
 func (s *Store) CopyFromBucket(ctx context.Context, id model.Partition, ref Ref, w io.Writer) error {
 	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
-	return b.copyFrom(ctx, b.readBucket, w)
+	err := b.copyFrom(ctx, b.readBucket, w)
+	if err == nil {
+		s.lost.Delete(ref.Name)
+	} else if showsLoss(err) {
+		s.lost.Store(ref.Name, true)
+	}
+	return err
 }
 
 // Stream returns a reader for one goroutine that goes through most of the block. It waits

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -31,11 +32,12 @@ func backupCommand(c *invocation) *cobra.Command {
 
 func restoreCommand(c *invocation) *cobra.Command {
 	var fromBucket bool
-	var cluster string
+	var o backup.BucketOptions
 	cmd := action("restore PLACE", "Send a backup into a running cluster of any size; with --tenant, only that tenant",
-		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, cluster) })
+		1, 1, func(args []string) error { return c.restore(args[0], fromBucket, o) })
 	cmd.Flags().BoolVar(&fromBucket, "from-bucket", false, "PLACE is no backup, but the --bucket of a cluster that has been lost")
-	cmd.Flags().StringVar(&cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
+	cmd.Flags().StringVar(&o.Cluster, "cluster-id", "", "with --from-bucket, which of several clusters to restore")
+	cmd.Flags().BoolVar(&o.TrustReusedNames, "trust-reused-names", false, "with --from-bucket, also restore what may be a deleted tenant's into a later tenant of its name")
 	cmd.Long = cmd.Short + "." + placeHelp
 	cmd.Example = "  tidemark restore s3://backups/tidemark/2027-01-01"
 	return cmd
@@ -55,7 +57,11 @@ func (c *invocation) backup(place, since string) error {
 	}
 	var bytes int64
 	needs := []string{}
-	for _, a := range m.Archives {
+	var lost []string
+	for p, a := range m.Archives {
+		for _, name := range a.Lost {
+			lost = append(lost, fmt.Sprintf("block %s of partition %d, which the cluster has lost", name, p))
+		}
 		bytes += a.Bytes
 		for _, e := range a.Earlier {
 			needs = append(needs, e.Backup)
@@ -68,23 +74,41 @@ func (c *invocation) backup(place, since string) error {
 	if m.Tenant != "" {
 		whose = "only tenant " + m.Tenant
 	}
-	return c.show(map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes, "needs": needs}, func(t table) {
-		t.printf("%s holds all that was acknowledged before %s: %s in %s.",
-			place, m.Began.Format(time.RFC3339), whose, byteSize(bytes))
+	summary := map[string]any{"began": m.Began, "tenants": tenants, "bytes": bytes, "needs": needs}
+	holds := "all"
+	if len(lost) > 0 {
+		summary["left_out"] = lost
+		holds = "all, except for lost blocks,"
+	}
+	err = c.show(summary, func(t table) {
+		t.printf("%s holds %s that was acknowledged before %s: %s in %s.",
+			place, holds, m.Began.Format(time.RFC3339), whose, byteSize(bytes))
 		if len(needs) > 0 {
 			t.printf("To be restored it needs these beside it: %s.", strings.Join(needs, ", "))
 		}
 	})
+	return cmp.Or(err, c.reportLeftOut(lost))
 }
 
-func (c *invocation) runRestore(place string, fromBucket bool, cluster string) (backup.Restored, error) {
+// reportLeftOut names what a backup or a restore lacks, and returns the error for its exit status.
+func (c *invocation) reportLeftOut(leftOut []string) error {
+	for _, what := range leftOut {
+		fmt.Fprintf(c.log, "left out: %s\n", what)
+	}
+	if len(leftOut) > 0 {
+		return attention("all is done except for what is named above as left out")
+	}
+	return nil
+}
+
+func (c *invocation) runRestore(place string, fromBucket bool, o backup.BucketOptions) (backup.Restored, error) {
 	only := strings.Fields(c.cluster.Tenant)
 	if fromBucket {
 		from, err := bucket.Open(place)
 		if err != nil {
 			return backup.Restored{}, err
 		}
-		return backup.RestoreBucket(c.ctx, from, cluster, c.cluster.As(""), only, c.progress())
+		return backup.RestoreBucket(c.ctx, from, o, c.cluster.As(""), only, c.progress())
 	}
 	store, err := backup.OpenStore(place, false)
 	if err != nil {
@@ -93,18 +117,19 @@ func (c *invocation) runRestore(place string, fromBucket bool, cluster string) (
 	return backup.Restore(c.ctx, store, c.cluster.As(""), only, c.progress())
 }
 
-func (c *invocation) restore(place string, fromBucket bool, cluster string) error {
-	done, err := c.runRestore(place, fromBucket, cluster)
+func (c *invocation) restore(place string, fromBucket bool, o backup.BucketOptions) error {
+	done, err := c.runRestore(place, fromBucket, o)
 	if err != nil {
 		return err
 	}
-	return c.show(done, func(t table) {
+	err = c.show(done, func(t table) {
 		t.printf("Restored %s, %s and %s.",
 			plural(done.Tenants, "tenant"), plural(done.RuleGroups, "rule group"), plural(int(done.Points), "point"))
 		if fromBucket {
 			t.printf("Points that had not been sealed, which is usually the last hour, were not in the bucket.")
 		}
 	})
+	return cmp.Or(err, c.reportLeftOut(done.LeftOut))
 }
 
 func (c *invocation) progress() backup.Progress {

@@ -43,14 +43,15 @@ func StatusOf(err error) int {
 
 // Open sends a request with alternating header names and values, and returns the body of the answer.
 func (c Cluster) Open(ctx context.Context, method, path string, body []byte, headers ...string) (io.ReadCloser, error) {
-	resp, err := c.do(ctx, method, path, body, headers)
+	resp, err := c.Do(ctx, method, path, body, headers...)
 	if err != nil {
 		return nil, err
 	}
 	return resp.Body, nil
 }
 
-func (c Cluster) do(ctx context.Context, method, path string, body []byte, headers []string) (*http.Response, error) {
+// Do is Open for a caller that also needs the headers of the answer.
+func (c Cluster) Do(ctx context.Context, method, path string, body []byte, headers ...string) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -145,7 +146,7 @@ func (c Cluster) Get(ctx context.Context, path string, answer any) error {
 func GetAll[T any](ctx context.Context, c Cluster, path string) ([]T, error) {
 	all := []T{}
 	for path != "" {
-		resp, err := c.do(ctx, http.MethodGet, path, nil, nil)
+		resp, err := c.Do(ctx, http.MethodGet, path, nil)
 		if err != nil {
 			return nil, err
 		}

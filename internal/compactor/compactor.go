@@ -276,11 +276,12 @@ func (c *Compactor) collect(ctx context.Context, r *replica) error {
 		}
 	}
 	garbage, err := r.Shard().Garbage(ctx)
-	if err != nil {
+	if err == nil {
+		r.listed = version
+	} else if len(garbage) == 0 {
 		return err
 	}
 	r.garbage = garbage
-	r.listed = version
 	r.collect.notBefore = c.cfg.Clock.Mono() + planInterval
 	if len(garbage) > 0 {
 		r.collect.notBefore = c.cfg.Clock.Mono() + deleteDelay

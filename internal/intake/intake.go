@@ -43,6 +43,8 @@ type Request struct {
 	SenderTag model.SenderTag
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
+	// Verbatim is as in decode.Rules.
+	Verbatim bool
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
 	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
 	Seen func(context.Context)
@@ -358,6 +360,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	return decode.Rules{
 		MinT: earliest - s.Retention().Milliseconds(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel, Reserve: reserve,
+		Verbatim: r.Verbatim,
 	}
 }
 

@@ -275,8 +275,23 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		if r.set.clusterVersion() >= release.CompressedSnapshots {
 			state = compress(state)
 		}
-		return multiraft.Snapshot{State: state, Files: files}, err
+		if err != nil {
+			return multiraft.Snapshot{}, err
+		}
+		sums, err := blockSums(shardState)
+		return multiraft.Snapshot{State: state, Files: files, Sums: sums}, err
 	}
+}
+
+func blockSums(shardState []byte) (sums []multiraft.File, _ error) {
+	list, err := shard.SnapshotBlocks(shardState)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range list.Blocks {
+		sums = append(sums, multiraft.File{Name: m.Name, Size: m.Size, Sum: m.Hash})
+	}
+	return sums, nil
 }
 
 // Unsaved implements multiraft.UnsavedSizer.

@@ -75,6 +75,10 @@ const (
 	LateAlertEnds Version = 3
 	// WitnessedClocks has a heartbeat say whether the timestamps of the intake's senders agree with its time.
 	WitnessedClocks Version = 3
+	// TaggedArchives gives each file of a backup a name that no other attempt uses.
+	TaggedArchives Version = 3
+	// VersionedRecords has each save of the catalog, and of a partition's documents, go to a new name in the bucket as well.
+	VersionedRecords Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

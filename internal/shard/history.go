@@ -18,8 +18,8 @@ import (
 //
 // A shard has two lists. The logged one is the latest in the log, and the same on all
 // replicas. The served one is what reads use. The shard adopts the logged list only once it
-// holds the blocks that it must keep, and drops its own files of a period only once the served
-// list has sealed it. A replica and the bucket are therefore always complete between them,
+// holds the blocks that it must keep, and has itself seen in the bucket those that are said to be there.
+// It drops its own files of a period only once the served list has sealed it. A replica and the bucket are therefore always complete between them,
 // whatever happens to the node that built a block.
 type history struct {
 	*block.List
@@ -144,6 +144,9 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	next := sh.acquire(logged)
 	sh.adopting.release()
 	sh.adopting = next
+	if err := next.confirmUploads(ctx, served); err != nil {
+		return err
+	}
 	for _, b := range next.blocks {
 		if sh.mustKeep(logged, b.Meta) {
 			if err := b.bytes.Download(ctx); err != nil {
@@ -159,6 +162,23 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	for _, b := range next.blocks {
 		if !sh.mustKeep(logged, b.Meta) {
 			b.bytes.DropLocal()
+		}
+	}
+	return nil
+}
+
+// confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's
+// word is not enough: it may have another bucket, or this node may have none yet.
+func (h *history) confirmUploads(ctx context.Context, earlier *history) error {
+	confirmed := map[string]bool{}
+	for _, m := range earlier.Blocks {
+		confirmed[m.Name] = earlier.InBucket
+	}
+	for _, b := range h.blocks {
+		if h.InBucket && !confirmed[b.Name] {
+			if err := b.bytes.ConfirmUpload(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -40,7 +40,9 @@ func (c *compaction) purge() (proposed bool, _ error) {
 			}
 		}
 	}
-	if err := errors.Join(failures...); err != nil {
+	// What has been found clean is recorded even so, or each tenant's later deletions would seem to wait for another's lost block.
+	marked := !slices.EqualFunc(c.next.Blocks, c.served.Blocks, func(a, b *block.Meta) bool { return a.Purged == b.Purged })
+	if err := errors.Join(failures...); err != nil && !marked {
 		return false, err
 	}
 	return true, c.replace(nil, nil)

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"slices"
 
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
 
@@ -13,6 +15,12 @@ import (
 func (sh *Shard) ServedVersion() uint64 {
 	_, served := sh.lists()
 	return served.Version
+}
+
+// HasBlocksInBucket reports whether reads use any block that is in the bucket.
+func (sh *Shard) HasBlocksInBucket() bool {
+	_, served := sh.lists()
+	return served.InBucket && len(served.Blocks) > 0
 }
 
 // SaveList writes the served list to the bucket, if its blocks are there, so that they can be read when every
@@ -45,7 +53,10 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 
 // A SavedList is what SaveList has written.
 type SavedList struct {
-	State []byte
+	State  []byte
+	Blocks *block.List
+	// Tenants names those that have points in the blocks.
+	Tenants []string
 	// Clock is the partition's at that time.
 	Clock int64
 	// Generations has those that were recorded, by tenant.
@@ -59,7 +70,14 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 		return SavedList{}, err
 	}
 	list := SavedList{State: state, Clock: h.Clock, Generations: map[string]uint64{}}
-	for _, t := range h.Tenants {
+	list.Blocks, err = block.DecodeList(h.ServedBlocks)
+	if err != nil {
+		return SavedList{}, err
+	}
+	for number, t := range h.Tenants {
+		if slices.ContainsFunc(list.Blocks.Blocks, func(m *block.Meta) bool { return m.Overlaps(uint32(number), math.MinInt64, math.MaxInt64) }) {
+			list.Tenants = append(list.Tenants, string(t.Name))
+		}
 		if t.Generation != nil {
 			list.Generations[string(t.Name)] = *t.Generation
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -56,8 +57,10 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		return false, notOpen(sh.partition)
 	case behind && err == nil && logged.MayReplace(c.served.List):
 		return true, nil // Another version has just been applied.
-	case behind && logged.InBucket:
+	case behind && logged.InBucket && !errors.Is(err, blockstore.ErrNotInBucket):
 		return false, err
+	case behind && logged.InBucket:
+		err = c.sealAgain()
 	case behind:
 		// Nobody can send a block of the logged list, as when its builder has died. The served list is complete too.
 		err = c.publish(nil)
@@ -101,6 +104,10 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 func (c *compaction) step() (bool, error) {
 	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
 		c.next.Blocks = left
+		return true, c.publish(nil)
+	}
+	if slices.ContainsFunc(c.next.Blocks, c.tombstones.haveEmptied) {
+		c.next.Blocks = slices.DeleteFunc(slices.Clone(c.next.Blocks), c.tombstones.haveEmptied)
 		return true, c.publish(nil)
 	}
 	if c.next.Sealed < c.closed {
@@ -177,6 +184,24 @@ func (c *compaction) fork() error {
 	return c.publish(nil)
 }
 
+// sealAgain goes back to the served list, when the logged one names a block that this node's bucket lacks. An
+// earlier leader may have had another bucket. This replica has kept its own files of those periods for that reason.
+// The list gets a new ID, as in fork, since it may be this node that has the wrong bucket.
+func (c *compaction) sealAgain() error {
+	c.next.ID = rand.Uint64()
+	c.next.InBucket = true
+	if !c.served.InBucket {
+		return c.publish(c.served)
+	}
+	if err := c.checkBucket(); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
+		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
+	}
+	return c.publish(nil)
+}
+
 // checkBucket saves building a block that could not be uploaded. It also keeps a node that
 // has been given the wrong bucket from sealing points into a place where no other looks.
 func (c *compaction) checkBucket() error {
@@ -229,6 +254,7 @@ func (c *compaction) publish(built *history) error {
 
 // Garbage lists the partition's objects in the bucket that neither the served list nor any later one names.
 // It first puts back any of the list's blocks that are missing, since a replica is most likely to have them while they are new.
+// If one stays missing it fails, and returns what is garbage all the same.
 func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	ctx, end := sh.beginCompaction(ctx)
 	defer end()

@@ -142,7 +142,7 @@ func (sh *Shard) Prepare(ctx context.Context, d *Deletion) error {
 		}
 		size += t.size
 	}
-	if size > maxTombstoneSize || len(own.after(logged.Purged)) >= maxUnpurged {
+	if size > maxTombstoneSize || own.unpurged(logged) >= maxUnpurged {
 		return ErrTooManyDeletions
 	}
 	for _, selector := range d.Selectors {

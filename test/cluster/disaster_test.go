@@ -74,7 +74,7 @@ func TestABackupIsRestoredOntoAClusterOfAnotherShape(t *testing.T) {
 				data[520]++
 				require.NoError(t, os.WriteFile(name, data, 0o644))
 			}
-			sh.run(t, "restore "+place, 1, "is damaged")
+			sh.run(t, "restore "+place, 3, "is damaged")
 		}
 	}
 }
@@ -118,7 +118,7 @@ func TestABackupOfOneTenantHoldsNothingOfAnother(t *testing.T) {
 	require.Equal(t, 500.0, decode[map[string]any](t, call("GET", fresh.URL+"/admin/tenants/a", ""))["max_series"])
 
 	require.NoError(t, os.WriteFile(files[len(files)-1], []byte("other bytes"), 0o644))
-	shell{node: fresh}.run(t, "restore "+place, 1, "is damaged")
+	shell{node: fresh}.run(t, "restore "+place, 3, "is damaged")
 }
 
 func TestARestoreShortensNobodysRetention(t *testing.T) {

@@ -177,7 +177,7 @@ func TestAnIncrementalBackupCopiesOnlyNewBlocks(t *testing.T) {
 
 	fresh := start(t, 1).Nodes[0]
 	require.NoError(t, os.Rename(root+"/one", root+"/away"))
-	shell{node: fresh}.run(t, "restore "+root+"/three", 1, "needs the backup one")
+	shell{node: fresh}.run(t, "restore "+root+"/three", 3, "needs the backup one")
 	shell{node: source}.run(t, "backup "+root+"/four --since three", 0)
 	// Another backup takes the name, and its archives are not those that "three" relies on.
 	shell{node: source}.run(t, "backup "+root+"/one", 0)

@@ -2,14 +2,11 @@ package cluster
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -23,15 +20,9 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
-// runWithCache runs one of the program's commands with a cache folder, for a limited time. The code is -1 if it had to be stopped.
+// runWithCache is runFor for a command that keeps its progress in a cache folder.
 func runWithCache(t *testing.T, n *localcluster.Node, cache, line string) (code int) {
-	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, n.Command[0], strings.Fields(line)...)
-	cmd.Env = []string{"TIDEMARK_URL=" + n.URL, "XDG_CACHE_HOME=" + cache, "HOME=" + cache}
-	out, _ := cmd.CombinedOutput()
-	t.Logf("tidemark %s: exit %d: %s", line, cmd.ProcessState.ExitCode(), out[max(0, len(out)-600):])
-	return cmd.ProcessState.ExitCode()
+	return runFor(t, n, waitLimit, []string{"XDG_CACHE_HOME=" + cache, "HOME=" + cache}, line)
 }
 
 // writeHourly gives the default tenant's series x a point for each of the last so many hours.

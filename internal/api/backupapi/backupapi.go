@@ -1,10 +1,12 @@
 // Package backupapi hands out what a backup is made of: the catalog, and each partition as an archive.
 //
-// Both hold everything that was acknowledged before the request began.
+// Both hold everything that was acknowledged before the request began, except for lost blocks, if the
+// request allows that. An operator can also give such a block up here.
 package backupapi
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"slices"
@@ -19,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 const (
@@ -28,20 +31,22 @@ const (
 	sendWithin = 6 * time.Hour
 )
 
-// Routes returns the endpoints under /admin/backup.
-func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store) []rest.Route {
-	s := server{c, host, blocks}
+// Routes returns the endpoints.
+func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set) []rest.Route {
+	s := server{c, host, blocks, replicas}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
+		{Pattern: "DELETE /admin/partitions/{id}/blocks/{name}", Scope: rest.Admin, Serve: s.giveUp},
 	}
 }
 
 type server struct {
-	catalog *catalog.Catalog
-	host    *multiraft.Host
-	blocks  *blockstore.Store
+	catalog  *catalog.Catalog
+	host     *multiraft.Host
+	blocks   *blockstore.Store
+	replicas *partition.Set
 }
 
 func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
@@ -59,10 +64,11 @@ func (s server) partition(w http.ResponseWriter, r *http.Request, _ string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the names of the blocks to leave out: %v", err)
 		return
 	}
-	p, err := strconv.Atoi(r.PathValue("id"))
-	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
-		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
-	} else if err := s.export(w, r, multiraft.Group(p), strings.Fields(string(names))); err != nil {
+	p, ok := s.partitionOf(w, r)
+	if !ok {
+		return
+	}
+	if err := s.export(w, r, multiraft.Group(p), strings.Fields(string(names))); err != nil {
 		rest.Fail(w, http.StatusServiceUnavailable, "partition %d: %v; ask a node that holds it, or try again", p, err)
 	}
 }
@@ -74,11 +80,23 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 		return err
 	}
 	return s.host.Export(r.Context(), g, func(state []byte, files []multiraft.ExportedFile) error {
-		files, err := s.addRemoteBlocks(r.Context(), model.Partition(g), state, files)
+		list, err := partition.SnapshotBlocks(state)
 		if err != nil {
 			return err
 		}
+		var lost []string
+		for _, m := range list.Blocks {
+			switch {
+			case slices.Contains(omit, m.Name), slices.ContainsFunc(files, func(f multiraft.ExportedFile) bool { return f.Name == m.Name }):
+			case r.URL.Query().Get(backup.SkipLostParameter) == "true" && s.blocks.IsKnownLost(r.Context(), model.Partition(g), m.Ref):
+				lost = append(lost, m.Name)
+			default:
+				files = append(files, s.remoteFile(r.Context(), model.Partition(g), m.Ref))
+			}
+		}
 		files = slices.DeleteFunc(files, func(f multiraft.ExportedFile) bool { return slices.Contains(omit, f.Name) })
+		w.Header().Set(backup.ClusterHeader, blockstore.ClusterFolder(s.catalog.Cluster().ID))
+		w.Header().Set(backup.LostHeader, strings.Join(lost, " "))
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
 		w.Header().Set("Content-Type", "application/x-tar")
 		if backup.WriteArchive(w, state, files) != nil {
@@ -88,18 +106,40 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 	})
 }
 
-// addRemoteBlocks adds to a snapshot's files the blocks that are only in the bucket.
-func (s server) addRemoteBlocks(ctx context.Context, p model.Partition, state []byte, files []multiraft.ExportedFile) ([]multiraft.ExportedFile, error) {
-	list, err := partition.SnapshotBlocks(state)
-	if err != nil {
-		return nil, err
+// remoteFile stands for a block that is only in the bucket.
+func (s server) remoteFile(ctx context.Context, p model.Partition, ref blockstore.Ref) multiraft.ExportedFile {
+	return multiraft.ExportedFile{Name: ref.Name, Size: ref.Size, Copy: func(w io.Writer) error { return s.blocks.CopyFromBucket(ctx, p, ref, w) }}
+}
+
+// giveUp drops a lost block from its partition. Only the leader can.
+func (s server) giveUp(w http.ResponseWriter, r *http.Request, _ string) {
+	p, ok := s.partitionOf(w, r)
+	if !ok {
+		return
 	}
-	for _, m := range list.Blocks {
-		if !slices.ContainsFunc(files, func(f multiraft.ExportedFile) bool { return f.Name == m.Name }) {
-			files = append(files, multiraft.ExportedFile{Name: m.Name, Size: m.Size, Copy: func(w io.Writer) error {
-				return s.blocks.CopyFromBucket(ctx, p, m.Ref, w)
-			}})
-		}
+	replica, held := s.replicas.Get(p)
+	if !held || !replica.Status().Leading {
+		rest.Fail(w, http.StatusConflict, "this node does not lead partition %d; ask the one that /admin/partitions names", p)
+		return
 	}
-	return files, nil
+	switch err := replica.Shard().GiveUp(r.Context(), r.PathValue("name"), replica.ProposeBlocks); {
+	case errors.Is(err, shard.ErrNoSuchBlock):
+		rest.Fail(w, http.StatusNotFound, "%v", err)
+	case errors.Is(err, shard.ErrNotLost):
+		rest.Fail(w, http.StatusConflict, "%v", err)
+	case err != nil:
+		rest.Fail(w, http.StatusServiceUnavailable, "%v; try again", err)
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// partitionOf returns the partition in a request's path, or answers that there is none.
+func (s server) partitionOf(w http.ResponseWriter, r *http.Request) (model.Partition, bool) {
+	p, err := strconv.Atoi(r.PathValue("id"))
+	if err != nil || p < 0 || p >= s.catalog.Cluster().Partitions {
+		rest.Fail(w, http.StatusNotFound, "there is no partition %q", r.PathValue("id"))
+		return 0, false
+	}
+	return model.Partition(p), true
 }

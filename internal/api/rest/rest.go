@@ -101,3 +101,8 @@ func errorType(status int) string {
 func IsBackfill(r *http.Request) bool {
 	return strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true")
 }
+
+// IsVerbatim reports whether a write is a restore's, whose series are to be taken as a cluster once stored them. Only an administrator may send one.
+func IsVerbatim(r *http.Request) bool {
+	return IsBackfill(r) && strings.EqualFold(r.Header.Get("X-Tidemark-Verbatim"), "true")
+}

@@ -51,6 +51,9 @@ type Rules struct {
 	MaxLabels, MaxLabelBytes int
 	// ReplicaLabel, if set, names the label in which the halves of a pair of senders differ.
 	ReplicaLabel string
+	// Verbatim says that the series come from a cluster's own storage. They keep their labels, and may have what only
+	// a rule can make: a label that is not UTF-8, or a histogram with negative counts.
+	Verbatim bool
 	// Reserve, if set, is called as the Builder grows.
 	Reserve Reserve
 }
@@ -350,7 +353,7 @@ func (b *Builder) encodeLabels() (ok bool) {
 		b.Drop("it has no metric name (the label %s)", model.MetricName)
 		return false
 	}
-	return ascii(b.labels[start:]) || b.checkUTF8()
+	return ascii(b.labels[start:]) || rules.Verbatim || b.checkUTF8()
 }
 
 func (b *Builder) checkUTF8() (ok bool) {

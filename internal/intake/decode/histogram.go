@@ -24,7 +24,7 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 	if err == nil && tooFine(h.Schema) {
 		err = h.ReduceResolution(histogram.ExponentialSchemaMax)
 	}
-	err = cmp.Or(err, h.Validate(), checkZeroThreshold(h.ZeroThreshold))
+	err = cmp.Or(err, b.validate(h), checkZeroThreshold(h.ZeroThreshold))
 	if err != nil {
 		b.invalidHistogram(t, err)
 		return
@@ -38,6 +38,19 @@ func (b *Builder) Histogram(t int64, h *histogram.FloatHistogram) {
 	b.data = codec.Double(b.data, usualFixedBytes+2*(len(h.PositiveBuckets)+len(h.NegativeBuckets)))
 	b.data = model.AppendHistogram(b.data, h)
 	b.histograms = append(codec.Double(b.histograms, 1), model.Histogram{T: t, Data: slices.Clip(b.data[start:])})
+}
+
+// validate checks only the shape of a histogram that is taken verbatim, and not its counts.
+func (b *Builder) validate(h *histogram.FloatHistogram) error {
+	if !b.rules.Verbatim {
+		return h.Validate()
+	}
+	shape := *h
+	shape.Count = 0
+	shape.ZeroCount = 0
+	shape.PositiveBuckets = make([]float64, len(h.PositiveBuckets))
+	shape.NegativeBuckets = make([]float64, len(h.NegativeBuckets))
+	return shape.Validate()
 }
 
 // checkIntegers reports whether a histogram of whole counts is valid, and notes the flaw if it is not.

@@ -6,7 +6,7 @@ import "github.com/harborlight/tidemark/internal/model"
 // tenant's settings, and a change of that setting leaves stored series as they are.
 func (b *Builder) nameHalves() {
 	name := b.rules.ReplicaLabel
-	if name == "" {
+	if name == "" || b.rules.Verbatim {
 		return
 	}
 	for i := range b.Series {

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"syscall"
 
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
@@ -144,7 +145,7 @@ func writeSnapshot(
 		return err
 	}
 	manifest.State = written.State
-	manifest.Files, err = folder.Describe(manifest.Generation, written.Files, known)
+	manifest.Files, err = folder.Describe(manifest.Generation, written.Files, slices.Concat(written.Sums, known))
 	if err != nil {
 		return err
 	}

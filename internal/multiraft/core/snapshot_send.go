@@ -156,7 +156,7 @@ func (s *snapshotSender) verify() {
 	r.n.startJob(QueueTransfer, func() { err = folder.Verify(*manifest) }, func() {
 		r.machine.pins--
 		if m := &r.machine; errors.Is(err, snapshot.ErrDamaged) && m.state == machineOpen && m.generation == manifest.Generation {
-			r.markDamaged(err)
+			r.repair(err)
 		}
 	})
 	s.end()

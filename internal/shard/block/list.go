@@ -134,12 +134,19 @@ func (l *List) IsOvertaken(objects []string) bool {
 	})
 }
 
+// HasReplaced reports whether a block was built for this version of the list or an earlier one, and has since been merged, purged or has expired.
+func (l *List) HasReplaced(name string) bool {
+	id, version, ok := parseName(name)
+	return ok && id == l.ID && version <= l.Version && !slices.ContainsFunc(l.Blocks, func(m *Meta) bool { return m.Name == name })
+}
+
 // Garbage returns those of the bucket's objects that neither l nor any later list can name.
 // It is safe to ask any list that the log has accepted, however old: a block that is being
 // uploaded for a later version has that version in its name.
 //
 // It fails if one of l's blocks is not among the objects. Either l is out of date, or the
 // partition has been recovered from an old replica and the others may be all that is left.
+// It then still returns the objects that are younger than every missing block, which cannot be what those were made of.
 func (l *List) Garbage(objects []string) ([]string, error) {
 	unseen := map[string]bool{}
 	for _, m := range l.Blocks {
@@ -153,10 +160,16 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 		}
 		delete(unseen, name)
 	}
-	for name := range unseen {
-		return nil, fmt.Errorf("the bucket lacks %d of the partition's blocks, such as %s", len(unseen), name)
+	var err error
+	for missing := range unseen {
+		err = fmt.Errorf("the bucket lacks %d of the partition's blocks, such as %s", len(unseen), missing)
+		_, built, _ := parseName(missing)
+		garbage = slices.DeleteFunc(garbage, func(name string) bool {
+			_, version, _ := parseName(name)
+			return version <= built
+		})
 	}
-	return garbage, nil
+	return garbage, err
 }
 
 // Encode returns the list as a blockpb.List.

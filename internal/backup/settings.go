@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+const tenantsPath = "/admin/tenants"
+
+func tenantPath(id string) string { return tenantsPath + "/" + pathSegment(id) }
+
+func writeLimits() []string {
+	return []string{
+		"max_series", "max_new_series_per_second", "max_points_per_second",
+		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "max_dashboard_bytes", "rejected_metrics",
+	}
+}
+
+// settingsHere are those of a tenant, or the defaults, in the cluster that is restored into.
+type settingsHere struct {
+	tenant.Settings
+	Overridden []string `json:"overridden"`
+}
+
+// replacedBy returns the changes that leave only the backup's overrides. They spare the shard size,
+// which cannot be lowered, and the retention, since a shorter one would delete points.
+func (here settingsHere) replacedBy(backup tenant.Overrides) tenant.Overrides {
+	changes := backup.Merge(nil)
+	for _, name := range here.Overridden {
+		if changes[name] == nil && name != "partitions" && name != "retention_days" {
+			changes[name] = json.RawMessage("null")
+		}
+	}
+	return changes
+}
+
+// configure returns the settings that are then in force.
+func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) (now tenant.Settings, _ error) {
+	body, err := json.Marshal(o)
+	if err != nil {
+		return now, err
+	}
+	answer, err := call(ctx, r.to, http.MethodPut, tenantPath(id), body)
+	if err != nil {
+		return now, err
+	}
+	return now, decodeAnswer(r.to, answer, &now)
+}
+
+// restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
+func (r *restore) restoreTemplate(ctx context.Context) error {
+	var tenants []struct{}
+	var here settingsHere
+	if err := get(ctx, r.to, tenantsPath, &tenants); err != nil {
+		return err
+	}
+	if err := get(ctx, r.to, tenantPath(tenant.Template), &here); err != nil {
+		return err
+	}
+	o := here.replacedBy(r.Catalog.Template)
+	if len(tenants) > 0 && here.RetentionDays > r.catalog.Template().RetentionDays {
+		delete(o, "retention_days")
+	}
+	_, err := r.configure(ctx, tenant.Template, o)
+	return err
+}
+
+// liftLimits gives a tenant its settings from the backup, but no write limits. If the tenant already has a larger
+// shard size or a longer retention in this cluster, it keeps them. It returns the retention that the tenant then has.
+func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Duration, error) {
+	var here settingsHere
+	err := get(ctx, r.to, tenantPath(t.ID), &here)
+	exists := err == nil
+	if client.StatusOf(err) == http.StatusNotFound {
+		err = get(ctx, r.to, tenantPath(tenant.Template), &here.Settings)
+	}
+	if err != nil {
+		return 0, err
+	}
+
+	o := here.replacedBy(r.catalog.Overrides(t.ID))
+	for _, name := range writeLimits() {
+		o[name] = json.RawMessage("0")
+	}
+	o["rejected_metrics"] = json.RawMessage("[]")
+	if here.Partitions > t.Settings.Partitions {
+		delete(o, "partitions")
+	}
+	if here.RetentionDays < t.Settings.RetentionDays {
+		o["retention_days"] = json.RawMessage(fmt.Sprint(t.Settings.RetentionDays))
+	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
+		delete(o, "retention_days")
+	}
+	r.note(func() { r.lifted[t.ID] = true })
+	now, err := r.configure(ctx, t.ID, o)
+	if client.StatusOf(err) == http.StatusBadRequest && o["partitions"] != nil {
+		// The name may keep a larger shard size from a deleted tenant, which the settings do not show.
+		delete(o, "partitions")
+		now, err = r.configure(ctx, t.ID, o)
+	}
+	if err != nil && !isOutage(err) {
+		r.note(func() { delete(r.lifted, t.ID) })
+	}
+	return now.Retention(), err
+}
+
+// restoreLimits gives a tenant the write limits that it has in the backup, if they may have been lifted.
+func (r *restore) restoreLimits(ctx context.Context, t *tenant.Tenant) error {
+	var lifted bool
+	r.note(func() { lifted = r.lifted[t.ID] })
+	if !lifted {
+		return nil
+	}
+	o := tenant.Overrides{}
+	for _, name := range writeLimits() {
+		o[name] = r.catalog.Overrides(t.ID)[name] // Without one it is null, and the default again.
+	}
+	if _, err := r.configure(ctx, t.ID, o); err != nil {
+		return fmt.Errorf("the limits of tenant %s, and perhaps of others, stay lifted until a restore ends: %w", t.ID, err)
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+func TestAnArchiveIsTakenOnlyFromTheSameCluster(t *testing.T) {
+	serve := func(h http.HandlerFunc) string {
+		server := httptest.NewServer(h)
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	// A node's archive is its cluster's ID. One of an earlier release tells that only in its catalog.
+	node := func(cluster uint64, earlierRelease bool) string {
+		return serve(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == catalogPath {
+				fmt.Fprintf(w, `{"initial_cluster": {"cluster": {"id": %d}}}`, cluster)
+				return
+			}
+			if !earlierRelease {
+				w.Header().Set(ClusterHeader, blockstore.ClusterFolder(cluster))
+			}
+			fmt.Fprint(w, cluster)
+		})
+	}
+	refusing := serve(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusUnauthorized) })
+	for _, earlierRelease := range []bool{false, true} {
+		s := &sources{named: client.Cluster{URL: refusing + "/named"}, cluster: blockstore.ClusterFolder(1)}
+		var got []byte
+		replicas := []string{node(2, earlierRelease), refusing, node(1, earlierRelease)}
+		_, err := s.copy(t.Context(), 0, replicas, func(ctx context.Context, from source, p model.Partition) (Archive, error) {
+			body, _, err := from.openArchive(ctx, p)
+			if err == nil {
+				defer body.Close()
+				got, err = io.ReadAll(body)
+			}
+			return Archive{}, err
+		})
+		require.NoError(t, err)
+		require.Equal(t, "1", string(got))
+	}
+}

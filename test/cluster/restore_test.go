@@ -1,0 +1,165 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+)
+
+// Tenant a has a rule whose output the cluster stores, but would not take from a sender.
+func TestWhateverARuleHasStoredCanBeRestored(t *testing.T) {
+	t.Parallel()
+	for name, rule := range map[string]struct{ yaml, stored string }{
+		"a label cut in the middle of a character": {`{alert: Hot, expr: temperature > 0, labels: {site: "{{ slice $labels.city 0 2 }}"}}`, "ALERTS"},
+		"a difference of histograms":               {`{record: change, expr: latency - 2 * latency}`, "change"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := start(t, 1).Nodes[0]
+			a := team{t, n.URL, "a"}
+			a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
+			h := &histogram.Histogram{Count: 3, Sum: 5, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []int64{3}}
+			require.Equal(t, 2, post(n.URL, remoteWrite(
+				prompb.TimeSeries{
+					Labels:  []prompb.Label{{Name: "__name__", Value: "temperature"}, {Name: "city", Value: "Zürich"}},
+					Samples: []prompb.Sample{{Timestamp: time.Now().UnixMilli(), Value: 40}},
+				},
+				prompb.TimeSeries{
+					Labels:     []prompb.Label{{Name: "__name__", Value: "latency"}},
+					Histograms: []prompb.Histogram{prompb.FromIntHistogram(time.Now().UnixMilli(), h)},
+				},
+			), "X-Scope-OrgID", "a").status/100)
+			a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [`+rule.yaml+`]}`)
+			eventually(t, func(t *assert.CollectT) {
+				require.Contains(t, a.call("GET", "/api/v1/query?query="+url.QueryEscape("count("+rule.stored+")"), "").body, `"1"`)
+			})
+			writeHosts(t, n, "b", "m", 100, time.Now())
+			team{t, n.URL, "b"}.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Down, expr: m == 0}]}`)
+			// Every window up to the newest point that can be read has been written.
+			newest := decode[struct {
+				Data struct{ Result []struct{ Value [2]any } }
+			}](t, a.call("GET", "/api/v1/query?query=timestamp("+rule.stored+")", "")).Data.Result[0].Value[1]
+			place := t.TempDir()
+			shell{node: n}.run(t, "backup "+place, 0)
+
+			fresh := start(t, 1).Nodes[0]
+			shell{node: fresh}.run(t, "restore "+place, 0)
+			stored := fmt.Sprintf("/api/v1/query?query=%s[1h]&time=%v", rule.stored, newest)
+			data := func(n *localcluster.Node) any {
+				return decode[map[string]any](t, team{t, n.URL, "a"}.call("GET", stored, ""))["data"]
+			}
+			assert.Equal(t, data(n), data(fresh), "what the rule stored")
+			assert.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"), "tenant b's points")
+			assert.Contains(t, team{t, fresh.URL, "b"}.call("GET", "/prometheus/config/v1/rules", "").body, "Down", "tenant b's rules")
+		})
+	}
+}
+
+func TestANamespaceOfDotsCanBeRestored(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	team{t, n.URL, "a"}.must("POST", "/prometheus/config/v1/rules/%2E%2E", `{name: g, rules: [{alert: Odd, expr: m == 0}]}`)
+	require.Contains(t, team{t, n.URL, "a"}.call("GET", "/prometheus/config/v1/rules", "").body, "Odd")
+	const others = 60
+	for i := range others {
+		team{t, n.URL, fmt.Sprint("b", i)}.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Down, expr: m == 0}]}`)
+	}
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 0)
+	assert.Contains(t, team{t, fresh.URL, "a"}.call("GET", "/prometheus/config/v1/rules", "").body, "Odd")
+	restored := 0
+	for i := range others {
+		restored += strings.Count(team{t, fresh.URL, fmt.Sprint("b", i)}.call("GET", "/prometheus/config/v1/rules", "").body, "Down")
+	}
+	assert.Equal(t, others, restored, "other tenants that have their rules")
+}
+
+func TestARestoreReplacesATenantsSettings(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	a := team{t, n.URL, "a"}
+	writeHosts(t, n, "a", "m", 1, time.Now())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+
+	a.must("PUT", "/admin/tenants/a", `{"alertmanager_urls": ["http://127.0.0.1:1/mistake"], "lateness_seconds": 1}`)
+	shell{node: n}.run(t, "restore "+place, 0)
+	require.NotContains(t, a.call("GET", "/admin/tenants/a", "").body, "mistake")
+}
+
+// The tenant has been widened since the backup, and is then deleted by mistake.
+func TestADeletedTenantThatHadGrownCanBeRestored(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	a := team{t, n.URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"partitions": 8}`)
+	writeHosts(t, n, "a", "m", 100, time.Now())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+	a.must("PUT", "/admin/tenants/a", `{"partitions": 12}`)
+	shell{node: n}.run(t, "tenant delete a --yes", 0)
+	shell{node: n}.run(t, "restore --tenant a "+place, 0)
+	require.Equal(t, 100, pointsIn(t, n, "a", "m[1h]"))
+}
+
+// A restore fails once the limits have been lifted, because the cluster stops taking its points.
+func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
+	writeHosts(t, n, "a", "m", 1, time.Now())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+	shell{node: n}.run(t, "restore --url "+refusing(t, n, "/api/v1/write", http.StatusForbidden)+" "+place, 1)
+	require.Contains(t, call("GET", n.URL+"/admin/tenants/a", "").body, `"max_series":4321`)
+}
+
+func TestARestoreGoesOnPastWhatTheClusterRefuses(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	writeHosts(t, n, "a", "m", 1, time.Now())
+	team{t, n.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Down, expr: m == 0}]}`)
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+	fresh := start(t, 1).Nodes[0]
+	sh := shell{node: fresh}
+	sh.run(t, "restore --url "+refusing(t, fresh, "/api/v1/write", http.StatusBadRequest)+" "+place, 3, "1 rule group", "points of tenant a")
+	sh.run(t, "restore --url "+refusing(t, fresh, "/prometheus/config/v1/rules/n", http.StatusBadRequest)+" "+place, 3, "0 rule groups and 1 point", `rule group "g"`)
+}
+
+// refusing returns the URL of a proxy that answers one path itself.
+func refusing(t *testing.T, n *localcluster.Node, path string, status int) string {
+	target, _ := url.Parse(n.URL)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == path {
+			http.Error(w, "refused", status)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestOnlyAnAdministratorWritesVerbatim(t *testing.T) {
+	t.Parallel()
+	n := startGuarded(t, 1).Nodes[0]
+	token := issue(t, n.URL, "a", "write")
+	a := post(n.URL, remoteWrite(), bearer(token.Token, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")...)
+	require.Equal(t, http.StatusForbidden, a.status, a.body)
+}
