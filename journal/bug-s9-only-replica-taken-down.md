@@ -12,13 +12,15 @@ A backup and a transfer marked the replica as damaged, to be copied from another
 
 The log no longer takes a group's only voter out of service for damage to an open replica. An operator can [give a damaged block up](../docs/storage.md#giving-up-a-lost-block), and backups and growth then work again.
 
+The only replica seals a period without the pages that fail their checksums, and with one more block, a *record of loss*. That lists the series which it could not read, and between which times. Reads of those go on failing, and backups exit with 3, until the operator gives the record up. Sealing without a record would have made answers short in silence. An error from the disk may pass, so it still stops the sealing.
+
 ## The tests
 
-`TestABackupDoesNotTakeDownAnOnlyReplica` and `TestGrowingDoesNotTakeDownAnOnlyReplica` are the first cases, on real processes. They fail with the program from before the fix.
+`TestABackupDoesNotTakeDownAnOnlyReplica` and `TestGrowingDoesNotTakeDownAnOnlyReplica` are the first cases, on real processes. They fail with the program from before the fix. `TestOneDamagedPageDoesNotStopSealing` is the first case of the sealing, and fails unless a loss may be recorded, as `TestNoLossIsRecordedWhileAnotherReplicaMayHaveThePoints` shows. `TestAnOnlyReplicaSealsAndIsBackedUpAroundADamagedPage` goes through it all on real processes.
 
 ## What it cost
 
-Until the block is given up, backups of its partition fail, and it gets no more replicas.
+Until a damaged block is given up, backups of its partition fail, and it gets no more replicas. Lists have a new field from cluster version 3. Below that, a damaged page still stops the sealing. A series counts as lost for the whole span of its tenant in the damaged file, which is an hour at most unless there was backfill.
 
 ## What failed first
 
@@ -26,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-The first test goes on to give the block up and take a backup.
+The first test goes on to give the block up and take a backup. The test of sealing restarts the shard, and reads the lost series before and after its loss.
 
 No second reader has attacked it yet.

@@ -75,7 +75,7 @@ type Archive struct {
 	Blocks []string `json:"blocks,omitempty"`
 	// Earlier lists the archives of other backups that have the rest of the partition's blocks.
 	Earlier []EarlierArchive `json:"earlier,omitempty"`
-	// Lost names the blocks that it lacks because the cluster had lost them.
+	// Lost names the blocks that it lacks because the cluster had lost them, and those that record a loss.
 	Lost []string `json:"lost,omitempty"`
 	// Dashboards has, in a backup of one tenant, the JSON of its dashboards in this partition, by id.
 	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`

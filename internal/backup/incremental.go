@@ -70,13 +70,13 @@ func copyArchive(ctx context.Context, from source, p model.Partition, tag string
 	}
 	defer body.Close()
 	var start bytes.Buffer
-	needed, err := neededBlocks(io.TeeReader(body, &start))
+	needed, lossRecords, err := neededBlocks(io.TeeReader(body, &start))
 	if err != nil {
 		return Archive{}, err
 	}
 	a, err := put(ctx, to, archiveName(p, tag), io.MultiReader(&start, body))
 	a.Tag = tag
-	a.Lost = lost
+	a.Lost = slices.Concat(lost, lossRecords)
 	for _, e := range earlier {
 		e.Blocks = slices.DeleteFunc(slices.Clone(e.Blocks), func(name string) bool { return !slices.Contains(needed, name) })
 		if len(e.Blocks) > 0 {
@@ -87,24 +87,27 @@ func copyArchive(ctx context.Context, from source, p model.Partition, tag string
 	return a, err
 }
 
-// neededBlocks reads the state with which an archive begins, and returns the names of its blocks.
-func neededBlocks(r io.Reader) (names []string, _ error) {
+// neededBlocks reads the state with which an archive begins, and returns the names of its blocks, and of those among them that record a loss.
+func neededBlocks(r io.Reader) (names, lossRecords []string, _ error) {
 	archive := tar.NewReader(r)
 	if _, err := archive.Next(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := io.ReadAll(archive)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	list, err := partition.SnapshotBlocks(state)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, m := range list.Blocks {
 		names = append(names, m.Name)
+		if m.LossRecord {
+			lossRecords = append(lossRecords, m.Name)
+		}
 	}
-	return names, nil
+	return names, lossRecords, nil
 }
 
 // unpackEarlier puts into dir the blocks that are needed from earlier archives.

@@ -79,6 +79,8 @@ const (
 	TaggedArchives Version = 3
 	// VersionedRecords has each save of the catalog, and of a partition's documents, go to a new name in the bucket as well.
 	VersionedRecords Version = 3
+	// LossRecords lets a list have blocks that say which series lost points to damage, so that the rest can be sealed.
+	LossRecords Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -212,6 +212,9 @@ func (b *builder) copySeries(t *tenant, s *listedSeries, minT, maxT int64) error
 	if err != nil {
 		return err
 	}
+	if err := b.recordLoss(t, s); err != nil {
+		return err
+	}
 	b.points.Normalize()
 	b.points.Clip(minT, maxT)
 	return b.addSeries(t, &s.Series)
@@ -248,6 +251,8 @@ type periodSource struct {
 	*Shard
 	period uint64
 	reader reader
+	// lost has the ends of each span of time in which the last read could not get its series' points.
+	lost chunk.Points
 }
 
 func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) error {
@@ -303,7 +308,7 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT,
 		}
 		r.begin(t.number, s.Key)
 		into.Reset()
-		err = r.readChunkFiles(into, files, minT, maxT)
+		err = p.readFiles(into, files, minT, maxT)
 		if !errors.Is(err, fs.ErrClosed) {
 			into.Add(&r.recent, 0, r.recent.Len())
 			return err

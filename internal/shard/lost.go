@@ -17,7 +17,7 @@ type LostBlock struct {
 	Tenants []string
 }
 
-// SkipRemoteBlocks has reads do without the blocks that are not in the shard's folder, and returns those.
+// SkipRemoteBlocks has reads do without the blocks that are not in the shard's folder or only record a loss, and returns those.
 // It is for a shard that has been opened from a copy to be read once, and never for a replica, whose answers would be short.
 func (sh *Shard) SkipRemoteBlocks() (lost []LostBlock) {
 	sh.mu.Lock()
@@ -26,7 +26,7 @@ func (sh *Shard) SkipRemoteBlocks() (lost []LostBlock) {
 	rest := *served.List
 	rest.Blocks = nil
 	for _, b := range served.blocks {
-		if b.bytes.IsLocal() {
+		if b.bytes.IsLocal() && !b.LossRecord {
 			rest.Blocks = append(rest.Blocks, b.Meta)
 			continue
 		}
@@ -71,7 +71,7 @@ var (
 	ErrNotLost     = errors.New("the block is not lost: there is a good copy")
 )
 
-// GiveUp drops a block from the list, unless this replica, another or the bucket has a good copy. Answers are then
+// GiveUp drops a block from the list, unless this replica, another or the bucket has a good copy of its points. Answers are then
 // complete without its points, so only an operator may ask for it. Like Compact, it is for the leader.
 func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) error {
 	ctx, end := sh.beginCompaction(ctx)
@@ -88,7 +88,7 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 	switch good, err := b.bytes.HasGoodCopy(ctx, c.served.InBucket); {
 	case err != nil:
 		return fmt.Errorf("looking for a good copy: %w", err)
-	case good:
+	case good && !b.LossRecord:
 		return ErrNotLost
 	}
 	c.next.Blocks = slices.Delete(slices.Clone(c.next.Blocks), i, i+1)

@@ -282,8 +282,11 @@ func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lif
 		}
 		from := r.points.Len()
 		t, err := b.open()
-		done := false
-		if err == nil && r.downsampled.mayUse(b) {
+		done := b.LossRecord
+		if err == nil && b.LossRecord {
+			err = r.checkLoss(cursor, t, minT, maxT)
+		}
+		if err == nil && !done && r.downsampled.mayUse(b) {
 			done, err = r.readDownsampled(cursor, t, minT, maxT)
 		}
 		if err == nil && !done {

@@ -116,7 +116,7 @@ func (c *compaction) step() (bool, error) {
 	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
 	var failures []error
-	for _, inputs := range c.policy.Plan(c.next.Blocks, c.now, c.retentions) {
+	for _, inputs := range c.policy.Plan(slices.DeleteFunc(slices.Clone(c.next.Blocks), isLossRecord), c.now, c.retentions) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
 			defer built.release()
@@ -143,6 +143,9 @@ func (c *compaction) step() (bool, error) {
 
 // rebuild builds the blocks that may take the place of some of the served ones.
 func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
+	if i := slices.IndexFunc(inputs, isLossRecord); i >= 0 {
+		return nil, fmt.Errorf("%s records a loss, and cannot be rewritten; give it up", inputs[i].Name)
+	}
 	built, err := c.build(c.blockSource(inputs))
 	if err != nil {
 		return nil, err

@@ -80,6 +80,9 @@ type Config struct {
 	Retention func(tenant string) time.Duration
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
+	// MayRecordLoss reports whether a partition may be sealed without pages that fail their checksums, with a
+	// record of what they had. It must report false if another replica could have them.
+	MayRecordLoss func(model.Partition) bool
 	// Blocks is needed to build or read blocks.
 	Blocks *blockstore.Store
 	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.
@@ -116,6 +119,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(model.Partition, error) {}
+	}
+	if cfg.MayRecordLoss == nil {
+		cfg.MayRecordLoss = func(model.Partition) bool { return false }
 	}
 	if cfg.BlockDuration == 0 {
 		cfg.BlockDuration = block.DefaultDuration

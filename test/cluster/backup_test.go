@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -199,4 +200,28 @@ func TestABackupThatWasKilledAndRunAgainCanBeRestored(t *testing.T) {
 	fresh := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
 	shell{node: fresh, env: s.env}.run(t, "restore s3://metrics/today", 0)
 	f.check(t, fresh)
+}
+
+func TestAnOnlyReplicaSealsAndIsBackedUpAroundADamagedPage(t *testing.T) {
+	t.Parallel()
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	writeHosts(t, n, "a", "m", 100, time.Now())
+	takeSnapshot(t, n, 0)
+	files, _ := filepath.Glob(n.Data + "/node/log/groups/0/*/*.chunks")
+	require.Len(t, files, 1)
+	flipOneBit(t, files[0])
+	writeHosts(t, n, "b", "m", 100, time.Now())
+	// A deletion ends the period.
+	team{t, n.URL, "b"}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=another", "")
+
+	place := t.TempDir()
+	summary := shell{node: n}.run(t, "backup --json "+place, 3)
+	require.False(t, decode[reading](t, team{t, n.URL, "a"}.call("GET", "/api/v1/query?query=m[1h]", "")).Tidemark.Complete)
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 3, "the points of tenant a")
+	require.Equal(t, 100, pointsIn(t, fresh, "b", "m[1h]"))
+
+	require.Equal(t, http.StatusNoContent, giveUp(t, regexp.MustCompile(`[0-9a-f-]+\.block`).FindString(summary), n))
+	require.Zero(t, pointsIn(t, n, "a", "m[1h]"))
+	shell{node: n}.run(t, "backup "+t.TempDir(), 0)
 }

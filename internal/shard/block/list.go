@@ -44,6 +44,9 @@ type Meta struct {
 	Purged uint64
 	// Downsampled says that its series may also have downsampled rows.
 	Downsampled bool
+	// LossRecord says that its points are no data, but mark what damage took before it could be sealed. Each series in
+	// it has lost points between its first and its last one here. It is never merged or rewritten.
+	LossRecord bool
 }
 
 // A Share is one tenant's part of a block.
@@ -179,7 +182,7 @@ func (l *List) Encode() []byte {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
 			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention), NewSeries: m.NewSeries, Purged: m.Purged,
-			Downsampled: m.Downsampled,
+			Downsampled: m.Downsampled, LossRecord: m.LossRecord,
 		}
 		for _, s := range m.Tenants {
 			b.Tenants = append(b.Tenants, s.Tenant)
@@ -208,7 +211,7 @@ func DecodeList(data []byte) (*List, error) {
 			Ref:            blockstore.Ref{Name: b.Name, Size: b.Size, Hash: xxh3.Uint128{Hi: b.HashHigh, Lo: b.HashLow}},
 			FooterChecksum: b.FooterChecksum, MinT: b.MinTime, MaxT: b.MaxTime,
 			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n), NewSeries: b.NewSeries, Purged: b.Purged,
-			Downsampled: b.Downsampled,
+			Downsampled: b.Downsampled, LossRecord: b.LossRecord,
 		}
 		for i := range n {
 			m.Tenants[i] = Share{Tenant: b.Tenants[i], Bytes: b.TenantBytes[i], Points: b.TenantPoints[i]}

@@ -60,6 +60,13 @@ func NewWriter(out *blockstore.Writer, retention time.Duration, sealedSerial uin
 	}
 }
 
+// NewLossWriter begins a block that is a Meta.LossRecord.
+func NewLossWriter(out *blockstore.Writer, retention time.Duration) *Writer {
+	w := NewWriter(out, retention, math.MaxUint64, false)
+	w.meta.LossRecord = true
+	return w
+}
+
 // Add writes a series' points, which are normalized and not empty. A tenant's series
 // come in order of key, and one may come in several parts in order of time. The Writer keeps s until EndTenant.
 func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) error {

@@ -41,7 +41,7 @@ func (p *page) load(t *Table, at pageHandle) error {
 func (p *page) open(offset int64) error {
 	n := len(p.stored) - 4
 	if n < 1 || binary.LittleEndian.Uint32(p.stored[n:]) != checksum(p.stored[:n], offset) {
-		return errors.New("wrong checksum")
+		return ErrBadPage
 	}
 	p.rows = p.stored[:n-1]
 	if p.stored[n-1] == 0 {

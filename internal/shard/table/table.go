@@ -27,6 +27,9 @@ import (
 // ErrDamaged says that a file is missing, unreadable, or not what was written.
 var ErrDamaged = errors.New("damaged file")
 
+// ErrBadPage comes with ErrDamaged if a page could be read, and failed its checksum. Reading it again will not help.
+var ErrBadPage = errors.New("wrong checksum")
+
 const (
 	magic        = "TMTB"
 	version      = 1
@@ -152,6 +155,9 @@ func (t *Table) Damaged(err error) error {
 	}
 	if errors.Is(err, codec.ErrVersion) {
 		return fmt.Errorf("%s: %w", t.name, err)
+	}
+	if errors.Is(err, ErrBadPage) {
+		return fmt.Errorf("%w %s: %w", ErrDamaged, t.name, err)
 	}
 	return fmt.Errorf("%w %s: %v", ErrDamaged, t.name, err)
 }

@@ -145,7 +145,9 @@ type Block struct {
 	// It has no point that a tombstone of this period or an earlier one covers.
 	Purged uint64 `protobuf:"varint,14,opt,name=purged,proto3" json:"purged,omitempty"`
 	// How many of its series had not been sealed before. After a merge it is the sum over the inputs.
-	NewSeries     uint64 `protobuf:"varint,15,opt,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	NewSeries uint64 `protobuf:"varint,15,opt,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	// Its points are no data. Each series in it has lost its points from its first one here to its last.
+	LossRecord    bool `protobuf:"varint,16,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,6 +280,13 @@ func (x *Block) GetNewSeries() uint64 {
 	return 0
 }
 
+func (x *Block) GetLossRecord() bool {
+	if x != nil {
+		return x.LossRecord
+	}
+	return false
+}
+
 var File_internal_shard_block_blockpb_blockpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
@@ -290,7 +299,7 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\tin_bucket\x18\x04 \x01(\bR\binBucket\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
-	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\xb6\x03\n" +
+	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\xd7\x03\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
@@ -307,7 +316,9 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\vdownsampled\x18\f \x01(\bR\vdownsampled\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x1d\n" +
 	"\n" +
-	"new_series\x18\x0f \x01(\x04R\tnewSeriesB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
+	"new_series\x18\x0f \x01(\x04R\tnewSeries\x12\x1f\n" +
+	"\vloss_record\x18\x10 \x01(\bR\n" +
+	"lossRecordB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
 
 var (
 	file_internal_shard_block_blockpb_blockpb_proto_rawDescOnce sync.Once
