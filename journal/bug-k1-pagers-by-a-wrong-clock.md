@@ -14,6 +14,8 @@ A node has one time, `heartbeat.NodeTime`. It is the node's own steady time, whi
 
 It also knows when it is not to be trusted: until another clock has had a say after a start, and while it is far behind the logs. A pager sends and commits nothing meanwhile. The pager that runs without a log goes on, since it exists for when nobody else can be reached.
 
+The machine's own clock is still read by the heartbeats, by the intake to widen the range of timestamps that it accepts and to time its flushes and limits, for a query that names no time, and for the dates on which members joined. `TestOnlyKnownPlacesTakeADateFromTheMachine` keeps new direct readings out. It does not see which clock a part is handed.
+
 Making such a node give up its partitions would have cost a majority when a second node is down, and would not have helped tokens or retention.
 
 ## The tests

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -102,7 +103,21 @@ func (n *Node) wanted() bool {
 }
 
 // Start starts the process and does not wait for it to be ready.
-func (n *Node) Start() error {
+func (n *Node) Start() error { return n.start() }
+
+// StartWithClock is Start with a wall clock that is so far ahead, until the node stops. It needs a build with faults.
+func (n *Node) StartWithClock(ahead time.Duration) error {
+	if ahead == 0 {
+		return n.start()
+	}
+	behind := n.Log() + ".clock"
+	if err := os.WriteFile(behind, []byte((-ahead).String()), 0o644); err != nil {
+		return err
+	}
+	return n.start("TIDEMARK_FAST_CLOCK=" + behind)
+}
+
+func (n *Node) start(env ...string) error {
 	if n.Running() {
 		return fmt.Errorf("%s is already running", n.Name)
 	}
@@ -111,7 +126,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
-	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
+	cmd.Env = slices.Concat(os.Environ(), n.cluster.cfg.Env, env)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = dieWithParent()

@@ -81,6 +81,8 @@ const (
 	VersionedRecords Version = 3
 	// LossRecords lets a list have blocks that say which series lost points to damage, so that the rest can be sealed.
 	LossRecords Version = 3
+	// RememberedRewinds has a rule group remember how far it had come when the date was set back.
+	RememberedRewinds Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -100,8 +100,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 
 	switch state := s.state(); {
 	case state != nil && s.inFuture(state):
-		at := s.owner.Clock()
-		err = s.commit(ctx, rulestate.Rewind{Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, s.work.group.WindowFrom(s.id, at))})
+		err = s.rewind(ctx, state)
 		if err == nil {
 			s.work.early = earlyWork{}
 			s.streak = streak{}
@@ -109,6 +108,8 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
+	case state.Revision == s.source.Revision && s.hasLeaptBack(state):
+		err = s.resume(ctx, state)
 	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
@@ -130,14 +131,6 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 }
 
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.id) }
-
-// inFuture reports whether a group has run with a date that has since been set back.
-// Nothing else puts a window that was evaluated ahead of its own partition's clock.
-func (s *step) inFuture(state *rulestate.Group) bool {
-	clock := s.owner.Clock()
-	limit := s.Now() + farAhead.Milliseconds()
-	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
-}
 
 // due is the time that the watermark must pass before the group's next window is evaluated.
 func (s *step) due(state *rulestate.Group) int64 {

@@ -5,8 +5,6 @@ package cluster
 import (
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -20,20 +18,12 @@ import (
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
-// startWithDates returns a cluster, and a function that restarts one node with its own clock so far ahead. It does not wait for that node to be ready.
-func startWithDates(t *testing.T, cfg localcluster.Config) (*localcluster.Cluster, func(n *localcluster.Node, ahead time.Duration)) {
-	offset := filepath.Join(t.TempDir(), "clock")
-	cfg.Env = append(cfg.Env, "TIDEMARK_FAST_CLOCK="+offset)
-	return clustertest.Start(t, cfg), func(n *localcluster.Node, ahead time.Duration) {
-		n.Stop()
-		if ahead != 0 {
-			require.NoError(t, os.WriteFile(offset, []byte((-ahead).String()), 0o644))
-		}
-		require.NoError(t, n.Start())
-		eventually(t, func(t *assert.CollectT) { require.NotZero(t, call("GET", n.URL+"/-/ready", "").status) })
-		time.Sleep(2 * time.Second)
-		_ = os.Remove(offset) // Only a node that finds the file at its start reads it.
-	}
+// restartWithClock restarts a node with its clock so far ahead. It does not wait for the node to be ready.
+func restartWithClock(t *testing.T, n *localcluster.Node, ahead time.Duration) {
+	n.Stop()
+	require.NoError(t, n.StartWithClock(ahead))
+	eventually(t, func(t *assert.CollectT) { require.NotZero(t, call("GET", n.URL+"/-/ready", "").status) })
+	time.Sleep(2 * time.Second)
 }
 
 func stepClock(t *testing.T, n *localcluster.Node, by, lasting time.Duration, headers ...string) {
@@ -80,7 +70,7 @@ func TestAPagerDoesNotGoByTheClockOfANodeThatIsOutvoted(t *testing.T) {
 	for _, ahead := range []time.Duration{2 * time.Hour, -2 * time.Hour, 6 * 24 * time.Hour} {
 		t.Run(ahead.String(), func(t *testing.T) {
 			t.Parallel()
-			c, restart := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 16})
+			c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16})
 			hook := startWebhook(t)
 			teams := teamsOnEveryNode(t, c.Nodes[0], hook)
 			for _, m := range teams {
@@ -90,7 +80,7 @@ func TestAPagerDoesNotGoByTheClockOfANodeThatIsOutvoted(t *testing.T) {
 			}
 			eventually(t, func(t *assert.CollectT) { require.Len(t, hook.distinct("firing Firing"), len(teams)) })
 
-			restart(c.Nodes[2], ahead)
+			restartWithClock(t, c.Nodes[2], ahead)
 			time.Sleep(40 * time.Second)
 			require.Equal(t, http.StatusServiceUnavailable, call("GET", c.Nodes[2].URL+"/-/ready", "").status)
 			for _, m := range teams {
@@ -101,7 +91,7 @@ func TestAPagerDoesNotGoByTheClockOfANodeThatIsOutvoted(t *testing.T) {
 			assert.Empty(t, hook.distinct("resolved"), "alerts that still fire were resolved")
 			assert.Equal(t, len(teams), len(hook.distinct("firing New")), "of the alerts that were acknowledged, so many paged")
 
-			restart(c.Nodes[2], 0)
+			restartWithClock(t, c.Nodes[2], 0)
 			require.NoError(t, c.Nodes[2].WaitReady(patiently(t)))
 			var lost []string
 			for _, m := range teams {
@@ -116,7 +106,7 @@ func TestAPagerDoesNotGoByTheClockOfANodeThatIsOutvoted(t *testing.T) {
 
 func TestAStepOnANodeWithoutAnIntakeExpiresNoSilence(t *testing.T) {
 	t.Parallel()
-	c, _ := startWithDates(t, localcluster.Config{Nodes: 3, Intakes: 2, Partitions: 16})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Intakes: 2, Partitions: 16})
 	hook := startWebhook(t)
 	teams := teamsOnEveryNode(t, c.Nodes[0], hook)
 	for _, m := range teams {
@@ -132,7 +122,7 @@ func TestAStepOnANodeWithoutAnIntakeExpiresNoSilence(t *testing.T) {
 // The step is the fault clock-behind of tidemark-lab. The node believes it, because its sender is catching up with a backlog.
 func TestAStepBackDuringABacklogUnmutesNothing(t *testing.T) {
 	t.Parallel()
-	c, _ := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 16})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16})
 	hook := startWebhook(t)
 	teams := teamsOnEveryNode(t, c.Nodes[0], hook)
 	stepClock(t, c.Nodes[2], -40*time.Second, 2*time.Minute)
@@ -154,9 +144,9 @@ func TestANodeThatIsOutvotedRejectsNoGoodPoint(t *testing.T) {
 	for _, ahead := range []time.Duration{-11 * time.Minute, 400 * 24 * time.Hour} {
 		t.Run(ahead.String(), func(t *testing.T) {
 			t.Parallel()
-			c, restart := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 4})
+			c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4})
 			require.Equal(t, 2, post(c.Nodes[2].URL, upAt(time.Now())).status/100)
-			restart(c.Nodes[2], ahead)
+			restartWithClock(t, c.Nodes[2], ahead)
 			for range 15 {
 				a := post(c.Nodes[2].URL, upAt(time.Now()))
 				require.Equal(t, http.StatusServiceUnavailable, call("GET", c.Nodes[2].URL+"/-/ready", "").status)
@@ -169,14 +159,14 @@ func TestANodeThatIsOutvotedRejectsNoGoodPoint(t *testing.T) {
 
 func TestAPointFromTheFutureIsStillRejected(t *testing.T) {
 	t.Parallel()
-	c, _ := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 4})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4})
 	require.Equal(t, http.StatusBadRequest, post(c.Nodes[2].URL, upAt(time.Now().Add(time.Hour))).status)
 }
 
 // With one node of three down, a wrong clock has only one other against it.
 func TestAWrongClockBesideOneOtherHoldsNobodyOnceItIsRight(t *testing.T) {
 	t.Parallel()
-	c, restart := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 4})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4})
 	good, wrong, down := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	require.Equal(t, 2, call("PUT", good.URL+"/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 5}`).status/100)
 	send := func(to *localcluster.Node) int { return post(to.URL, upAt(time.Now()), "X-Scope-OrgID", "a").status }
@@ -187,7 +177,7 @@ func TestAWrongClockBesideOneOtherHoldsNobodyOnceItIsRight(t *testing.T) {
 	require.True(t, comesTrue(time.Minute, func() bool { return lag() < 5*time.Second }))
 
 	down.Kill()
-	restart(wrong, 2*time.Hour)
+	restartWithClock(t, wrong, 2*time.Hour)
 	time.Sleep(10 * time.Second)
 	t.Logf("two hours ahead, /-/ready gives %d", call("GET", wrong.URL+"/-/ready", "").status)
 	for range 5 {
@@ -196,7 +186,7 @@ func TestAWrongClockBesideOneOtherHoldsNobodyOnceItIsRight(t *testing.T) {
 	}
 	require.NoError(t, down.Start())
 	require.NoError(t, down.WaitReady(patiently(t)))
-	restart(wrong, 0)
+	restartWithClock(t, wrong, 0)
 	require.NoError(t, c.WaitReady(patiently(t)))
 	assert.True(t, comesTrue(150*time.Second, func() bool { return lag() < 5*time.Second }),
 		"all is well again, but the watermark is %v behind: %+v", lag().Round(time.Second), markOf(t, good, "a").HeldBy)
@@ -207,7 +197,7 @@ func TestAWrongClockBesideOneOtherHoldsNobodyOnceItIsRight(t *testing.T) {
 func TestAMachineThatWasSuspendedWaitsForItsSenders(t *testing.T) {
 	t.Parallel()
 	const asleep, backoff = 5 * time.Minute, 55 * time.Second
-	c, _ := startWithDates(t, localcluster.Config{Nodes: 1, Partitions: 2})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2})
 	n := c.Nodes[0]
 	hook := startWebhook(t)
 	m := team{t, n.URL, "a"}
@@ -264,7 +254,7 @@ func TestAStepExpiresNoToken(t *testing.T) {
 // All clocks were a minute slow, or all machines were suspended for a minute. The senders know only the first node.
 func TestACorrectionOfAllClocksDoesNotStopTheBusyIntake(t *testing.T) {
 	t.Parallel()
-	c, _ := startWithDates(t, localcluster.Config{Nodes: 3, Partitions: 4})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 4})
 	for _, n := range c.Nodes {
 		stepClock(t, n, time.Minute, time.Hour)
 	}
@@ -287,7 +277,7 @@ func TestAStartWithAnOldDateDoesNotSendRulesBackInTime(t *testing.T) {
 	for _, behind := range []time.Duration{2 * time.Hour, 20 * 365 * 24 * time.Hour} {
 		t.Run(behind.String(), func(t *testing.T) {
 			t.Parallel()
-			c, restart := startWithDates(t, localcluster.Config{Nodes: 1, Partitions: 2})
+			c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2})
 			n := c.Nodes[0]
 			hook := startWebhook(t)
 			m := team{t, n.URL, "a"}
@@ -303,9 +293,9 @@ func TestAStartWithAnOldDateDoesNotSendRulesBackInTime(t *testing.T) {
 				`{name: g, interval: 10s, rules: [{alert: LongOver, expr: long_over > 0}, {alert: Real, expr: real > 0}]}`)
 			time.Sleep(25 * time.Second)
 
-			restart(n, -behind)
+			restartWithClock(t, n, -behind)
 			time.Sleep(15 * time.Second)
-			restart(n, 0)
+			restartWithClock(t, n, 0)
 			require.NoError(t, n.WaitReady(patiently(t)))
 			paged := comesTrue(2*time.Minute, func() bool {
 				send("real", time.Now())
@@ -319,9 +309,9 @@ func TestAStartWithAnOldDateDoesNotSendRulesBackInTime(t *testing.T) {
 
 // startSealingAlone returns a single node that seals every two seconds, and a function that restarts it with its clock so far ahead.
 func startSealingAlone(t *testing.T) (*localcluster.Node, func(ahead time.Duration)) {
-	c, restart := startWithDates(t, localcluster.Config{Nodes: 1, Partitions: 2, Args: func(int) []string { return []string{"--block-duration", "2s"} }})
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2, Args: func(int) []string { return []string{"--block-duration", "2s"} }})
 	return c.Nodes[0], func(ahead time.Duration) {
-		restart(c.Nodes[0], ahead)
+		restartWithClock(t, c.Nodes[0], ahead)
 		require.NoError(t, c.WaitReady(patiently(t)))
 	}
 }
@@ -399,4 +389,30 @@ func TestANodeAloneWithAnOldDateRejectsNoGoodPoint(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
 		time.Sleep(time.Second)
 	}
+}
+
+// The sender runs on the same machine, so its timestamps agree with the old date, and the partitions follow that.
+func TestRulesGoOnFromWhereTheyWereWhenAnOldDateIsSetRight(t *testing.T) {
+	t.Parallel()
+	const behind = 20 * 365 * 24 * time.Hour
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2}).Nodes[0]
+	m := team{t, n.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 5}`)
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: Up, expr: 'count_over_time(up[3s])'}]}`)
+	firesFor := func(age time.Duration, name string) {
+		t.Helper()
+		require.True(t, comesTrue(time.Minute, func() bool {
+			body := remoteWrite(prompb.TimeSeries{
+				Labels:  []prompb.Label{{Name: "__name__", Value: "up"}, {Name: "run", Value: name}},
+				Samples: []prompb.Sample{{Timestamp: time.Now().Add(-age).UnixMilli(), Value: 1}},
+			})
+			post(n.URL, body, "X-Scope-OrgID", "a")
+			return strings.Contains(m.call("GET", "/api/v1/alerts", "").body, name)
+		}), "the rule does not see the points of the %s run", name)
+	}
+	firesFor(0, "first")
+	restartWithClock(t, n, -behind)
+	firesFor(behind, "second")
+	restartWithClock(t, n, 0)
+	firesFor(0, "third")
 }

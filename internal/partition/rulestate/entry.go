@@ -60,7 +60,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Stamp{Tenant: op.Stamp.Tenant, External: d.labels(op.Stamp.External)}
 	case *rulestatepb.Op_Rewind:
 		m := op.Rewind
-		return Rewind{Group: m.Group, At: m.At, Expect: m.Expect, Next: m.Next}
+		return Rewind{Group: m.Group, At: m.At, Expect: m.Expect, Next: m.Next, Remember: m.Remember}
 	case *rulestatepb.Op_Remove:
 		m := op.Remove
 		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect}
@@ -114,7 +114,7 @@ func (t Stamp) toProto() *rulestatepb.Op {
 }
 
 func (r Rewind) toProto() *rulestatepb.Op {
-	return &rulestatepb.Op{Op: &rulestatepb.Op_Rewind{Rewind: &rulestatepb.Rewind{Group: r.Group, At: r.At, Expect: r.Expect, Next: r.Next}}}
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Rewind{Rewind: &rulestatepb.Rewind{Group: r.Group, At: r.At, Expect: r.Expect, Next: r.Next, Remember: r.Remember}}}
 }
 
 func (r Remove) toProto() *rulestatepb.Op {

@@ -191,6 +191,8 @@ type Rewind struct {
 	At    int64
 	// Expect is the group's Next before the change.
 	Expect, Next int64
+	// Remember keeps how far the group had come, in case it is the earlier date that is wrong.
+	Remember bool
 }
 
 func (w Rewind) apply(s *State) bool {
@@ -199,6 +201,9 @@ func (w Rewind) apply(s *State) bool {
 		return false
 	}
 	g := *old
+	if w.Remember {
+		g.Left, g.SetBack = g.Next, g.Last-w.At
+	}
 	g.Next = w.Next
 	delete(s.ahead, g.ID)
 	g.Last = min(g.Last, w.At-1)

@@ -39,6 +39,8 @@ type Group struct {
 	Next int64
 	// Delay is how long after a window the group means to wait for it.
 	Delay int64
+	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
+	Left, SetBack int64
 	// Rules are sorted by key.
 	Rules []Rule
 }

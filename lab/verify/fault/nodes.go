@@ -27,6 +27,8 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 		return in.finalize(ctx, s)
 	case LateRollBack:
 		return in.lateRollBack(ctx, s, victims[0])
+	case WrongDate, WrongDateAndKill:
+		return in.wrongDate(ctx, s, victims)
 	case ZoneDown:
 		return in.zoneDown(ctx, s, victims)
 	case CatalogDown:

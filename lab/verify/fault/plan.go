@@ -57,11 +57,13 @@ const (
 	StallPartition Kind = "stall-partition"
 	Failover       Kind = "failover"
 
-	Starve         Kind = "starve"
-	RollingRestart Kind = "rolling-restart"
-	ZoneDown       Kind = "zone-down"
-	CatalogDown    Kind = "catalog-down"
-	Outstay        Kind = "outstay"
+	Starve           Kind = "starve"
+	RollingRestart   Kind = "rolling-restart"
+	ZoneDown         Kind = "zone-down"
+	CatalogDown      Kind = "catalog-down"
+	Outstay          Kind = "outstay"
+	WrongDate        Kind = "wrong-date"
+	WrongDateAndKill Kind = "wrong-date-and-kill"
 
 	EditRules    Kind = "edit-rules"
 	Backup       Kind = "backup"
@@ -94,7 +96,8 @@ func Kinds(machines, endpoint bool) []Kind {
 // OnRequest lists the kinds that a mix has only if they are named. Some need a cluster of a certain shape.
 func OnRequest(machines bool) []Kind {
 	if machines {
-		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay, SlowReads, BucketDown, BucketSlow, BucketDamaged}
+		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay, WrongDate, WrongDateAndKill,
+			SlowReads, BucketDown, BucketSlow, BucketDamaged}
 	}
 	return []Kind{EditRules, Failover}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/lab/verify/record"
 )
@@ -97,4 +98,17 @@ func (in *Injector) outstay(ctx context.Context, s Step, victims []int) error {
 		return in.during(ctx, s, record.Fault{Nodes: []int{first, second}, Spares: true},
 			in.kill(second), wait(ctx, s.For), in.start(first, second))
 	})
+}
+
+// wrongDate has a node run with a clock that was wrong from its start. With WrongDateAndKill a second node
+// is dead meanwhile, so that of three there is no majority against it.
+func (in *Injector) wrongDate(ctx context.Context, s Step, victims []int) error {
+	offsets := []time.Duration{-2 * time.Hour, -11 * time.Minute, 40 * time.Second, 2 * time.Hour, 31 * 24 * time.Hour}
+	wrong := in.Machines.Node(victims[0])
+	nodes := victims[:1]
+	if s.Kind == WrongDateAndKill {
+		nodes = victims[:min(2, len(victims))]
+	}
+	startWrong := func() error { return wrong.StartWithClock(offsets[s.Pick>>8%uint64(len(offsets))]) }
+	return in.during(ctx, s, record.Fault{Nodes: nodes}, in.kill(nodes...), startWrong, wait(ctx, s.For), in.kill(victims[0]), in.start(nodes...))
 }

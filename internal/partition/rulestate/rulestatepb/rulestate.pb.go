@@ -965,11 +965,13 @@ func (x *Ahead) GetSource() []byte {
 
 // Rewind brings back to the present a group that has run with a date far ahead.
 type Rewind struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Expect        int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
-	Next          int64                  `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	At     int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Expect int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	Next   int64                  `protobuf:"varint,4,opt,name=next,proto3" json:"next,omitempty"`
+	// From cluster version 3.
+	Remember      bool `protobuf:"varint,15,opt,name=remember,proto3" json:"remember,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1030,6 +1032,13 @@ func (x *Rewind) GetNext() int64 {
 		return x.Next
 	}
 	return 0
+}
+
+func (x *Rewind) GetRemember() bool {
+	if x != nil {
+		return x.Remember
+	}
+	return false
 }
 
 // Remove forgets a group and resolves its alerts.
@@ -1355,16 +1364,19 @@ func (x *Snapshot) GetPages() []*Page {
 }
 
 type Group struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Revision      uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
-	First         int64                  `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
-	Last          int64                  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	Next          int64                  `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
-	Delay         int64                  `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
-	Rules         []*Rule                `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`
-	Ahead         *Ahead                 `protobuf:"bytes,9,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Tenant   string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Revision uint64                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	First    int64                  `protobuf:"varint,4,opt,name=first,proto3" json:"first,omitempty"`
+	Last     int64                  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	Next     int64                  `protobuf:"varint,6,opt,name=next,proto3" json:"next,omitempty"`
+	Delay    int64                  `protobuf:"varint,7,opt,name=delay,proto3" json:"delay,omitempty"`
+	Rules    []*Rule                `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`
+	Ahead    *Ahead                 `protobuf:"bytes,9,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// The next window before the last rewind that was to be remembered, and how far that set the group back.
+	Left          int64 `protobuf:"varint,15,opt,name=left,proto3" json:"left,omitempty"`
+	SetBack       int64 `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1472,20 @@ func (x *Group) GetAhead() *Ahead {
 		return x.Ahead
 	}
 	return nil
+}
+
+func (x *Group) GetLeft() int64 {
+	if x != nil {
+		return x.Left
+	}
+	return 0
+}
+
+func (x *Group) GetSetBack() int64 {
+	if x != nil {
+		return x.SetBack
+	}
+	return 0
 }
 
 type Rule struct {
@@ -1846,12 +1872,13 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05Ahead\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x03R\athrough\x12\x16\n" +
-	"\x06source\x18\x03 \x01(\fR\x06source\"Z\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\"v\n" +
 	"\x06Rewind\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x12\n" +
-	"\x04next\x18\x04 \x01(\x03R\x04next\"P\n" +
+	"\x04next\x18\x04 \x01(\x03R\x04next\x12\x1a\n" +
+	"\bremember\x18\x0f \x01(\bR\bremember\"P\n" +
 	"\x06Remove\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\x04R\acatalog\x12\x16\n" +
@@ -1874,7 +1901,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
 	"\tlast_page\x18\x02 \x01(\x04R\blastPage\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.tidemark.rulestate.GroupR\x06groups\x12.\n" +
-	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\"\x80\x02\n" +
+	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\"\xaf\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -1884,7 +1911,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04next\x18\x06 \x01(\x03R\x04next\x12\x14\n" +
 	"\x05delay\x18\a \x01(\x03R\x05delay\x12.\n" +
 	"\x05rules\x18\b \x03(\v2\x18.tidemark.rulestate.RuleR\x05rules\x12/\n" +
-	"\x05ahead\x18\t \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\"\xb6\x02\n" +
+	"\x05ahead\x18\t \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\x12\x12\n" +
+	"\x04left\x18\x0f \x01(\x03R\x04left\x12\x19\n" +
+	"\bset_back\x18\x10 \x01(\x03R\asetBack\"\xb6\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
