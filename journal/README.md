@@ -172,6 +172,28 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Late data
 
+- [F2](bug-f2-waits-ended-on-a-timer.md): every wait ended after ten minutes, though its cause went on
+- [F1](bug-f1-balancer-after-a-restart.md): after a restart of the cluster, an outage of the load balancer went unnoticed
+- [F3](bug-f3-probes-hid-a-cut-uplink.md): `--external-url` switched off the sign that most tenants have stopped
+- [F5](bug-f5-delay-alert-used-an-old-clock.md): `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran
+- [F6](bug-f6-outage-did-not-extend-waits.md): an outage of the load balancer did not keep an earlier wait from running out
+- [F7](bug-f7-balancer-that-keeps-crashing.md): a load balancer that kept crashing was taken to be up
+- [F8](bug-f8-roll-call-left-out-senders.md): the roll call left out small and slow senders
+- [F10](bug-f10-split-after-the-loss.md): a split that began after its nodes were lost held nothing
+- [F12](bug-f12-long-outage-forgot-a-loss.md): an outage of over an hour forgot the loss that came just before it
+- [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts
+- [H2](bug-h2-ten-thousand-windows.md): nothing paged after 10,000 held windows
+- [H3](bug-h3-failed-window-silenced-a-rule.md): one failed window silenced a rule for the whole hold
+- [H4](bug-h4-early-passes-replayed-everything.md): every early pass replayed the whole hold
+- [H5](bug-h5-forgetting-ended-the-wait.md): forgetting ended the wait
+- [H6](bug-h6-caught-up-series-stayed-mute.md): a series that had caught up stayed mute
+- [H7](bug-h7-relapse-ended-the-wait.md): a relapse ended the wait
+- [H10](bug-h10-restarts-forgot-the-sign.md): restarts forgot the load balancer's sign
+- [H11](bug-h11-release-voided-the-next-outage.md): a release also voided the next outage
+- [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good
+- [Y10](bug-y10-import-ended-a-wait.md): an import ended the wait for a sender whose node was lost
+- [C2](bug-c2-losses-piled-up.md): losses piled up until working out watermarks stopped all writes
+
 ### Rules and the pager
 
 - [W1: groups that waited for another stopped all of the tenant's rules on their node](bug-w1-groups-that-wait-stop-the-rest.md)

@@ -626,5 +626,17 @@ The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `No
 | The tests of S9 and S10 | They wait for a write or a complete answer for the usual three minutes, not one minute or 30 s | Tests do not assert how long real time took. Without the fixes those never come |
 | The tests of D6 and Y7 | They demand success within three minutes, not an end within seven or three. Y7's tenant has `max_query_seconds` of 10 | Stricter, and short enough for CI |
 | Y2's and D5's tests | They demand the message, and that the rest is loaded or the status is 3, where any failure would do | Stricter |
+## Waits that end on evidence
+
+These demanded that a wait end while its sign lasted, which is bug [F2](bug-f2-waits-ended-on-a-timer.md). None had its timing, load or seeds changed.
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `TestFaults`, "no balancer, cut off 900 s" | False pages | None, no short window, and false pages from each weaker policy |
+| `TestSignsOfAnOutage`, "tenants that never return" and "probes fail, and nothing is heard" | That the sign end after 10 or 60 minutes | That it begin at the same second, and last |
+| The same, "probes pass, and all tenants die" | No sign, which is bug F3 | The sign that it gives without probes. Its helper now also tells the observer of its own probes |
+| The watermark's scenarios: two blocks of `freeze`, and four of `roll-call` | That a wait end on a timer, or not begin | The opposite at cluster version 3. All six stay as they were in `before-version-3`. In one, the series now stop 310 s before the loss, and not 70 |
+| `TestEverythingIsForgottenInTheEnd` | That a lost intake be forgotten after an hour | That it be forgotten once it is removed |
+| The simulation's early passes | Nothing: they looked for lagging series among fewer than `scan` does | They select what `scan` selects, and also pass on the series that vouch |
 
 No second reader has checked this yet.

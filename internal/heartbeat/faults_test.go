@@ -420,7 +420,7 @@ func pinnedFaults() []fault {
 			w.limited = false
 			w.crash(w.nodes[0], 200*sec)
 		}},
-		{name: "no balancer, cut off 900 s", pinned: true, beyond: true, script: isolate(900 * sec)},
+		{name: "no balancer, cut off 900 s", pinned: true, needs: rollCall, script: isolate(900 * sec)},
 		{name: "single node, stopped 15 min", nodes: 1, pinned: true, needs: freeze, script: func(w *trial) { w.stop(w.nodes[0], 900*sec) }},
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -54,6 +55,7 @@ type round struct {
 	senders    []rpc.NodeID            // the keys of arrivals, sorted
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
+	version         release.Version // the cluster's
 }
 
 // A leaderState is a leader's memory, for one term of one partition. It is pure.
@@ -98,6 +100,9 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 
 	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
+	if r.version >= release.LastingWaits && !state.Lasts() {
+		tick.Version = release.LastingWaits
+	}
 	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {
 		if _, known := intakeOf(id); returning && !known && state.Clock() != 0 {
@@ -118,7 +123,8 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			hb.Name = ""
 		}
 		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready
-		if tick.All == 0 || changed || hb.Leaving || hb.Goodbye || hb.Split || hb.Unreachable || len(hb.Holds)+len(hb.Stored) > 0 {
+		hb.Unvisited = hb.Unvisited && (hb.Unreachable || state.Unreachable())
+		if tick.All == 0 || changed || hb.Unvisited || hb.Leaving || hb.Goodbye || hb.Split || hb.Unreachable || len(hb.Holds)+len(hb.Stored) > 0 {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -32,7 +33,9 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
-	Network rpc.Caller
+	// ClusterVersion says by which rules the partitions may apply their entries. Nil means the newest.
+	ClusterVersion func() release.Version
+	Network        rpc.Caller
 	// Clock is the machine's. Time is the node's, which the Proposer helps to keep, or nil if nobody else reads it.
 	Clock   clock.Clock
 	Time    *NodeTime
@@ -77,6 +80,9 @@ type roundResult struct {
 // NewProposer returns a Proposer that takes heartbeats at once, and writes them during Run.
 func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = newestVersion
+	}
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
 	if cfg.Time == nil {
 		p.cfg.Time = NewNodeTime(cfg.Clock, 0)
@@ -88,6 +94,8 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Network.Handle(methodSend, p.receive)
 	return p
 }
+
+func newestVersion() release.Version { return release.Supported().Newest }
 
 func (p *Proposer) mono() int64 { return p.cfg.Clock.Mono().Milliseconds() }
 
@@ -150,6 +158,7 @@ func (p *Proposer) Run(ctx context.Context) error {
 // runRound runs one round, and returns the cluster's time at its start.
 func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
+	version := p.cfg.ClusterVersion()
 	replicas := p.cfg.Replicas.All()
 	var recorded int64
 	for _, replica := range replicas {
@@ -159,6 +168,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	result := p.next
 	result.began = p.mono()
 	round := p.beginRound(members, result.began, recorded)
+	round.version = version
 	p.next = &roundResult{done: make(chan struct{})}
 	p.mu.Unlock()
 	defer close(result.done)

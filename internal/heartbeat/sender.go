@@ -58,8 +58,8 @@ type SenderConfig struct {
 	// CatchUp waits until Begin has been called for every write that has reached
 	// the machine, or reports false. Nil means that requests never lie unread.
 	CatchUp func(context.Context) bool
-	// Unreachable reports whether senders seem unable to reach the cluster. Nil means that they always can.
-	Unreachable func() bool
+	// Ingress reports whether senders seem able to reach the cluster. Nil means that they always can.
+	Ingress func() watermark.Ingress
 	// ClusterVersion says what heartbeats may carry. Nil means the newest.
 	ClusterVersion func() release.Version
 	Network        rpc.Caller
@@ -113,7 +113,7 @@ func NewSender(cfg SenderConfig) *Sender {
 		cfg.CatchUp = func(context.Context) bool { return true }
 	}
 	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
+		cfg.ClusterVersion = newestVersion
 	}
 	if cfg.Time == nil {
 		cfg.Time = NewNodeTime(cfg.Clock, 0)
@@ -298,8 +298,21 @@ func (s *Sender) next() (watermark.Heartbeat, bool) {
 	return watermark.Heartbeat{
 		Intake: s.cfg.Network.Self(), Epoch: s.epoch, At: s.last, Name: s.cfg.Name,
 		Unready: !s.ready, Leaving: s.leaving, Goodbye: s.goodbye != 0,
-		Unreachable: s.cfg.Unreachable != nil && s.cfg.Unreachable(),
+		Ingress: s.ingress(),
 	}, true
+}
+
+func (s *Sender) ingress() watermark.Ingress {
+	if s.cfg.Ingress == nil {
+		return watermark.Ingress{}
+	}
+	in := s.cfg.Ingress()
+	if s.cfg.ClusterVersion() < release.LastingWaits {
+		// Until then a partition holds every tenant for as long as it is told to, so a sign that is wrong has to end here.
+		const longestSign = 60 * minute
+		return watermark.Ingress{Unreachable: in.Unreachable && !in.Unvisited && in.SignAge < longestSign}
+	}
+	return in
 }
 
 // complete returns a heartbeat's message for every node that holds a replica.

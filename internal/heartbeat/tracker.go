@@ -142,6 +142,7 @@ type tracker struct {
 	committed    []int64        // by partition, the time of the last heartbeat
 	released     int64
 	retries      retries
+	repeats      repeats
 }
 
 func newTracker(partitions int) *tracker {
@@ -158,6 +159,8 @@ func newTracker(partitions int) *tracker {
 //
 // An oldest point far from the newest has a hold of its own, since a relay mixes
 // one sender's backlog with the fresh points of others.
+//
+// A point that has been stored again and again for over a horizon holds nothing: see repeats.
 //
 // A throttled request holds for as long as it could at most, and as a refusal does. All of its tenant's senders are falling behind, and
 // keeping their holds apart would take a third of the processors just when they are short.
@@ -179,6 +182,7 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 		}
 		switch {
 		case t > h.Until-f.terms.Lateness || h.Until <= now:
+		case times == 1 && tr.repeats.isStuck(f.terms, streams, t, now):
 		case f.throttled:
 			tr.holdTenant(f, "overload", throttledDetail, false, now, max(h.Until, h.Longest))
 		default:

@@ -157,6 +157,9 @@ const (
 func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, sender model.SenderTag, batch []model.Series, limiter seriesLimiter) error {
 	job.sort(model.NewHasher(w.seed, t.ID), t.Layout, batch)
 	job.sender = sender.For(job.sorted)
+	if class == forward.Backfill {
+		job.sender = model.BackfillTag
+	}
 	return w.deliver(ctx, job, t, class, limiter)
 }
 

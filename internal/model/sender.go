@@ -15,6 +15,12 @@ const (
 	addressCount           = 1<<(SenderTagBits-addressShift) - 1
 )
 
+// BackfillTag marks the points of a backfill. Those come through no intake, like the output of rules, which has no address.
+const BackfillTag SenderTag = 1 << addressShift
+
+// IsBackfill tells a backfill from the output of rules. It means nothing for points that came through an intake.
+func (t SenderTag) IsBackfill() bool { return t.Address() != 0 }
+
 // TagAddress returns the tag of the sender at an address, which is empty if it is not known.
 func TagAddress(address string) SenderTag {
 	if address == "" {

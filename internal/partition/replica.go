@@ -242,7 +242,7 @@ func (r *Replica) applyForget(body []byte) error {
 	if err := codec.UnmarshalStrict(body, &e); err != nil {
 		return err
 	}
-	r.shard.Forget(e.Before)
+	r.shard.ForgetExcept(e.Before, r.watermark.Expected())
 	return nil
 }
 

@@ -70,7 +70,7 @@ func (s *Set) TakesSerials() bool { return s.clusterVersion() >= release.SerialB
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
 	p := r.set.batchPool.Get().(*batch.Batch)
 	defer r.set.batchPool.Put(p)
-	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock()}
+	from := shard.Origin{Via: r.watermark.Address(in.Uint32()), At: r.watermark.Clock(), Lasting: r.watermark.Lasts()}
 	for i := 0; in.Len() > 0; i++ {
 		if err := p.Decode(in.Bytes()); err != nil {
 			return nil, fmt.Errorf("batch %d: %w", i, err)

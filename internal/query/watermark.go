@@ -57,7 +57,7 @@ func (e *Engine) refine(ctx context.Context, id string, first *Answer, again fun
 		return first
 	}
 
-	mark := o.Unseen
+	mark := min(o.Unseen, o.Strangers())
 	if oneSource && a.Stats.Series > 0 {
 		mark = o.Limit
 	}

@@ -83,6 +83,8 @@ const (
 	LossRecords Version = 3
 	// RememberedRewinds has a rule group remember how far it had come when the date was set back.
 	RememberedRewinds Version = 3
+	// LastingWaits has a partition wait for late data for as long as there is a sign of it. A tick tells the partition so.
+	LastingWaits Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

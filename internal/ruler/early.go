@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -101,7 +102,7 @@ type earlyStore struct{ *step }
 
 func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error) {
 	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
-		return nil, nil, costly.err
+		return nil, nil, errors.Join(query.ErrTooCostly, costly.err)
 	}
 	options, err := s.options(ctx, o)
 	if err != nil {

@@ -375,6 +375,15 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 // Now is this node's time, or the cluster's if this node's is behind it.
 func (s *Scheduler) Now() int64 { return max(s.cfg.Clock.Now().UnixMilli(), s.time.now()) }
 
+// present is the time by which delays are measured. That is the cluster's, so that a node whose own clock is ahead sees none.
+// But clocks that stand still, or have only just started again, may be from any time in the past.
+func (s *Scheduler) present() int64 {
+	if s.time.isRunning() {
+		return s.time.now()
+	}
+	return s.Now()
+}
+
 // clusterTime tells the time by the partitions' clocks, which no single node's
 // wall clock can move. While they stand still it runs on by itself.
 type clusterTime struct {
@@ -383,13 +392,29 @@ type clusterTime struct {
 	mu     sync.Mutex
 	newest int64
 	seenAt time.Duration
+	// stalledAt is when the clocks were last seen to move after standing still, or zero.
+	stalledAt time.Duration
+}
+
+// The partitions' clocks stand still if they have not moved for stallAfter, and run again once they have moved for twice as long.
+const stallAfter = 5 * time.Second
+
+func (c *clusterTime) isRunning() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mono := c.clock.Mono()
+	return c.newest != 0 && mono-c.seenAt <= stallAfter && (c.stalledAt == 0 || mono-c.stalledAt > 2*stallAfter)
 }
 
 func (c *clusterTime) observe(t int64, setBack bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if t > c.newest || setBack {
-		c.newest, c.seenAt = t, c.clock.Mono()
+		mono := c.clock.Mono()
+		if c.newest != 0 && mono-c.seenAt > stallAfter {
+			c.stalledAt = mono
+		}
+		c.newest, c.seenAt = t, mono
 	}
 }
 

@@ -50,7 +50,7 @@ type RuleStatus struct {
 
 // Status reports on some of a tenant's groups, wherever they are evaluated.
 func (s *Scheduler) Status(ctx context.Context, sources []*catalog.RuleGroup) []GroupStatus {
-	return s.status(ctx, sources, true, cmp.Or(s.time.now(), s.cfg.Clock.Now().UnixMilli()))
+	return s.status(ctx, sources, true, s.present())
 }
 
 func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, withRules bool, now int64) []GroupStatus {
@@ -108,7 +108,9 @@ func (s *Scheduler) explain(ctx context.Context, t *tenant.Tenant) (int64, *Wait
 	if c.Sender != "" {
 		detail += " (sender " + c.Sender + ")"
 	}
-	return watermark, waitf(WaitWatermark, "%s", detail)
+	wait := waitf(WaitWatermark, "%s", detail)
+	wait.Remedy = c.Remedy()
+	return watermark, wait
 }
 
 func ruleStatuses(p progress) map[rulestate.RuleKey]RuleStatus {

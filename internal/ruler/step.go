@@ -364,6 +364,8 @@ const (
 type Wait struct {
 	Reason string `json:"reason"`
 	Detail string `json:"detail"`
+	// Remedy says what would end the wait, if that is known.
+	Remedy string `json:"-"`
 }
 
 func (w *Wait) Error() string { return w.Reason + ": " + w.Detail }

@@ -60,7 +60,7 @@ func (w *watchdog) run(ctx context.Context) {
 	})
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
-			announcer.Announce(ctx, cmp.Or(w.time.now(), w.Now()), notices)
+			announcer.Announce(ctx, w.present(), notices)
 		}
 	}
 }
@@ -105,7 +105,7 @@ func (w *watchdog) watch(ctx context.Context) (notices []announce.Notice) {
 // suspects returns the tenants that look delayed from this node's replicas, and sets the gauges.
 func (w *watchdog) suspects() (suspects map[string]bool) {
 	suspects = map[string]bool{}
-	now := w.time.now()
+	now := w.present()
 	oldest := time.Duration(0)
 	waiting := 0
 	for owner, r := range *w.replicas.Load() {
@@ -139,7 +139,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	if !ok {
 		return
 	}
-	now := cmp.Or(w.time.now(), w.Now()) // A node without replicas has no cluster time.
+	now := w.present()
 	limit := tooLong + t.Settings.Lateness()
 	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), false, now)
 	for i, g := range statuses {
@@ -171,6 +171,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 			"summary", fmt.Sprintf("%d rule groups are waiting, %s/%s for %v. %s",
 				len(late), worst.Source.Namespace, worst.Source.Name, worst.Behind.Round(time.Second), outlook),
 			"cause", worst.Wait.Error(),
+			"remedy", cmp.Or(worst.Wait.Remedy, "Run `tidemark status --tenant "+id+"`, and look up the cause on the page \"On call\" of the manual."),
 		),
 		StartsAt: now - (worst.Behind - limit).Milliseconds(), AboutOutage: true,
 	}

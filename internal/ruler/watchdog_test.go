@@ -186,3 +186,30 @@ func TestAnOldResolutionDoesNotEndANewDelay(t *testing.T) {
 		require.NotContains(t, w.runTo(1200), "resolved")
 	})
 }
+
+// The partitions' clocks stand still, as they do without a majority, and the nodes that are left restart.
+// They read the old clocks from their disks. The outage is longer than either of the alert's lifetimes.
+func TestADelayIsAnnouncedAfterARestart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		time.Sleep(time.Hour)
+		require.True(t, w.pager.fires(delayedAlert))
+		for i := range nodes {
+			w.restart(i)
+		}
+		time.Sleep(tooLong + time.Minute)
+		require.True(t, w.pager.fires(delayedAlert), "it is sent with an end that has passed, which resolves it")
+	})
+}
+
+// When a majority returns, the first tick moves a partition's clock to the last heartbeat from before
+// the outage, which is a second further. The clock stays there until the lost intakes have been given up.
+func TestADelayIsNotResolvedByTheFirstTick(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		require.True(t, w.pager.fires(delayedAlert))
+		w.ahead.Add(1000)
+		time.Sleep(6 * time.Second)
+		require.False(t, w.pager.has(delayedAlert+" resolved"), "the group is ten minutes behind")
+	})
+}

@@ -238,6 +238,8 @@ type LastWrite struct {
 	Origin
 	// Lag is how old the oldest of the points that it had been given lately was then: whole seconds, and 255 at most.
 	Lag int64
+	// Roams says that its sender changes intakes as a habit, and Ended that Via is not known, since the write was a stale marker.
+	Roams, Ended bool
 }
 
 // LastWrite is zero if series i has left memory.
@@ -250,7 +252,10 @@ func (set *Set) LastWrite(i int) LastWrite {
 		return LastWrite{}
 	}
 	rec := sh.table.Get(l.slot)
-	return LastWrite{Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000, Sender: rec.Habits.Sender()}, Lag: int64(rec.Lag) * 1000}
+	return LastWrite{
+		Origin: Origin{Via: rec.Via, At: int64(rec.At) * 1000, Sender: rec.Habits.Sender()},
+		Lag:    int64(rec.Lag) * 1000, Roams: rec.Roams(), Ended: rec.Via == seriestable.Ended,
+	}
 }
 
 // Labels appends the labels of series i to buf[:0].

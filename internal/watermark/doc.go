@@ -13,7 +13,7 @@
 //     is a Hold, and what the State keeps of it is a trouble (trouble.go, retry.go).
 //   - An intake falls silent or restarts, and so may have turned senders away without a record. That is a loss
 //     (loss.go). It freezes every tenant for a retry horizon, and for longer while senders that know no other
-//     intake stay silent (rollcall.go).
+//     intake stay silent (rollcall.go, stranded.go). An outage of the load balancer is one too (unreachable.go).
 //
 // The tenant's watermark stops at the earliest of these spans. The watermark of one series stops only where that
 // series lacks a point within one. No gaps are stored: a reader takes the tenant's Outlook (outlook.go), and compares
@@ -26,8 +26,8 @@
 //   - Nothing new is ever placed below the watermark, so under unchanged settings
 //     the watermark never goes back. The one exception is a clock found to have
 //     run far ahead of every intake: see State.rewind.
-//   - Whatever keeps the watermark back expires by the partition's clock, is
-//     named by Explain, and ends when an operator releases the tenant.
+//   - Whatever keeps the watermark back lasts for as long as there is a sign of it, and then expires
+//     by the partition's clock. It is named by Explain, and ends when an operator releases the tenant.
 //
 // docs/watermark.md has every case in a table, and docs/formats/watermark.md describes the bytes. Outlooks may be worked
 // out differently in a new release, but all that Apply does is a format: replicas of two releases must agree on it.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
 )
@@ -13,6 +14,7 @@ import (
 func (t *Tick) Encode() []byte {
 	m := &watermarkpb.Tick{
 		Now:        t.Now,
+		Version:    uint32(t.Version),
 		Heartbeats: codec.Convert(t.Heartbeats, Heartbeat.ToProto),
 		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
 		Removed:    codec.Convert(t.Removed, func(id rpc.NodeID) uint64 { return uint64(id) }),
@@ -48,8 +50,8 @@ func decodeEntry(entry []byte) (*Tick, *watermarkpb.Release, error) {
 	if m.GetTick() == nil && m.GetRelease() == nil {
 		return nil, nil, fmt.Errorf("%w: the watermark entry is empty", codec.ErrMalformed)
 	}
-	if release := m.GetRelease(); release != nil {
-		return nil, release, nil
+	if released := m.GetRelease(); released != nil {
+		return nil, released, nil
 	}
 	var d decoder
 	tick := d.tick(m.GetTick())
@@ -66,6 +68,7 @@ func (d *decoder) fail(format string, args ...any) {
 func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 	t := &Tick{
 		Now:        m.Now,
+		Version:    release.Version(m.Version),
 		Heartbeats: codec.Convert(m.Heartbeats, d.heartbeat),
 		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 		Removed:    codec.Convert(m.Removed, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
@@ -81,7 +84,8 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 func (hb Heartbeat) ToProto() *watermarkpb.Heartbeat {
 	return &watermarkpb.Heartbeat{
 		Intake: uint64(hb.Intake), At: hb.At, EpochAge: hb.At - hb.Epoch, Name: []byte(hb.Name),
-		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split, Unreachable: hb.Unreachable,
+		Unready: hb.Unready, Leaving: hb.Leaving, Goodbye: hb.Goodbye, Split: hb.Split,
+		Unreachable: hb.Unreachable, SignAge: hb.SignAge, Unvisited: hb.Unvisited,
 		Holds: appendHolds(nil, hb.Holds, hb.At), Stored: codec.Convert(hb.Stored, Retry.toProto),
 	}
 }
@@ -99,8 +103,9 @@ func HeartbeatFromProto(m *watermarkpb.Heartbeat) (Heartbeat, error) {
 func (d *decoder) heartbeat(m *watermarkpb.Heartbeat) Heartbeat {
 	return Heartbeat{
 		Intake: rpc.NodeID(m.Intake), At: m.At, Epoch: m.At - m.EpochAge, Name: string(m.Name),
-		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split, Unreachable: m.Unreachable,
-		Holds: d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, retryFromProto),
+		Unready: m.Unready, Leaving: m.Leaving, Goodbye: m.Goodbye, Split: m.Split,
+		Ingress: Ingress{Unreachable: m.Unreachable, SignAge: m.SignAge, Unvisited: m.Unvisited},
+		Holds:   d.holds(m.Holds, m.At), Stored: codec.Convert(m.Stored, retryFromProto),
 	}
 }
 

@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -16,6 +17,8 @@ type Tick struct {
 	Heartbeats     []Heartbeat
 	// Lost are the intakes that have fallen silent, and Removed those that are away and no longer members of the cluster.
 	Lost, Removed []rpc.NodeID
+	// Version, unless it is zero, is the cluster version by whose rules the partition applies this entry and all that follow.
+	Version release.Version
 }
 
 // A Heartbeat is an intake's word that every request it had seen by At was
@@ -34,9 +37,8 @@ type Heartbeat struct {
 	Leaving, Goodbye bool
 	// Split says that the nodes which it cannot reach may be a majority of some partition, and so be serving.
 	Split bool
-	// Unreachable says that senders seem unable to reach any intake, as when the load balancer is down.
-	Unreachable bool
-	Holds       []Hold
+	Ingress
+	Holds []Hold
 	// Stored are requests that it has accepted, and that a partition may be awaiting as retries.
 	Stored []Retry
 }

@@ -49,6 +49,24 @@ type Cause struct {
 	NewSeries Patterns
 }
 
+// Remedy says what an operator can do to end the wait.
+func (c Cause) Remedy() string {
+	const release = " If the data is not coming, an administrator can run `tidemark tenant release`."
+	switch c.Reason {
+	case ReasonRefused:
+		return "Raise the limit that refuses the named sender, or mend or stop that sender. For overload, add nodes."
+	case ReasonInFlight, ReasonBacklog:
+		return "Wait if the named sender is gaining. If it is not, give it more bandwidth, set its clock right, or stop it."
+	case ReasonIntakeLost, ReasonRollCall:
+		return "Bring the node back, or point its senders at another. Removing the node starts a last ten minutes." + release
+	case ReasonLoadBalancer:
+		return "Bring the load balancer back, restore the senders' way to it, or correct --external-url." + release
+	case ReasonPartition:
+		return "Bring back the nodes that hold the partition. A release does not help."
+	}
+	return "Check the named node's clock, load and network, or start a node that takes writes."
+}
+
 // RefusedBy returns, by tenant, the latest refusal of new series by a limit whose retry is still awaited.
 func (s *State) RefusedBy(limit string) map[string]Cause {
 	s.mu.RLock()
@@ -148,8 +166,17 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 
 // explainLosses gives a loss that holds only because a later one extends it the reason of the latest.
 func (s *State) explainLosses(t Terms) (causes []Cause) {
+	var previous *loss
 	for l := range s.lossesHolding(t) {
 		c := l.explain(t, s.Clock())
+		accompanies := previous != nil && l.accompanies(previous)
+		previous = l
+		if accompanies {
+			if l.hasOpenRoll(t.Tenant) {
+				causes[len(causes)-1].Detail = c.Detail
+			}
+			continue
+		}
 		if !l.holds(t, s.Clock()) {
 			c.Reason = causes[0].Reason
 			c.Detail = c.Detail + " until the outage that followed holds no more"
@@ -168,6 +195,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 		saidGoodbye:  intake + " was stopped",
 		nobodyServed: "no intake was in service",
 		unreachable:  "the load balancer seemed to be down",
+		stranded:     intake + " went away",
 	}[l.kind]
 	if l.kind == unreachable {
 		c.Reason = ReasonLoadBalancer
@@ -177,8 +205,16 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 	}
 	end := l.freezeEnd(t)
 	if r := l.rolls[t.Tenant]; r != nil && r.holds(t, clock) {
-		if !l.freezes(t, clock) {
+		if !l.freezes(t, clock) && l.kind != unreachable {
 			c.Reason = ReasonRollCall
+		}
+		if l.kind == unreachable && r.missing > 0 && l.ongoing(clock) {
+			c.Detail = fmt.Sprintf("%s, and %d series that stopped then are still silent; they are awaited until it is back, or the tenant is released", what, r.missing)
+			return c
+		}
+		if r.horizonFrom == never && l.deadline == never {
+			c.Detail = fmt.Sprintf("%s, and %d series that knew no other have not turned up; they are awaited until it is back or removed, or the tenant is released", what, r.missing)
+			return c
 		}
 		if r.horizonFrom == never {
 			c.Detail = fmt.Sprintf("%s, and %d of the %d series last sent through it have not turned up; they are awaited for %s more at most",

@@ -34,6 +34,7 @@ const (
 	saidGoodbye
 	nobodyServed // not one intake's loss, but the end of a time without any
 	unreachable  // not one intake's loss, but a time in which senders could reach none
+	stranded     // the part of another loss that concerns senders who know no other intake
 )
 
 // A loss is a moment from which senders may have been turned away without a record.
@@ -48,7 +49,11 @@ type loss struct {
 	kind    lossKind
 	// total says that no intake was left, or that the partition stood still, so that nobody
 	// who was waiting out an earlier loss could have got through since.
-	total     bool
+	total bool
+	// lasting says that it was recorded by the rules of release.LastingWaits, under which no timer ends it while its sign lasts.
+	lasting bool
+	// narrowed says that senders have been unable to reach the cluster for so long that only the tenants with rolls are held.
+	narrowed  bool
 	clock     int64              // the partition's, when it happened
 	inherited map[string]ceiling // from tenants' troubles, which may expire before it does
 
@@ -75,7 +80,7 @@ func (l *loss) ceiling(tenant string) ceiling {
 }
 
 func (l *loss) freezes(t Terms, clock int64) bool {
-	return l.kind != saidGoodbye && clock < l.freezeEnd(t)
+	return l.kind != saidGoodbye && l.kind != stranded && !l.narrowed && clock < l.freezeEnd(t)
 }
 
 // freezeEnd is when the freeze ends. A silent intake may be alive and cut off. Then it
@@ -113,7 +118,7 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 	return func(yield func(*loss, bool) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
-		var holding []*loss
+		var holding extenders
 		for _, l := range slices.Backward(s.losses) {
 			asOf := clock
 			extended := false
@@ -129,9 +134,38 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 			if !yield(l, extended) {
 				return
 			}
-			holding = append(holding, l)
+			holding = holding.with(l, t, clock)
 		}
 	}
+}
+
+// extenders are the later losses that may extend an earlier one. Those that are alike extend the same ones, and
+// the earliest does so furthest. So only that is kept, and a watermark costs no more than in proportion to the losses.
+type extenders []extender
+
+type extender struct {
+	*loss
+	likeness likeness
+}
+
+// A likeness is all that extendsUntil asks of a later loss.
+type likeness struct {
+	address                         uint32
+	kind                            lossKind
+	sticky, total, lasting, chained bool
+}
+
+func (es extenders) with(l *loss, t Terms, clock int64) extenders {
+	r := l.rolls[t.Tenant]
+	e := extender{l, likeness{l.address, l.kind, r != nil && r.sticky, l.total, l.lasting, clock < l.at+longestChain}}
+	i := slices.IndexFunc(es, func(other extender) bool { return other.likeness == e.likeness })
+	switch {
+	case i < 0:
+		return append(es, e)
+	case l.clock < es[i].clock:
+		es[i] = e
+	}
+	return es
 }
 
 // extendsUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
@@ -140,6 +174,12 @@ func (l *loss) extendsUntil(earlier *loss, t Terms) int64 {
 	sameSenders := l.address == earlier.address && r != nil && r.sticky
 	afterOutage := (earlier.total || earlier.kind == unreachable) && l.kind != saidGoodbye
 	switch {
+	case l.kind == unreachable && l.lasting: // No retry can get through while it holds.
+		return never
+	case earlier.kind == stranded && (l.address == earlier.address || l.total):
+		return never
+	case earlier.kind == stranded, l.kind == stranded:
+		return 0
 	case sameSenders && l.kind != restarted: // It is away again, and they know no other.
 		return earlier.at + longestRecurrence + t.Horizon
 	case l.total: // Nobody could get through.
@@ -165,15 +205,12 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	if replaced {
 		how = restarted
 	}
-	l := s.recordLoss(how)
-	l.intake = in.ID
-	l.name = in.Name
-	l.address = in.address()
+	l := s.recordLossOf(in, how)
 	l.since = l.clock - Recent
 	// Senders that are still backing off from the node's last loss have written nothing since.
 	lostAgain := false
 	for _, earlier := range s.losses {
-		if earlier != l && earlier.address == l.address && max(earlier.last, earlier.returned) > s.now-reachBack {
+		if earlier != l && earlier.kind != stranded && earlier.address == l.address && max(earlier.last, earlier.returned) > s.now-reachBack {
 			l.since = min(l.since, max(earlier.since, l.clock-longestRecurrence))
 			lostAgain = true
 		}
@@ -181,6 +218,9 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	// After a single restart, the freeze lasts as long as a roll call would.
 	if how != restarted || lostAgain {
 		s.openRollCall(l, shard)
+	}
+	if how != restarted && l.lasting {
+		s.recordStranded(l, shard)
 	}
 	if replaced {
 		s.recordReturn(in, shard)
@@ -197,26 +237,24 @@ func (s *State) recordReturn(in *Intake, shard Shard) {
 }
 
 // prolongFreezes is for a sign of a split. A silent intake on its far side stays ready, and goes on turning away
-// senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone.
+// senders that a load balancer sends there. A freeze that may have ended for some tenant is left alone, and a new one begins instead.
 func (s *State) prolongFreezes() {
+	prolonged := map[rpc.NodeID]bool{}
 	for _, l := range s.losses {
-		if l.kind == silent && l.returned == 0 && s.Clock() < l.freezeFrom+lastRefusal && s.now < l.at+maxRollCall {
+		if l.kind == silent && l.returned == 0 && s.Clock() < l.freezeFrom+lastRefusal && (l.lasting || s.now < l.at+maxRollCall) {
 			l.freezeFrom = s.now
 			l.last = max(l.last, s.now)
+			prolonged[l.intake] = true
 		}
 	}
-}
-
-// recordUnreachable starts a freeze, or prolongs the one that the same outage has started.
-func (s *State) recordUnreachable() {
-	for _, l := range slices.Backward(s.losses) {
-		if l.kind == unreachable && s.Clock() < l.freezeFrom+lastRefusal {
-			l.freezeFrom = s.now
-			l.last = s.now
-			return
+	if !s.lasts() || s.Clock() == 0 {
+		return
+	}
+	for i := range s.intakes {
+		if in := &s.intakes[i]; in.Away && !prolonged[in.ID] && !s.isReplaced(in) {
+			s.recordLossOf(in, silent)
 		}
 	}
-	s.recordLoss(unreachable)
 }
 
 // isReplaced reports whether another intake has taken this one's name since its last heartbeat, as a wiped node does.
@@ -240,10 +278,18 @@ func (s *State) recordOutage() {
 	s.recordLoss(nobodyServed)
 }
 
+func (s *State) recordLossOf(in *Intake, how lossKind) *loss {
+	l := s.recordLoss(how)
+	l.intake = in.ID
+	l.name = in.Name
+	l.address = in.address()
+	return l
+}
+
 func (s *State) recordLoss(how lossKind) *loss {
 	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
 	total := !s.anySurvivor() || s.now-s.Clock() > minOutage
-	l := &loss{kind: how, total: total, clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now}
+	l := &loss{kind: how, total: total, lasting: s.lasts(), clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now}
 	for id, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
@@ -255,9 +301,29 @@ func (s *State) recordLoss(how lossKind) *loss {
 		}
 		l.inherited[id] = c
 	}
-	if len(s.losses) == maxLosses {
-		s.losses = slices.Delete(s.losses, 0, 1)
-	}
-	s.losses = append(s.losses, l)
+	s.insertLoss(len(s.losses), l)
 	return l
+}
+
+// insertLoss makes room by dropping the oldest loss, but for one whose sign still lasts.
+func (s *State) insertLoss(i int, l *loss) {
+	s.losses = slices.Insert(s.losses, i, l)
+	if len(s.losses) > maxLosses {
+		isOver := func(l *loss) bool { return !l.lasting || (!l.hasOpenRolls() && l.last < s.now-reachBack) }
+		oldest := max(slices.IndexFunc(s.losses, isOver), 0)
+		s.losses = slices.Delete(s.losses, oldest, oldest+1)
+	}
+}
+
+// expireLosses forgets the losses whose last sign was before a time, unless a long one that followed closely may still extend them.
+func (s *State) expireLosses(before int64) {
+	longBegan := int64(never)
+	for i, l := range slices.Backward(s.losses) {
+		switch {
+		case !l.hasOpenRolls() && l.last < before && l.last+maxRollCall < longBegan:
+			s.losses = slices.Delete(s.losses, i, i+1)
+		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack):
+			longBegan = l.clock
+		}
+	}
 }

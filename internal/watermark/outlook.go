@@ -22,6 +22,11 @@ type Trouble struct {
 	NoHoles bool
 	// Stuck says that the sender has been failing for over a horizon, so that its series may have stopped outside the span too.
 	Stuck bool
+	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
+	// They could be of any host or instance but another sender's: see Outlook.Vouches.
+	Strangers bool
+	// Via, unless it is zero, says that the sender knows only the intake with this address.
+	Via uint32
 }
 
 // An Outlook says which of a tenant's points may still be on their way. Its three times are in
@@ -56,6 +61,17 @@ type Refusal struct {
 
 // Held reports whether the tenant's watermark is far enough behind for its series to be worth a look.
 func (o *Outlook) Held() bool { return o.Tenant != 0 && o.Tenant < o.Limit-noticeable }
+
+// Strangers returns the watermark of the series that have never been seen, and may be waiting in one sender.
+func (o *Outlook) Strangers() int64 {
+	mark := int64(never)
+	for _, t := range o.Troubles {
+		if t.Strangers {
+			mark = min(mark, t.From-1)
+		}
+	}
+	return mark
+}
 
 // Merge returns the outlook of a reader who depends on both o and other.
 func (o Outlook) Merge(other Outlook) Outlook {
@@ -101,7 +117,9 @@ func union(troubles []Trouble) []Trouble {
 	joined := troubles[:0]
 	for _, t := range troubles {
 		i := slices.IndexFunc(joined, func(earlier Trouble) bool {
-			return t.From-1 <= earlier.To && t.Identity == earlier.Identity && t.NoHoles == earlier.NoHoles && t.Stuck == earlier.Stuck
+			touches := t.From-1 <= earlier.To
+			earlier.Span = t.Span
+			return touches && earlier == t
 		})
 		if i < 0 {
 			joined = append(joined, t)
@@ -168,6 +186,9 @@ func (t *trouble) outlook(terms Terms, limit int64) Outlook {
 
 // outlook returns what the loss alone makes of a tenant's outlook. extended is as lossesHolding gives it.
 func (l *loss) outlook(t Terms, clock int64, extended bool) Outlook {
+	if l.kind == stranded && (extended || l.hasOpenRoll(t.Tenant)) {
+		return l.strandedOutlook(t, clock)
+	}
 	mark := l.ceiling(t.Tenant).watermark(t)
 	awaited := Trouble{Span: Span{From: mark + 1, To: l.turnedAwayUntil(t, clock)}}
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
@@ -201,8 +222,41 @@ func (o *Outlook) Append(b []byte) []byte {
 	})
 	return codec.AppendList(b, o.Troubles, func(b []byte, t Trouble) []byte {
 		b = t.Identity.append(codec.AppendVarints(b, o.Limit-t.From, t.To-t.From))
-		return codec.AppendBool(codec.AppendBool(b, t.NoHoles), t.Stuck)
+		return t.appendFlags(codec.AppendBool(b, t.NoHoles))
 	})
+}
+
+// The flags of a trouble. Only a partition at release.LastingWaits sets any but the first.
+const (
+	flagStuck = 1 << iota
+	flagStrangers
+	flagVia
+)
+
+func (t *Trouble) appendFlags(b []byte) []byte {
+	var flags byte
+	if t.Stuck {
+		flags |= flagStuck
+	}
+	if t.Strangers {
+		flags |= flagStrangers
+	}
+	if t.Via == 0 {
+		return append(b, flags)
+	}
+	return binary.LittleEndian.AppendUint32(append(b, flags|flagVia), t.Via)
+}
+
+func (t *Trouble) readFlags(r *codec.Reader) {
+	flags := r.Byte()
+	if flags >= flagVia<<1 {
+		r.Fail("a trouble with the unknown flags %#x", flags)
+	}
+	t.Stuck = flags&flagStuck != 0
+	t.Strangers = flags&flagStrangers != 0
+	if flags&flagVia != 0 {
+		t.Via = r.Uint32()
+	}
 }
 
 // ReadOutlook reads what Outlook.Append wrote.
@@ -222,7 +276,9 @@ func ReadOutlook(r *codec.Reader) Outlook {
 	})
 	o.Troubles = codec.ReadList(r, func(r *codec.Reader) Trouble {
 		from := o.Limit - r.Varint()
-		return Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r), NoHoles: r.Bool(), Stuck: r.Bool()}
+		t := Trouble{Span: Span{From: from, To: from + r.Varint()}, Identity: readIdentity(r), NoHoles: r.Bool()}
+		t.readFlags(r)
+		return t
 	})
 	return o
 }

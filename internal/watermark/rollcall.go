@@ -20,6 +20,7 @@ import (
 //  3. It is closed when nine tenths have turned up, when the node is back (markReturned), or at a deadline.
 //     It then holds for one more retry horizon, in which the senders' older requests arrive, or for less after a clean stop.
 //
+// So this wait is bounded. stranded.go goes on waiting, more narrowly, for the series that know no other intake.
 // testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.
 
 const (
@@ -31,6 +32,9 @@ const (
 	// rollCallAfterReturn is how long a roll is still called once an intake that stopped
 	// cleanly is back, in the hope of ending its hold before the retry horizon does.
 	rollCallAfterReturn = minute
+
+	// rarestCall is the longest time between two calls of a roll.
+	rarestCall = 10 * second
 
 	// never stands for a time that is not known yet.
 	never = math.MaxInt64
@@ -72,6 +76,10 @@ func (r *roll) holds(t Terms, clock int64) bool {
 
 func (c *rollCall) hasOpenRolls() bool { return c.openRolls > 0 }
 
+func (c *rollCall) hasOpenRoll(tenant string) bool {
+	return c.rolls[tenant] != nil && !c.rolls[tenant].closed
+}
+
 // openRollCall opens a roll for each tenant that was writing through the lost intake, or would have been if it were not refused.
 func (s *State) openRollCall(l *loss, shard Shard) {
 	l.rolls = map[string]*roll{}
@@ -108,6 +116,11 @@ func countLazily(shard Shard, address uint32, since int64) func(tenant string) S
 // callRolls counts the series that are still missing, and closes the rolls that have few enough or have reached the deadline.
 // Calls grow rarer as time passes.
 func (s *State) callRolls(l *loss, shard Shard) {
+	l.nextCall = s.now + min(max((s.now-l.at)/10, 3*second/2), rarestCall)
+	if l.kind == stranded {
+		s.callStranded(l, shard)
+		return
+	}
 	recent := shard.CountSeries(l.address, l.since)
 	ever := countLazily(shard, l.address, 0)
 	writtenSince := countLazily(shard, l.address, (l.clock/second+1)*second)
@@ -141,7 +154,6 @@ func (s *State) callRolls(l *loss, shard Shard) {
 			l.closeRoll(r, s.now)
 		}
 	}
-	l.nextCall = s.now + min(max((s.now-l.at)/10, 3*second/2), 10*second)
 }
 
 // awaitsRoamingSeries reports whether even series that change intakes are waited for, given those that have not turned up.
@@ -158,7 +170,7 @@ func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
 	}
 	return 2*silent > series && slices.ContainsFunc(s.losses, func(other *loss) bool {
 		_, isMember := s.find(other.intake)
-		return isMember && other.address != l.address && other.returned == 0 && other.at > l.at-maxRollCall
+		return isMember && other.kind != stranded && other.address != l.address && other.returned == 0 && other.at > l.at-maxRollCall
 	})
 }
 
@@ -178,9 +190,11 @@ func (s *State) markReturned(l *loss, shard Shard) {
 	}
 	l.returned = s.now
 	l.deadline = s.now + rollCallAfterReturn
-	for _, r := range l.rolls {
+	for tenant, r := range l.rolls {
 		switch {
 		case r.closed:
+		case l.kind == stranded && s.now < l.at+Recent: // After so short an absence, the ordinary roll is enough.
+			s.closeStranded(l, tenant)
 		case l.kind == saidGoodbye:
 			r.horizonFrom = min(r.horizonFrom, s.now)
 		default:
@@ -192,7 +206,7 @@ func (s *State) markReturned(l *loss, shard Shard) {
 // pauseRollCalls puts off the deadlines of open rolls by a time in which no series could have turned up.
 func (s *State) pauseRollCalls(d int64) {
 	for _, l := range s.losses {
-		if l.hasOpenRolls() {
+		if l.hasOpenRolls() && l.deadline != never {
 			l.deadline += max(d, 0)
 		}
 	}

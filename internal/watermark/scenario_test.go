@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -21,13 +22,16 @@ const zero = 1_800_000_000 * second
 
 // TestScenarios runs testdata/. Each block starts a partition with intakes 1, 2
 // and 3, and a tenant with 15 s of lateness and a horizon of 90 s, and plays one
-// line after another. Times are seconds from the start.
+// line after another. Times are seconds from the start. A block that begins with
+// "partition old" is at a cluster version before release.LastingWaits, until the line "finalize".
 //
 //	wait S              one tick a second, with a heartbeat from each running intake
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I, remove I
 //	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
 //	split I, whole I    I's heartbeats say that the cluster may have split, and no longer do
+//	unreachable I       they say that the load balancer is down; again I is a new sign of that, and reachable I the end
+//	unvisited I         they say that nothing has come since it started
 //	write I FROM TO     series FROM to TO come through intake I
 //	roam I FROM TO      the same, as one of many intakes that they take in turn
 //	refuse I            a refusal goes into I's next heartbeat
@@ -47,6 +51,9 @@ func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata/scenarios", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			s := newScenario(t)
+			if d.HasArg("old") {
+				s = newScenarioAt(t, 0)
+			}
 			for line := range strings.Lines(d.Input) {
 				s.play(strings.Fields(line))
 			}
@@ -59,6 +66,7 @@ type scenario struct {
 	t             testing.TB
 	state         *State
 	terms         Terms
+	version       release.Version
 	now           int64
 	intakes       map[rpc.NodeID]*Heartbeat // running
 	idle          map[rpc.NodeID]*Heartbeat
@@ -74,9 +82,11 @@ type lastWrite struct {
 	roams bool
 }
 
-func newScenario(t testing.TB) *scenario {
+func newScenario(t testing.TB) *scenario { return newScenarioAt(t, release.LastingWaits) }
+
+func newScenarioAt(t testing.TB, version release.Version) *scenario {
 	s := &scenario{
-		t: t, state: New(), terms: Terms{"acme", 15 * second, 90 * second}, now: zero - 2*second,
+		t: t, version: version, state: New(), terms: Terms{"acme", 15 * second, 90 * second}, now: zero - 2*second,
 		intakes: map[rpc.NodeID]*Heartbeat{}, idle: map[rpc.NodeID]*Heartbeat{}, series: map[int64]lastWrite{},
 	}
 	s.playAll("start 1", "start 2", "start 3", "wait 2")
@@ -116,6 +126,14 @@ func (s *scenario) play(words []string) {
 		s.intakes[id].Leaving = true
 	case "split", "whole":
 		s.intakes[id].Split = words[0] == "split"
+	case "unreachable", "again":
+		s.intakes[id].Unreachable, s.intakes[id].SignAge = true, 0
+	case "reachable":
+		s.intakes[id].Ingress = Ingress{}
+	case "unvisited":
+		s.intakes[id].Unvisited = true
+	case "finalize":
+		s.version = release.LastingWaits
 	case "goodbye":
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
@@ -162,12 +180,15 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 
 func (s *scenario) tick() {
 	s.now += second
-	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed}
+	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Version: s.version}
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now
 		tick.Heartbeats = append(tick.Heartbeats, *b)
 		b.Holds, b.Stored = nil, nil
+		if b.Unreachable {
+			b.SignAge += second
+		}
 		if b.Goodbye {
 			delete(s.intakes, id)
 		}
@@ -206,7 +227,7 @@ func (s *scenario) LastWritten(_ string, id model.SeriesID) (int64, bool) {
 func (s *scenario) CountSeries(via uint32, since int64) map[string]SeriesCount {
 	var n SeriesCount
 	for _, o := range s.series {
-		if o.via == via && o.at >= since {
+		if (o.via == via || via == anyAddress) && o.at >= since {
 			n.All++
 			if !o.roams {
 				n.Sticky++
@@ -228,6 +249,12 @@ func (s *scenario) outlook() {
 		}
 		if t.Identity.Address != 0 {
 			fmt.Fprintf(&s.out, " from address %d", t.Identity.Address)
+		}
+		if t.Via != 0 {
+			fmt.Fprintf(&s.out, " through intake %d", t.Via)
+		}
+		if t.Strangers {
+			s.out.WriteString(" with strangers")
 		}
 		if t.Stuck {
 			s.out.WriteString(" stuck")

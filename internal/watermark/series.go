@@ -35,6 +35,38 @@ type Evidence struct {
 	Sender model.SenderTag
 	// Recorded says that it was written by a rule, and not through an intake.
 	Recorded bool
+	// Via is the address through which it last came, or zero if that is not known. Roams says that it often changes.
+	Via   uint32
+	Roams bool
+}
+
+// mayConcern reports whether a series could be that of the trouble's sender.
+func (t Trouble) mayConcern(e Evidence) bool {
+	return (t.Via == 0 || e.Via == 0 || (t.Via == e.Via && !e.Roams)) && t.Identity.mayHaveSent(e)
+}
+
+// Vouches reports whether a series shows that an absence is real, although some sender may be holding strangers.
+// It does if it has a gap, and is another sender's. A host that has never been seen has no series to vouch for it.
+func (o *Outlook) Vouches(e Evidence) bool {
+	if o.Strangers() == never || e.Recorded {
+		return false
+	}
+	last := e.At - e.Lag
+	if n := len(e.Times); n > 0 {
+		last = e.Times[n-1]
+	}
+	// A series that has got past a trouble is not behind it.
+	if slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Strangers && t.mayConcern(e) && last <= t.To }) {
+		return false
+	}
+	spacing := leastSpacing(e.Times)
+	if len(e.Times) == 0 || e.Times[0]-spacing > o.Tenant {
+		return true
+	}
+	for g := range e.gaps(spacing, o.Tenant) {
+		return g.From <= o.Limit
+	}
+	return false
 }
 
 // catchingUp reports whether a series has just been given late points. Its sender may have got further since
@@ -79,7 +111,7 @@ func (o *Outlook) awaitsEarlierPoints(e Evidence, spacing int64) bool {
 // firstOpenGap is Series for one that has points, and no earlier ones that are known to be on their way.
 func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awaited bool) {
 	// A series can have holes only if its own sender has failed.
-	mayHaveHoles := len(o.Troubles) == 0 || slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.Identity.mayHaveSent(e) })
+	mayHaveHoles := len(o.Troubles) == 0 || slices.ContainsFunc(o.Troubles, func(t Trouble) bool { return t.mayConcern(e) })
 	catchingUp := o.catchingUp(e)
 	watermark = o.Limit
 	if mayHaveHoles && e.Times[0]-spacing > o.Unseen {
@@ -149,15 +181,21 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	}
 	from := int64(never)
 	for _, t := range o.Troubles {
-		if !t.Identity.mayHaveSent(e) || (t.NoHoles && !g.silent()) {
+		// A sender that has just been pointed at another node may send its newest points first.
+		justMoved := t.Via != 0 && !g.silent() && g.To >= o.Limit-o.Horizon
+		if !(t.mayConcern(e) || justMoved) || (t.NoHoles && !g.silent()) {
 			continue
+		}
+		dueBy := g.dueBy
+		if t.Via != 0 && g.irregular && g.silent() {
+			dueBy = g.after + lookBack // It is on the roll, however seldom it is sent.
 		}
 		span := t.Span
 		if t.Stuck && g.silent() {
 			span = t.stoppedIn(e, o.Horizon)
 		}
 		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
-		if span.From <= min(g.dueBy, g.To) && g.after <= span.To {
+		if span.From <= min(dueBy, g.To) && g.after <= span.To {
 			from = min(from, span.From)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
 )
@@ -15,7 +16,7 @@ func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	m := &watermarkpb.Snapshot{
-		Clock: s.Clock(), Now: s.now, IntakesVersion: s.intakesVersion,
+		Clock: s.Clock(), Now: s.now, IntakesVersion: s.intakesVersion, Version: uint32(s.version),
 		Intakes:  codec.Convert(s.intakes, Intake.toProto),
 		Losses:   codec.Convert(s.losses, (*loss).toProto),
 		Releases: codec.ConvertMap(s.releases, releaseToProto),
@@ -44,6 +45,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s := New()
 	s.clock.Store(m.Clock)
 	s.now = m.Now
+	s.version = release.Version(m.Version)
 	s.intakesVersion = m.IntakesVersion
 	s.intakes = codec.Convert(m.Intakes, intakeFromProto)
 	s.losses = codec.Convert(m.Losses, d.loss)
@@ -104,8 +106,16 @@ func (d *decoder) trouble(m *watermarkpb.Trouble) *trouble {
 }
 
 func (l *loss) toProto() *watermarkpb.Loss {
+	var lasting uint32
+	switch {
+	case l.narrowed:
+		lasting = 2
+	case l.lasting:
+		lasting = 1
+	}
 	return &watermarkpb.Loss{
-		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
+		Lasting: lasting,
+		Intake:  uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
 		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
 			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
@@ -120,11 +130,11 @@ func (l *loss) toProto() *watermarkpb.Loss {
 }
 
 func (d *decoder) loss(m *watermarkpb.Loss) *loss {
-	if m.Kind > uint32(unreachable) {
+	if m.Kind > uint32(stranded) {
 		d.fail("a loss of unknown kind %d", m.Kind)
 	}
 	l := &loss{
-		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total,
+		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1,
 		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, last: m.Last, inherited: map[string]ceiling{},
 		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
 	}

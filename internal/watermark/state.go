@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -19,8 +20,8 @@ const (
 	// minOutage is the shortest break in service that counts as one. Intakes let a
 	// request wait about this long, so a shorter one has refused nobody.
 	minOutage = 10 * second
-	// retention is how long losses, releases and departed intakes are remembered,
-	// and so the longest freeze, whatever a tenant's retry horizon.
+	// retention is how long losses and releases are remembered after their last sign,
+	// and so the longest retry horizon that counts.
 	retention = 60 * minute
 	// MaxClockLead is how far the clock must be ahead of everyone to be set back.
 	MaxClockLead = minute
@@ -29,6 +30,7 @@ const (
 // Shard is what a State asks of its partition's series. The answers follow from the log, and times are on the partition's clock.
 type Shard interface {
 	// CountSeries counts, for each tenant, the series that were last written through an address at or after a time.
+	// The address 0 stands for every intake.
 	CountSeries(address uint32, since int64) map[string]SeriesCount
 	// LastWritten returns the start of the second in which a series was last written, if the partition knows it.
 	LastWritten(tenant string, id model.SeriesID) (at int64, known bool)
@@ -64,6 +66,7 @@ type State struct {
 	clock atomic.Int64 // written under mu
 
 	mu             sync.RWMutex
+	version        release.Version       // the highest that a tick has named
 	now            int64                 // of the last tick
 	intakes        []Intake              // by ID
 	intakesVersion uint64                // changes when an intake comes or goes
@@ -80,6 +83,15 @@ func New() *State {
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
 func (s *State) Clock() int64 { return s.clock.Load() }
+
+// Lasts reports whether the log has switched the partition to the rules of release.LastingWaits.
+func (s *State) Lasts() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.lasts()
+}
+
+func (s *State) lasts() bool { return s.version >= release.LastingWaits }
 
 // LastTick returns the time at which the partition's leader last wrote a tick.
 func (s *State) LastTick() int64 {
@@ -158,14 +170,15 @@ func (s *State) find(id rpc.NodeID) (int, bool) {
 func (s *State) Apply(entry []byte, shard Shard) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tick, release, err := decodeEntry(entry)
+	tick, released, err := decodeEntry(entry)
 	if err != nil {
 		return err
 	}
-	if release != nil {
-		tenant := string(release.Tenant)
+	if released != nil {
+		tenant := string(released.Tenant)
 		delete(s.troubles, tenant)
-		s.releases[tenant] = min(max(release.At, s.now), s.now+second) // A wrong clock must not void holds to come.
+		s.releaseRolls(tenant)
+		s.releases[tenant] = min(max(released.At, s.now), s.now+second) // A wrong clock must not void holds to come.
 		return nil
 	}
 	s.tick(tick, shard)
@@ -176,6 +189,7 @@ func (s *State) Apply(entry []byte, shard Shard) any {
 // ceilings from where things stood before the clock moves.
 func (s *State) tick(t *Tick, shard Shard) {
 	heartbeats := slices.DeleteFunc(t.Heartbeats, s.isDuplicate)
+	s.version = max(s.version, t.Version)
 	before := s.now
 	served := s.anyInService()
 	s.now = max(t.Now, t.All)
@@ -207,6 +221,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	for _, hb := range heartbeats {
 		s.applyHeartbeat(hb, shard)
 	}
+	s.noteRemovals(t.Removed)
 	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(t.Removed, in.ID) })
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
@@ -214,9 +229,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	if slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Split }) {
 		s.prolongFreezes()
 	}
-	if slices.ContainsFunc(heartbeats, func(hb Heartbeat) bool { return hb.Unreachable }) {
-		s.recordUnreachable()
-	}
+	s.noteIngress(heartbeats, shard)
 	for _, l := range s.losses {
 		if l.hasOpenRolls() && s.now >= l.nextCall {
 			s.callRolls(l, shard)
@@ -335,8 +348,11 @@ func (s *State) expire() {
 		}
 	}
 	old := clock - retention
-	s.losses = slices.DeleteFunc(s.losses, func(l *loss) bool { return !l.hasOpenRolls() && l.last < old })
-	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
+	s.expireLosses(old)
+	// An intake stays listed until it is removed, since its removal may end a wait, and a split may bring it back.
+	if !s.lasts() {
+		s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
+	}
 	maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
 		return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
 	})

@@ -119,6 +119,9 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 		}
 	}
 	for l := range s.lossesHolding(terms) {
+		if l.kind == stranded && l.hasOpenRoll(terms.Tenant) {
+			continue // Its senders cannot have made the request.
+		}
 		c = c.lower(clockCeiling(l.clock)).lower(l.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
 	}
 	return c

@@ -15,15 +15,15 @@ const (
 	longestBackoff = 70 * time.Second
 
 	// A tenant is missed only after it has written at leastWrites different times, over at least leastSpan.
+	// If the sample is full, so many tenants make up for half of that span.
 	leastWrites = 3
 	leastSpan   = 20 * time.Second
 	// severalTenants is the smallest number of tenants whose doing the same is taken for more than chance.
 	severalTenants = 3
 
-	// longestOutage is how long either sign is believed by itself.
+	// longestOutage is how long failed probes are believed while no tenant is missed. It is also how long
+	// a silent tenant is remembered, unless it stopped when a sign began that still lasts.
 	longestOutage = 10 * time.Minute
-	// longestTotalOutage is how long failed probes are believed while no write arrives either.
-	longestTotalOutage = time.Hour
 
 	// sampleSize is how many tenants are followed: those with the lowest hashes, so that all intakes choose the same.
 	sampleSize = 32
@@ -46,8 +46,14 @@ type report struct {
 type evidence struct {
 	now time.Duration
 	// probed is when a probe last succeeded, or zero if none has.
-	probed            time.Duration
+	probed time.Duration
+	// own follows the observer's own probes, if it sends any.
+	own flapping
+	// written says that a write has come.
+	written           bool
 	tenants, checkers histories
+	// since is when the sign that is now seen began, or zero.
+	since time.Duration
 }
 
 // histories are kept by hash, for the sampleSize lowest.
@@ -68,6 +74,7 @@ func (e *evidence) add(r report) {
 	if r.Probed {
 		e.probed = e.now
 	}
+	e.written = e.written || len(r.Served)+len(r.Refused) > 0
 	for _, tenant := range r.Refused {
 		e.tenants.note(tenant, e.now).refused = true
 	}
@@ -106,17 +113,29 @@ func (hs histories) trim() {
 func (e *evidence) advance() {
 	e.now += interval
 	gone := func(_ uint64, h *history) bool {
-		if h.regular() {
-			return e.now-h.last > longestOutage
+		if e.regular(h) {
+			return e.now-h.last > longestOutage && !e.stoppedWithSign(h)
 		}
 		return e.now-h.last > longestBackoff
 	}
-	maps.DeleteFunc(e.tenants, gone)
-	maps.DeleteFunc(e.checkers, gone)
+	// Whether one is regular depends on how many there are, so all are judged before any is forgotten.
+	for _, hs := range []histories{e.checkers, e.tenants} {
+		left := maps.Clone(hs)
+		maps.DeleteFunc(left, gone)
+		maps.DeleteFunc(hs, func(hash uint64, _ *history) bool { return left[hash] == nil })
+	}
 }
 
-func (h *history) regular() bool {
-	return len(h.gaps)+1 >= leastWrites && h.last-h.first >= leastSpan
+func (e *evidence) stoppedWithSign(h *history) bool {
+	return e.since != 0 && e.since-2*longestBackoff <= h.last && h.last <= e.since+longestBackoff
+}
+
+func (e *evidence) regular(h *history) bool {
+	span := leastSpan
+	if len(e.tenants) == sampleSize {
+		span /= 2
+	}
+	return len(h.gaps)+1 >= leastWrites && h.last-h.first >= span
 }
 
 // due is when the tenant should have written again. It goes by the longest of the recent gaps, but
@@ -129,19 +148,45 @@ func (h *history) due() time.Duration {
 	return h.last + gaps[len(gaps)-1-len(gaps)/12]
 }
 
-// outage returns the sign that the load balancer is down, or the empty string if there is none.
+// unvisited reports whether nothing has come through the load balancer since the observer began.
+func (e *evidence) unvisited() bool { return !e.written && e.probed == 0 }
+
+// outage returns the sign that the load balancer is down, or the empty string if there is none. Call it once in each interval.
 func (e *evidence) outage() string {
-	failing := e.now - e.probed
-	switch {
-	case e.probed == 0:
-	case failing <= probeOverdue:
-		return ""
-	case e.writingAsUsual():
-	case failing <= longestOutage, failing <= longestTotalOutage && !e.anyWriting():
-		return "the cluster does not answer at --external-url"
+	sign := e.sign()
+	if sign == "" {
+		e.since = 0
+	} else if e.since == 0 {
+		e.since = e.now
 	}
-	if e.fellSilent() {
+	return sign
+}
+
+// signAge returns how long ago the sign began, or a tenant was last missed that has been silent since.
+func (e *evidence) signAge() time.Duration {
+	latest := e.since
+	for _, h := range e.tenants {
+		if e.overdue(h) {
+			latest = max(latest, h.due()+writeOverdue)
+		}
+	}
+	return e.now - latest
+}
+
+func (e *evidence) sign() string {
+	answers := e.probed != 0 && e.now-e.probed <= probeOverdue
+	switch {
+	case e.unvisited() && e.own.last != 0 && e.now > probeOverdue:
+		return "the cluster has not answered at --external-url since this node started, and no write has come"
+	case e.probed != 0 && !answers && e.believesProbes(e.probed):
+		return "the cluster does not answer at --external-url"
+	case e.own.flaps(e.now) && e.believesProbes(e.own.first):
+		return "the cluster answers only now and then at --external-url"
+	case e.fellSilent():
+		// The probes take the nodes' way to the load balancer, which may work while that of the senders does not.
 		return "most tenants stopped writing at the same moment"
+	case answers:
+		return ""
 	}
 	for _, checker := range e.checkers {
 		if e.overdue(checker) && e.allStoppedWith(checker) {
@@ -164,15 +209,30 @@ func (e *evidence) allStoppedWith(checker *history) bool {
 	return missed
 }
 
+// believesProbes reports whether probes that have been failing since a time are a sign. The address may
+// merely have gone out of use, so after a while it takes a tenant that is missed too.
+func (e *evidence) believesProbes(since time.Duration) bool {
+	if e.writingAsUsual(since) {
+		return false
+	}
+	for _, h := range e.tenants {
+		stoppedWithThem := h.last <= since+probeOverdue || e.own.flaps(e.now)
+		if e.overdue(h) && h.due() >= since && stoppedWithThem {
+			return true
+		}
+	}
+	return e.now-since <= longestOutage || !e.anyWriting()
+}
+
 // writingAsUsual reports whether several tenants have written since the probes began to fail, and none is missed. The fault
 // is then with the probes, which carry no credentials and may be the first to be dropped under a flood of connections.
-func (e *evidence) writingAsUsual() bool {
+func (e *evidence) writingAsUsual(since time.Duration) bool {
 	writing := 0
 	for _, h := range e.tenants {
-		if e.overdue(h) && h.due() >= e.probed {
+		if e.overdue(h) && h.due() >= since {
 			return false
 		}
-		if h.last > e.probed+writeOverdue {
+		if h.last > since+writeOverdue {
 			writing++
 		}
 	}
@@ -180,7 +240,7 @@ func (e *evidence) writingAsUsual() bool {
 }
 
 func (e *evidence) overdue(h *history) bool {
-	return h.regular() && e.now > h.due()+writeOverdue
+	return e.regular(h) && e.now > h.due()+writeOverdue
 }
 
 func (e *evidence) anyWriting() bool {

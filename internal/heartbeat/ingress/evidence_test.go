@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -54,6 +55,9 @@ func outages(probe *sender, groups ...[]sender) (edges []int) {
 			}
 		}
 		e.add(r)
+		if probe != nil && e.now%probe.every == 0 {
+			e.own.note(e.now, r.Probed, !r.Probed)
+		}
 		if wasDown := len(edges)%2 == 1; wasDown != (e.outage() != "") {
 			edges = append(edges, int((e.now-start)/sec))
 		}
@@ -86,7 +90,7 @@ func TestSignsOfAnOutage(t *testing.T) {
 		"six tenants":                        {outages(nil, several(6, minuteAway)), []int{5, 62}},
 		"a thousand tenants":                 {outages(nil, several(1000, minuteAway)), []int{3, 61}},
 		"one tenant writes to a node":        {outages(nil, several(5, minuteAway), several(1, steady)), []int{5, 61}},
-		"tenants that never return":          {outages(nil, several(6, gone)), []int{5, 598}},
+		"tenants that never return":          {outages(nil, several(6, gone)), []int{5}},
 		"tenants that write once a minute":   {outages(nil, several(6, sender{every: time.Minute})), nil},
 		"half of the tenants die":            {outages(nil, several(3, gone), several(3, steady)), nil},
 		"all tenants die, one by one":        {outages(nil, oneByOne), nil},
@@ -99,12 +103,12 @@ func TestSignsOfAnOutage(t *testing.T) {
 		"tenants back off after a refusal":   {outages(nil, several(6, backingOff)), nil},
 		"tenants that wrote for a moment":    {outages(nil, several(6, sender{every: sec, silentFrom: 15 * sec, silentUntil: never})), nil},
 		"probes fail, with one tenant":       {outages(&probeMinuteAway, several(1, minuteAway)), []int{3, 60}},
-		"probes pass, and all tenants die":   {outages(&sender{every: sec}, several(6, gone)), nil},
+		"probes pass, and all tenants die":   {outages(&sender{every: sec}, several(6, gone)), []int{5}},
 		"probes never passed":                {outages(&sender{every: sec, silentUntil: never}, several(6, minuteAway)), []int{5, 62}},
 		"probes fail, but one tenant writes": {outages(&probeGone, several(1, steady)), []int{3, 599}},
 		"probes fail, but all tenants write": {outages(&probeGone, several(6, sender{every: sec})), nil},
 		"probes fail, and half are silent":   {outages(&probeMinuteAway, several(3, away(sec, time.Minute)), several(3, sender{every: sec})), []int{3, 60}},
-		"probes fail, and nothing is heard":  {outages(&probeGone, several(6, gone)), []int{3, 3599}},
+		"probes fail, and nothing is heard":  {outages(&probeGone, several(6, gone)), []int{3}},
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, c.want, c.got) })
 	}
@@ -125,5 +129,71 @@ func TestAnOutageDoesNotHideTheNext(t *testing.T) {
 		pass(time.Minute)
 		pass(5*sec, 1, 2, 3)
 		require.Empty(t, e.outage())
+	}
+}
+
+// The load balancer is down for 13 minutes, and every probe fails. One tenant of four writes straight to a node.
+func TestOneDirectWriterDoesNotEndAnOutage(t *testing.T) {
+	const outage = 13 * time.Minute
+	probe := sender{every: sec, silentFrom: start, silentUntil: start + outage}
+	behind := sender{every: 5 * sec, silentFrom: start, silentUntil: start + outage}
+	edges := outages(&probe, several(3, behind), several(1, sender{every: 5 * sec}))
+	require.Len(t, edges, 2)
+	require.GreaterOrEqual(t, edges[1], int(outage/sec))
+}
+
+// In each, no tenant stops with the probes or checks for good, so the sign, which holds every tenant, must end.
+func TestASignEndsIfNoTenantStoppedWithIt(t *testing.T) {
+	steady := sender{every: sec}
+	stops := func(s sender, after time.Duration) sender {
+		s.silentFrom, s.silentUntil = start+after, never
+		return s
+	}
+	brokenURL := stops(steady, 0)
+	checks := sender{every: 2 * sec, checks: true}
+	moving := sender{every: sec, silentFrom: start, silentUntil: start + time.Minute}
+	for name, edges := range map[string][]int{
+		"the URL breaks, and both tenants write":        outages(&brokenURL, several(2, steady)),
+		"the URL breaks, and later one of six retires":  outages(&brokenURL, several(5, steady), several(1, stops(steady, 5*time.Minute))),
+		"the URL was always wrong":                      outages(&sender{every: sec, silentUntil: never}, several(2, steady)),
+		"health checks are reconfigured":                outages(nil, several(1, stops(checks, 0)), several(2, steady)),
+		"the balancer is replaced, with a minute's gap": outages(nil, several(1, stops(checks, 0)), several(2, moving)),
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Zero(t, len(edges)%2, "the sign never ends")
+		})
+	}
+}
+
+// The observers have just started, after a power cut or with a new cluster.
+func TestAnOutageIsNoticedJustAfterAStart(t *testing.T) {
+	t.Run("with --external-url, the load balancer comes up five minutes after the nodes", func(t *testing.T) {
+		probe := sender{every: sec, silentUntil: 5 * time.Minute}
+		assert.NotEmpty(t, outages(&probe, several(1000, sender{every: 5 * sec, silentUntil: 5 * time.Minute})))
+	})
+	t.Run("without it, a thousand tenants stop together after 15 s", func(t *testing.T) {
+		assert.NotEmpty(t, outages(nil, several(1000, sender{every: sec, silentFrom: 15 * sec, silentUntil: 75 * sec})))
+	})
+}
+
+func TestProbesThatFailNowAndThen(t *testing.T) {
+	for name, c := range map[string]struct {
+		probes string // one a second
+		flaps  bool
+	}{
+		"one fails":                               {"+++-++", false},
+		"they all fail, and then all pass":        {"+------++", false},
+		"a dead node gets a third, until dropped": {"+-++-++-++", false},
+		"two in three fail":                       {"+--+--+", true},
+		"a third goes on failing":                 {"+-++-++-++-+", true},
+		"that has ended":                          {"+--+--+--+++++", false},
+	} {
+		var f flapping
+		now := start
+		for _, outcome := range c.probes {
+			now += sec
+			f.note(now, outcome == '+', outcome == '-')
+		}
+		assert.Equal(t, c.flaps, f.flaps(now), name)
 	}
 }

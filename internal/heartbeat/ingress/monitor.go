@@ -3,7 +3,8 @@
 // Every node is healthy during such an outage, so heartbeats would go on saying that no data is on its way,
 // and every alert about missing data would fire. There are three signs of it:
 //
-//   - Probes of the cluster's external URL fail, after one has succeeded. While they succeed, silence means dead senders.
+//   - Probes of the cluster's external URL fail, or keep failing now and then. If none has ever succeeded, the
+//     address may be wrong, so that counts only until the first write.
 //   - Most tenants stop writing at the same moment.
 //   - A program that has been checking the nodes' health stops, and all writes stop with it. That serves for one or two tenants.
 //
@@ -12,7 +13,7 @@
 //
 // Invariants:
 //   - Only writes that have passed authentication count, and each tenant counts once.
-//   - No sign is believed for longer than an hour, and none by itself for longer than ten minutes.
+//   - A sign lasts for as long as a tenant that stopped with it stays silent. Failed probes are believed without that for ten minutes.
 package ingress
 
 import (
@@ -30,6 +31,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const (
@@ -68,9 +70,12 @@ type Monitor struct {
 	refused  map[uint64]bool
 	checkers []uint64
 	probed   bool
+	// failed says that a probe has failed in this interval.
+	failed bool
 	// evidence is nil unless this intake is an observer.
 	evidence *evidence
 	sign     string
+	signs    watermark.Ingress
 }
 
 // New returns a Monitor that sees no outage until Run.
@@ -88,7 +93,7 @@ func New(cfg Config) *Monitor {
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tidemark_load_balancer_down", Help: "1 while this node holds the watermarks because senders seem unable to reach the cluster.",
 	}, func() float64 {
-		if m.Down() {
+		if m.Signs().Unreachable {
 			return 1
 		}
 		return 0
@@ -96,11 +101,11 @@ func New(cfg Config) *Monitor {
 	return m
 }
 
-// Down reports whether this intake is an observer, and sees a sign that the load balancer is down.
-func (m *Monitor) Down() bool {
+// Signs returns what this intake can tell of the load balancer, which is nothing unless it is an observer.
+func (m *Monitor) Signs() watermark.Ingress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.sign != ""
+	return m.signs
 }
 
 // Checked reports that a program has been told that this intake is ready.
@@ -150,8 +155,8 @@ func (m *Monitor) Run(ctx context.Context) error {
 		intakes := m.cfg.Intakes()
 		observers := intakes[:min(len(intakes), observerCount)]
 		isObserver := slices.Contains(observers, self)
-		r := m.endInterval()
-		m.observe(r, isObserver)
+		r, failed := m.endInterval()
+		m.observe(r, failed, isObserver)
 		for _, observer := range observers {
 			if observer != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
 				calls.Go(func() { m.send(ctx, observer, r) })
@@ -164,7 +169,8 @@ func (m *Monitor) Run(ctx context.Context) error {
 	return nil
 }
 
-func (m *Monitor) endInterval() report {
+// endInterval returns the interval's report, and whether a probe failed in it.
+func (m *Monitor) endInterval() (report, bool) {
 	m.mu.Lock()
 	seen := m.refused
 	for r := range m.open {
@@ -175,7 +181,8 @@ func (m *Monitor) endInterval() report {
 	r := report{Probed: m.probed, Checkers: m.checkers}
 	m.checkers = nil
 	m.refused = map[uint64]bool{}
-	m.probed = false
+	failed := m.failed
+	m.probed, m.failed = false, false
 	m.round++
 	m.mu.Unlock()
 
@@ -187,22 +194,28 @@ func (m *Monitor) endInterval() report {
 			r.Served = append(r.Served, tenant)
 		}
 	}
-	return r
+	return r, failed
 }
 
-func (m *Monitor) observe(own report, isObserver bool) {
+func (m *Monitor) observe(own report, failed, isObserver bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !isObserver {
 		m.evidence = nil
 		m.sign = ""
+		m.signs = watermark.Ingress{}
 		return
 	}
 	if m.evidence == nil {
 		m.evidence = newEvidence()
 	}
 	m.evidence.add(own)
+	m.evidence.own.note(m.evidence.now, own.Probed, failed)
 	sign := m.evidence.outage()
+	m.signs = watermark.Ingress{Unreachable: sign != "", Unvisited: m.evidence.unvisited()}
+	if sign != "" {
+		m.signs.SignAge = m.evidence.signAge().Milliseconds()
+	}
 	m.evidence.advance()
 	switch {
 	case sign != "" && m.sign == "":
@@ -222,9 +235,9 @@ func (m *Monitor) send(ctx context.Context, observer rpc.NodeID, r report) {
 func (m *Monitor) probe(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	if m.cfg.Probe(ctx) {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.probed = true
-	}
+	answered := m.cfg.Probe(ctx)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probed = m.probed || answered
+	m.failed = m.failed || !answered
 }

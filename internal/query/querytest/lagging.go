@@ -25,8 +25,9 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 			}
 		}
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
-		if mark, awaited := o.Series(evidence); mark < o.Limit {
-			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited})
+		mark, awaited := o.Series(evidence)
+		if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
+			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})
 		}
 	}
 	return lagging

@@ -14,13 +14,21 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// A LaggingSeries is a selected series whose watermark is before the limit of the request's outlook.
+// A LaggingSeries is a selected series whose watermark is before the limit of the request's outlook, or one that vouches.
 type LaggingSeries struct {
 	Labels    model.Labels
 	Watermark int64
 	// Awaited says that the series was running, and stopped during a trouble.
 	Awaited bool
+	// Vouches is as in watermark.Outlook.Vouches.
+	Vouches bool `json:",omitempty"`
 }
+
+// The flags of a lagging series. The second is set only for an outlook with strangers, which an older node never sends.
+const (
+	flagAwaited = 1 << iota
+	flagVouches
+)
 
 // runWithLagging runs the tasks, and adds to their results the lagging series among those that they select.
 //
@@ -89,36 +97,46 @@ func (x *execution) checkAgain(ctx context.Context, c *check) error {
 }
 
 func (x *execution) appendIfLagging(ctx context.Context, dst []byte, c *cursor) ([]byte, error) {
-	mark, awaited, err := SeriesWatermark(ctx, x.Outlook, c.set, c.index, &c.samples)
+	d, err := CheckSeries(ctx, x.Outlook, c.set, c.index, &c.samples)
 	c.read += len(c.samples.T) + len(c.samples.Histograms)
-	if err != nil || mark >= x.Outlook.Limit {
+	if err != nil || (d.Watermark >= x.Outlook.Limit && !d.Vouches) {
 		return dst, err
 	}
-	dst = codec.AppendBool(binary.AppendVarint(dst, mark), awaited)
+	var flags byte
+	if d.Awaited {
+		flags |= flagAwaited
+	}
+	if d.Vouches {
+		flags |= flagVouches
+	}
+	dst = append(binary.AppendVarint(dst, d.Watermark), flags)
 	return codec.AppendBytes(dst, c.labels()), nil
 }
 
-// SeriesWatermark is watermark.Outlook.Series for one series of a set, which must reach back as far as watermark.History asks. It overwrites the buffer.
+// CheckSeries compares an outlook with one series of a set, which must reach back as far as watermark.History asks.
+// It leaves out the labels, and overwrites the buffer.
 //
 // The halves of a pair are checked apart, because their merged points would hide which sender stopped when. The pair is
 // complete as far as both halves are, and also as far as either has come without any gap.
-func SeriesWatermark(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (mark int64, awaited bool, _ error) {
+func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i int, buffer *shard.Samples) (LaggingSeries, error) {
 	halves, from, to := set.Halves(i)
-	mark = math.MaxInt64
+	mark := int64(math.MaxInt64)
+	awaited, vouches := false, false
 	unbroken := int64(math.MinInt64)
 	for half := from; half < to; half++ {
 		e, err := readEvidence(ctx, o, halves, half, buffer)
 		if err != nil {
-			return 0, false, err
+			return LaggingSeries{}, err
 		}
 		own, isAwaited := o.Series(e)
 		mark = min(mark, own)
 		awaited = awaited || isAwaited
+		vouches = vouches || (!isAwaited && o.Vouches(e))
 		if to-from > 1 {
 			unbroken = max(unbroken, unbrokenUntil(*o, e))
 		}
 	}
-	return max(mark, unbroken), awaited && unbroken < o.Limit, nil
+	return LaggingSeries{Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Vouches: vouches}, nil
 }
 
 // unbrokenUntil returns the time up to which a half has measured without a gap, since the tenant's watermark.
@@ -144,6 +162,9 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 	// This comes second, so that it tells of every write whose points were read.
 	write := set.LastWrite(i)
 	e := watermark.Evidence{Times: buffer.T, At: write.At, Lag: write.Lag, Target: set.ID(i).TargetHash(), Sender: write.Sender, Recorded: write.Via == 0}
+	if !write.Ended {
+		e.Via, e.Roams = write.Via, write.Roams
+	}
 	if len(buffer.Histograms) > 0 {
 		e.Times = slices.Clone(e.Times)
 		for _, h := range buffer.Histograms {
@@ -162,7 +183,8 @@ func readEvidence(ctx context.Context, o *watermark.Outlook, set *shard.Set, i i
 func AppendLagging(lagging []LaggingSeries, result []byte) ([]LaggingSeries, error) {
 	r := codec.NewReader(result)
 	for r.Err() == nil && r.Len() > 0 {
-		d := LaggingSeries{Watermark: r.Varint(), Awaited: r.Bool(), Labels: r.Bytes()}
+		mark, flags := r.Varint(), r.Byte()
+		d := LaggingSeries{Watermark: mark, Awaited: flags&flagAwaited != 0, Vouches: flags&flagVouches != 0, Labels: r.Bytes()}
 		if !d.Labels.Valid() {
 			r.Fail("labels are not in the canonical encoding")
 		}

@@ -59,6 +59,8 @@ type ruleProgress struct {
 	// one would only fail again, at greater cost, so the rule rests until its group has got that far.
 	faulted int64
 	base    *base
+	// hurryUntil is the outlook's limit until which the base is refreshed often.
+	hurryUntil int64
 	// recorded is the latest window that has been written for each output of a recording rule.
 	recorded map[string]int64
 	status   EarlyStatus

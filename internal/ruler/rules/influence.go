@@ -92,14 +92,25 @@ func (in influence) couldReach(pattern, output model.Labels) bool {
 	return in.exposure != unexposed
 }
 
+// namesHost reports whether the selector or an output names a host or an instance. A pod will not do, since it may move to another sender.
+func (in influence) namesHost(output model.Labels) bool {
+	return slices.ContainsFunc([]string{"host", "instance"}, func(label string) bool {
+		return in.pins(label) || (in.kept.has(label) && len(output.Get(label)) > 0)
+	})
+}
+
+// pins reports whether the selector allows only one value of a label.
+func (in influence) pins(label string) bool {
+	return slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == label && m.Value != "" })
+}
+
 // safe reports whether unseen series of the selector leave an output alone. has says which labels the output has.
 func (in influence) safe(has func(label string) bool) bool {
 	if in.exposure == unexposed || in.exposure == exposed {
 		return in.exposure == unexposed
 	}
 	for _, label := range watermark.SourceLabels() {
-		pinned := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == label && m.Value != "" })
-		if (pinned && in.exposure == aggregated) || (in.kept.has(label) && has(label)) {
+		if (in.pins(label) && in.exposure == aggregated) || (in.kept.has(label) && has(label)) {
 			return true
 		}
 	}
@@ -267,17 +278,26 @@ type outputWatermarks struct {
 	outlook *watermark.Outlook
 	// lagging has, for each influence, the least watermark among its lagging series that share their kept labels.
 	lagging []map[string]int64
+	// vouched has, for each influence, the kept labels of its series that vouch for an absence.
+	vouched []map[string]bool
+	// strangers is the watermark of the series that have never been seen, and may be waiting in one sender.
+	strangers int64
 }
 
 func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries) outputWatermarks {
-	w := outputWatermarks{analysis: a, outlook: o, lagging: make([]map[string]int64, len(a.influences))}
+	n := len(a.influences)
+	w := outputWatermarks{analysis: a, outlook: o, lagging: make([]map[string]int64, n), vouched: make([]map[string]bool, n), strangers: o.Strangers()}
 	for i, in := range a.influences {
 		w.lagging[i] = map[string]int64{}
+		w.vouched[i] = map[string]bool{}
 		for _, d := range lagging {
 			if !in.selects(d.Labels) {
 				continue
 			}
 			key := in.kept.project(d.Labels)
+			if d.Vouches {
+				w.vouched[i][key] = true
+			}
 			if mark, ok := w.lagging[i][key]; !ok || d.Watermark < mark {
 				w.lagging[i][key] = d.Watermark
 			}
@@ -286,12 +306,29 @@ func (a analysis) watermarks(o *watermark.Outlook, lagging []query.LaggingSeries
 	return w
 }
 
+// least returns the earliest watermark of any series that the rule has selected.
+func (w outputWatermarks) least() int64 {
+	mark := w.outlook.Limit
+	for _, marks := range w.lagging {
+		for _, m := range marks {
+			mark = min(mark, m)
+		}
+	}
+	return mark
+}
+
 // of takes the labels of an alert or of a recorded series.
 func (w outputWatermarks) of(output model.Labels) int64 {
-	mark := w.unseenBound(w.outlook, func(label string) bool { return len(output.Get(label)) > 0 })
+	has := func(label string) bool { return len(output.Get(label)) > 0 }
+	mark := w.unseenBound(w.outlook, has)
 	for i, in := range w.influences {
-		if least, ok := w.lagging[i][in.kept.project(output)]; ok {
+		key := in.kept.project(output)
+		if least, ok := w.lagging[i][key]; ok {
 			mark = min(mark, least)
+		}
+		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
+		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
+			mark = min(mark, w.strangers)
 		}
 		for _, refused := range w.outlook.Refused {
 			if refused.Watermark < mark && in.couldReach(refused.Pattern, output) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -19,11 +20,16 @@ const (
 	maxEarlyWindows = 10_000
 	// maxEarlyItems is the number of transitions or points after which a replay takes no further window.
 	maxEarlyItems = 100_000
+	// maxQueriesAround is the number of queries after which a replay stops looking for the windows that fail, until its next turn.
+	maxQueriesAround = 100
 	// settleAfter is the age, in milliseconds, at which windows are no longer replayed each time. Most troubles are over by then.
 	settleAfter = 3 * 60_000
 )
 
-var errUnfinished = errors.New("there is more to page or record early than there is room for at once")
+var (
+	errUnfinished     = errors.New("there is more to page or record early than there is room for at once")
+	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
+)
 
 // A base is the state from which a replay starts.
 //
@@ -38,6 +44,14 @@ type base struct {
 	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
 	lagging map[string]int64
 	refused []watermark.Refusal
+	// vouching are the labels of the series that vouched for an absence in those windows.
+	vouching map[string]struct{}
+	// unseen and strangers are the outlook's watermarks for series that had never been seen, which the state therefore lacks.
+	unseen, strangers int64
+	// doubtful is the latest of those windows that failed while some series lagged, or zero. It may succeed once they have arrived.
+	doubtful int64
+	// troubles are the starts of the troubles in those windows.
+	troubles []int64
 	// replayedAt is the outlook's limit when a replay last started from the committed state.
 	replayedAt int64
 }
@@ -59,6 +73,10 @@ type replay struct {
 	batched bool
 
 	marks outputWatermarks
+	// failed has the windows in which the rule fails.
+	failed map[int64]bool
+	// doubtful is as in a base, as far as the replay has got.
+	doubtful int64
 	// lingering has the window of each alert's first end that is not certain.
 	lingering map[string]int64
 }
@@ -129,24 +147,75 @@ func (e *replay) query(ctx context.Context, s span) (*result, error) {
 	return &result{first: s.first, windows: byWindow(matrix, s.first, s.last, interval), lagging: lagging}, nil
 }
 
+// queryAround is query, but passes over the windows in which the rule fails, as the group's own windows will.
+// It finds them by halving the span, with as many queries as are left.
+func (e *replay) queryAround(ctx context.Context, s span, queriesLeft *int) (*result, error) {
+	found, err := e.query(ctx, s)
+	if *queriesLeft--; !errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrTooCostly) {
+		return found, err
+	}
+	if s.first == s.last {
+		e.failed[s.first] = true
+		return &result{first: s.first, windows: []promql.Vector{nil}}, nil
+	}
+	interval := e.Group.Interval.Milliseconds()
+	middle := s.first + (s.last-s.first)/interval/2*interval
+	found, err = e.queryAround(ctx, span{s.rule, s.first, middle}, queriesLeft)
+	if err != nil || *queriesLeft <= 0 {
+		return found, err
+	}
+	rest, err := e.queryAround(ctx, span{s.rule, middle + interval, s.last}, queriesLeft)
+	if err != nil {
+		return nil, err
+	}
+	return &result{first: s.first, windows: slices.Concat(found.windows, rest.windows), lagging: slices.Concat(found.lagging, rest.lagging)}, nil
+}
+
 func (e *replay) run(ctx context.Context) error {
-	err := e.fromBase(ctx)
+	err := e.inPieces(ctx)
 	if isFault(err) && e.fallback != nil {
 		e.base = e.fallback
-		return e.fromBase(ctx)
+		return e.inPieces(ctx)
 	}
 	return err
 }
 
+// inPieces replays from the base to the last window. One query has only so many windows, so each piece starts from the base that the one before left.
+func (e *replay) inPieces(ctx context.Context) error {
+	for {
+		cut := e.span().last < e.last
+		if err := e.fromBase(ctx); err != nil || !cut {
+			return err
+		}
+		if e.progress.base == nil || e.progress.base.next <= e.base.next {
+			return nil
+		}
+		e.base = e.progress.base
+	}
+}
+
 func (e *replay) committedBase() *base {
 	committed := e.State.Rule(e.rule.Key)
-	return &base{next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs, replayedAt: e.outlook.Limit}
+	return &base{
+		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs,
+		unseen: math.MaxInt64, strangers: math.MaxInt64, replayedAt: e.outlook.Limit,
+	}
 }
 
 // refreshDue reports whether the lagging series of a base are due another look. The longer the replay, the rarer, so its share of the cost stays the same.
 func (e *replay) refreshDue(b *base) bool {
 	pause := max(settleAfter/3, (b.next-e.State.Next)/20)
-	return len(b.lagging)+len(b.refused) > 0 && e.outlook.Limit-b.replayedAt >= pause && e.Outlook.Unseen >= b.next
+	// The end of a trouble is news, though. Its series go on catching up for some minutes.
+	if slices.ContainsFunc(b.troubles, func(from int64) bool {
+		return !slices.ContainsFunc(e.outlook.Troubles, func(t watermark.Trouble) bool { return t.From == from })
+	}) {
+		e.progress.hurryUntil = e.outlook.Limit + 2*settleAfter
+	}
+	if e.outlook.Limit < e.progress.hurryUntil {
+		pause = settleAfter / 6
+	}
+	lacksSeries := len(b.lagging)+len(b.refused) > 0 || min(b.unseen, b.strangers) < b.next+e.Wait
+	return lacksSeries && e.outlook.Limit-b.replayedAt >= pause
 }
 
 // fromBase evaluates the windows from the base on, and leaves a later base if all went well.
@@ -155,11 +224,14 @@ func (e *replay) fromBase(ctx context.Context) error {
 	if s.last < s.first {
 		return nil
 	}
-	found, err := e.query(ctx, s)
+	e.failed = map[int64]bool{}
+	found, err := e.queryAround(ctx, s, new(maxQueriesAround))
 	if err != nil {
 		return err
 	}
+	evaluated := e.window(len(found.windows) - 1)
 	b := e.base
+	e.doubtful = b.doubtful
 	lagging := found.lagging
 	settled := e.outlook.Limit - settleAfter
 	e.progress.waiting = slices.ContainsFunc(lagging, func(d query.LaggingSeries) bool {
@@ -170,8 +242,13 @@ func (e *replay) fromBase(ctx context.Context) error {
 	for labels, mark := range b.lagging {
 		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: mark})
 	}
+	for labels := range b.vouching {
+		lagging = append(lagging, query.LaggingSeries{Labels: model.Labels(labels), Watermark: math.MaxInt64, Vouches: true})
+	}
+	outlook.Unseen = min(outlook.Unseen, b.unseen)
 	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
-	next := e.baseAt(min(e.lastBehind(min(e.Outlook.Unseen, settled)), s.last)+e.Group.Interval.Milliseconds(), b, lagging)
+	e.marks.strangers = min(e.marks.strangers, b.strangers)
+	next := e.baseAt(min(e.lastBehind(settled), evaluated)+e.Group.Interval.Milliseconds(), b, lagging)
 
 	if e.rule.Recording {
 		err = e.record(ctx, found.windows, b, next)
@@ -179,21 +256,39 @@ func (e *replay) fromBase(ctx context.Context) error {
 		err = e.alert(ctx, found.windows, b, next)
 	}
 	if err == nil {
-		e.progress.status = earlyStatusOf(s.last, e.Wait, lagging)
+		e.progress.status = earlyStatusOf(evaluated, e.Wait, lagging)
 	}
-	if err == nil && len(next.lagging) <= maxEarlyItems {
+	if err == nil && len(next.lagging)+len(next.vouching) <= maxEarlyItems {
 		e.progress.base = next
+	}
+	if err == nil && evaluated < s.last {
+		return errUnfinished
 	}
 	return err
 }
 
 // baseAt returns the base that precedes a window, but for its alerts and outputs.
 func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries) *base {
-	b := &base{next: max(window, from.next), lagging: map[string]int64{}, replayedAt: from.replayedAt}
+	b := &base{next: max(window, from.next), lagging: map[string]int64{}, vouching: map[string]struct{}{}, doubtful: from.doubtful, replayedAt: from.replayedAt}
 	needed := b.next - e.Group.Interval.Milliseconds() + e.Wait
 	for _, d := range lagging {
 		if mark, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
 			b.lagging[string(d.Labels)] = d.Watermark
+		}
+		if d.Vouches {
+			b.vouching[string(d.Labels)] = struct{}{}
+		}
+	}
+	b.unseen, b.strangers = math.MaxInt64, math.MaxInt64
+	if e.marks.outlook.Unseen <= needed {
+		b.unseen = e.marks.outlook.Unseen
+	}
+	if e.marks.strangers <= needed {
+		b.strangers = e.marks.strangers
+	}
+	for _, t := range e.outlook.Troubles {
+		if t.From < needed {
+			b.troubles = append(b.troubles, t.From)
 		}
 	}
 	b.refused = slices.DeleteFunc(slices.Clone(e.marks.outlook.Refused), func(r watermark.Refusal) bool { return r.Watermark > needed })
@@ -211,13 +306,29 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 //
 // An alert that is kept firing may have outlived its series, which then count as unseen. If its end must wait for
 // those, so must all that follows it. After an edit, an alert's recorded series may be unseen too: it has yet to be written.
+// An alert that was pending across a doubtful window waits as well, since that window might have reset it.
 func (e *replay) certain(t rulestate.Transition) bool {
-	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= e.outlook.Unseen || e.outlook.Recorded != 0)
+	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers) || e.outlook.Recorded != 0)
 	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
-	if !t.Firing() && (kept || edited) && e.lingering[string(t.Labels)] == 0 {
+	waits := kept || edited
+	if t.Firing() {
+		waits = t.ActiveAt < e.doubtful
+	}
+	if waits && e.lingering[string(t.Labels)] == 0 {
 		e.lingering[string(t.Labels)] = t.Window
 	}
 	return e.lingering[string(t.Labels)] == 0 && e.decided(t.Labels, t.Window)
+}
+
+// passesOver reports whether the rule fails in a window, and notes if late data may be the reason. Call it in the order of the windows.
+func (e *replay) passesOver(window int64, next *base) bool {
+	if e.failed[window] && window+e.Wait >= e.marks.least() {
+		e.doubtful = window
+		if window < next.next {
+			next.doubtful = window
+		}
+	}
+	return e.failed[window]
 }
 
 // alert takes a copy of the rule's alerts through the windows, and commits the new transitions of those that are decided.
@@ -231,7 +342,7 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 		if e.window(i) == next.next {
 			next.alerts = maps.Clone(alerts)
 		}
-		if e.window(i) < committed.Since {
+		if e.window(i) < committed.Since || e.passesOver(e.window(i), next) {
 			continue
 		}
 		found, err := e.advance(ctx, alerts, vector, e.window(i))
@@ -343,6 +454,12 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		out := output{at: e.window(i)}
 		if out.at == next.next {
 			next.outputs = maps.Clone(outputs)
+		}
+		if e.passesOver(out.at, next) {
+			if e.doubtful != 0 {
+				return fault{errDoubtfulWindow} // Readers would take the hole for final.
+			}
+			continue
 		}
 		change, err := e.rule.record(vector, rulestate.Rule{Outputs: outputs}, &out)
 		if err != nil {

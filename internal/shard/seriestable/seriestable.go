@@ -22,7 +22,7 @@ type Record struct {
 	Key      Key // zero in a free slot
 	Lifetime Lifetime
 	Tenant   uint32
-	Via      uint32 // the intake that last wrote it
+	Via      uint32 // the intake that last wrote it, or Ended
 	At       uint32 // when, in Unix seconds
 	// A forgotten series can't be found by its ID. Queries still find it in memory until it is evicted.
 	Forgotten bool
@@ -30,6 +30,9 @@ type Record struct {
 	Lag    uint8
 	Habits Habits
 }
+
+// Ended takes the place of the intake in a series whose last point is a stale marker, since nobody need wait for it.
+const Ended = math.MaxUint32
 
 // Habits are a sender's tag and a roaming score, packed so that a Record stays at 48 bytes.
 type Habits uint16
@@ -54,7 +57,7 @@ func (h Habits) Roaming() int { return int(h % (MaxRoaming + 1)) }
 func (rec *Record) Note(via, at uint32) {
 	roaming := max(rec.Habits.Roaming()-1, 0)
 	switch {
-	case via == 0 || via == rec.Via:
+	case via == 0 || via == rec.Via || rec.Via == Ended:
 	case rec.Via != 0:
 		roaming = min(rec.Habits.Roaming()+roamingStep, MaxRoaming)
 	default: // Its first few writes may all come through one intake by chance.
@@ -81,6 +84,9 @@ func (rec *Record) NoteLag(at uint32, ageSeconds int64) {
 // Roams reports whether the series' sender goes from intake to intake as a habit. It
 // takes more than one change, since a sender with one address sees one whenever it is pointed at another node.
 func (rec *Record) Roams() bool { return rec.Habits.Roaming() > 2*roamingStep }
+
+// Running reports whether the series was last written through an intake, and has not ended.
+func (rec *Record) Running() bool { return rec.Via != 0 && rec.Via != Ended }
 
 // A Tally counts one tenant's series that were last written through one intake.
 type Tally struct {

@@ -114,8 +114,10 @@ type Tick struct {
 	Heartbeats     []*Heartbeat `protobuf:"bytes,4,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
 	Lost           []uint64     `protobuf:"fixed64,5,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	Removed        []uint64     `protobuf:"fixed64,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If it is not 0, the cluster version by whose rules this entry and all later ones are applied.
+	Version       uint32 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -190,6 +192,13 @@ func (x *Tick) GetRemoved() []uint64 {
 	return nil
 }
 
+func (x *Tick) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // A Release lets go of all that held a tenant's watermark at a time.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -256,8 +265,11 @@ type Heartbeat struct {
 	Split       bool   `protobuf:"varint,8,opt,name=split,proto3" json:"split,omitempty"`
 	Unreachable bool   `protobuf:"varint,9,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
 	// Encoded by hand, for speed: see docs/formats/watermark.md.
-	Holds         []byte   `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
-	Stored        []*Retry `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
+	Holds  []byte   `protobuf:"bytes,10,opt,name=holds,proto3" json:"holds,omitempty"`
+	Stored []*Retry `protobuf:"bytes,11,rep,name=stored,proto3" json:"stored,omitempty"`
+	// These two are set only from cluster version 3 on.
+	SignAge       int64 `protobuf:"varint,12,opt,name=sign_age,json=signAge,proto3" json:"sign_age,omitempty"`
+	Unvisited     bool  `protobuf:"varint,13,opt,name=unvisited,proto3" json:"unvisited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +379,20 @@ func (x *Heartbeat) GetStored() []*Retry {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetSignAge() int64 {
+	if x != nil {
+		return x.SignAge
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetUnvisited() bool {
+	if x != nil {
+		return x.Unvisited
+	}
+	return false
 }
 
 type Terms struct {
@@ -620,9 +646,11 @@ type Snapshot struct {
 	Intakes        []*Intake              `protobuf:"bytes,4,rep,name=intakes,proto3" json:"intakes,omitempty"`
 	Troubles       []*Trouble             `protobuf:"bytes,5,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// The oldest first.
-	Losses        []*Loss       `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
-	Releases      []*Release    `protobuf:"bytes,7,rep,name=releases,proto3" json:"releases,omitempty"`
-	LateStreams   []*LateStream `protobuf:"bytes,8,rep,name=late_streams,json=lateStreams,proto3" json:"late_streams,omitempty"`
+	Losses      []*Loss       `protobuf:"bytes,6,rep,name=losses,proto3" json:"losses,omitempty"`
+	Releases    []*Release    `protobuf:"bytes,7,rep,name=releases,proto3" json:"releases,omitempty"`
+	LateStreams []*LateStream `protobuf:"bytes,8,rep,name=late_streams,json=lateStreams,proto3" json:"late_streams,omitempty"`
+	// The highest that a tick has had.
+	Version       uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -711,6 +739,13 @@ func (x *Snapshot) GetLateStreams() []*LateStream {
 		return x.LateStreams
 	}
 	return nil
+}
+
+func (x *Snapshot) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Intake struct {
@@ -1052,7 +1087,8 @@ type Loss struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Intake uint64                 `protobuf:"fixed64,1,opt,name=intake,proto3" json:"intake,omitempty"`
 	Name   []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// 0 is silence, 1 a new epoch, 2 a goodbye, 3 a time without any intake, and 4 a time in which none could be reached.
+	// 0 is silence, 1 a new epoch, 2 a goodbye, 3 a time without any intake, 4 a time in which none could be reached,
+	// and 5 the series that another loss has stranded.
 	Kind            uint32       `protobuf:"varint,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Total           bool         `protobuf:"varint,4,opt,name=total,proto3" json:"total,omitempty"`
 	Clock           int64        `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`
@@ -1067,8 +1103,10 @@ type Loss struct {
 	Rolls           []*Roll      `protobuf:"bytes,14,rep,name=rolls,proto3" json:"rolls,omitempty"`
 	Address         uint32       `protobuf:"fixed32,15,opt,name=address,proto3" json:"address,omitempty"`
 	Since           int64        `protobuf:"varint,16,opt,name=since,proto3" json:"since,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// 0 if the loss is from before cluster version 3, 1 if it lasts as long as its sign, and 2 if it has also been narrowed.
+	Lasting       uint32 `protobuf:"varint,17,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
@@ -1209,6 +1247,13 @@ func (x *Loss) GetAddress() uint32 {
 func (x *Loss) GetSince() int64 {
 	if x != nil {
 		return x.Since
+	}
+	return 0
+}
+
+func (x *Loss) GetLasting() uint32 {
+	if x != nil {
+		return x.Lasting
 	}
 	return 0
 }
@@ -1459,7 +1504,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\xe1\x01\n" +
+	"\x05entry\"\xfb\x01\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1469,11 +1514,12 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"heartbeats\x18\x04 \x03(\v2\x1d.tidemark.watermark.HeartbeatR\n" +
 	"heartbeats\x12\x12\n" +
 	"\x04lost\x18\x05 \x03(\x06R\x04lost\x12\x18\n" +
-	"\aremoved\x18\x06 \x03(\x06R\aremovedB\r\n" +
+	"\aremoved\x18\x06 \x03(\x06R\aremoved\x12\x18\n" +
+	"\aversion\x18\a \x01(\rR\aversionB\r\n" +
 	"\v_all_within\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
-	"\x02at\x18\x02 \x01(\x03R\x02at\"\xb3\x02\n" +
+	"\x02at\x18\x02 \x01(\x03R\x02at\"\xec\x02\n" +
 	"\tHeartbeat\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1b\n" +
@@ -1486,7 +1532,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\vunreachable\x18\t \x01(\bR\vunreachable\x12\x14\n" +
 	"\x05holds\x18\n" +
 	" \x01(\fR\x05holds\x121\n" +
-	"\x06stored\x18\v \x03(\v2\x19.tidemark.watermark.RetryR\x06stored\"U\n" +
+	"\x06stored\x18\v \x03(\v2\x19.tidemark.watermark.RetryR\x06stored\x12\x19\n" +
+	"\bsign_age\x18\f \x01(\x03R\asignAge\x12\x1c\n" +
+	"\tunvisited\x18\r \x01(\bR\tunvisited\"U\n" +
 	"\x05Terms\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
 	"\blateness\x18\x02 \x01(\x03R\blateness\x12\x18\n" +
@@ -1504,7 +1552,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xf8\x02\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\x92\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -1513,7 +1561,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\btroubles\x18\x05 \x03(\v2\x1b.tidemark.watermark.TroubleR\btroubles\x120\n" +
 	"\x06losses\x18\x06 \x03(\v2\x18.tidemark.watermark.LossR\x06losses\x127\n" +
 	"\breleases\x18\a \x03(\v2\x1b.tidemark.watermark.ReleaseR\breleases\x12A\n" +
-	"\flate_streams\x18\b \x03(\v2\x1e.tidemark.watermark.LateStreamR\vlateStreams\"\xb2\x01\n" +
+	"\flate_streams\x18\b \x03(\v2\x1e.tidemark.watermark.LateStreamR\vlateStreams\x12\x18\n" +
+	"\aversion\x18\t \x01(\rR\aversion\"\xb2\x01\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -1546,7 +1595,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xd5\x03\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xef\x03\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1565,7 +1614,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\tinherited\x18\r \x03(\v2\x1d.tidemark.watermark.InheritedR\tinherited\x12.\n" +
 	"\x05rolls\x18\x0e \x03(\v2\x18.tidemark.watermark.RollR\x05rolls\x12\x18\n" +
 	"\aaddress\x18\x0f \x01(\aR\aaddress\x12\x14\n" +
-	"\x05since\x18\x10 \x01(\x03R\x05since\"Z\n" +
+	"\x05since\x18\x10 \x01(\x03R\x05since\x12\x18\n" +
+	"\alasting\x18\x11 \x01(\rR\alasting\"Z\n" +
 	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
 	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xee\x01\n" +

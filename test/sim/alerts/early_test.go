@@ -39,7 +39,7 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 		}
 		source := querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 			if o.Outlook != nil {
-				coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook)...)
+				coverage.Lagging = append(coverage.Lagging, t.lagging(sources, matchers, o.Outlook, start.Add(-2*time.Minute).UnixMilli())...)
 			}
 			return matrixOf(t.read(sources, matchers, start.Add(-2*time.Minute).UnixMilli(), end.UnixMilli()))
 		})
@@ -55,18 +55,19 @@ func (l *life) EvaluateRange(ctx context.Context, id string, expr *query.Prepare
 	})
 }
 
-func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *watermark.Outlook) (lagging []query.LaggingSeries) {
+func (t *team) lagging(sources []*replica, matchers []*labels.Matcher, o *watermark.Outlook, minT int64) (lagging []query.LaggingSeries) {
 	var samples shard.Samples
 	for _, r := range sources {
 		set, err := r.store.Select(r.ctx, shard.Selection{
-			Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: o.Tenant - watermark.History, MaxT: math.MaxInt64,
+			Tenant: t.id, Partitions: []model.Partition{r.log.id}, Matchers: matchers, MinT: min(minT, o.Tenant-watermark.History), MaxT: math.MaxInt64,
 		})
 		t.w.Require(err == nil, "query: %v", err)
 		for i := range set.Len() {
-			mark, awaited, err := scan.SeriesWatermark(context.Background(), o, set, i, &samples)
+			d, err := scan.CheckSeries(context.Background(), o, set, i, &samples)
 			t.w.Require(err == nil, "query: %v", err)
-			if mark < o.Limit {
-				lagging = append(lagging, query.LaggingSeries{Labels: set.Labels(i, nil), Watermark: mark, Awaited: awaited})
+			if d.Watermark < o.Limit || d.Vouches {
+				d.Labels = set.Labels(i, nil)
+				lagging = append(lagging, d)
 			}
 		}
 		set.Close()

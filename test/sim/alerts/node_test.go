@@ -96,7 +96,7 @@ func (n *node) start() {
 	l.monitor = l.newMonitor()
 	nodeTime := heartbeat.NewNodeTime(l, 0)
 	l.sender = heartbeat.NewSender(heartbeat.SenderConfig{
-		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Unreachable: l.monitor.Down,
+		Name: n.name, Partitions: partitions, Placement: l, Network: l, Clock: l, Time: nodeTime, CatchUp: l.catchUp, Ingress: l.monitor.Signs,
 	})
 	l.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: local, Intakes: func() []rpc.NodeID { return l.view.Load().members }, Network: l, Clock: l, Time: nodeTime,

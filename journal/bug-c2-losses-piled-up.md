@@ -1,0 +1,32 @@
+# C2: losses piled up until working out watermarks stopped all writes
+
+## How it showed
+
+Nodes with slow handshakes started an epoch every 4 s. At 150 losses, working out watermarks took up to 44% of a node, and a tiny tenant stored nothing for 53 s.
+
+## The cause
+
+Every hold and every reading compared each loss with every later one.
+
+## The fix
+
+Later losses that are alike extend the same earlier ones, so only the earliest of each sort is compared. No result changes.
+
+## The tests
+
+`TestAWatermarkCostsNoMoreThanInProportionToTheLosses` has 450 losses of three nodes, and counts what each is compared with. Its first form took the time instead, and fails on 18c2b0d.
+`TestLeavingOutLikeLossesChangesNoResult` compares with the plain way on random histories. The flood of 43,000 agents that first showed it has not been run again, since it needs processors that nothing else uses.
+
+## What it cost
+
+Nothing.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+The random histories mix every kind of loss.
+
+No second reader has attacked it yet.

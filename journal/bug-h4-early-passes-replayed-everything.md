@@ -1,0 +1,31 @@
+# H4: every early pass replayed the whole hold
+
+## How it showed
+
+After six hours of a lost node or a rate limit, each new window cost 2,250 evaluations.
+
+## The cause
+
+A replay could leave its state behind only as far as `Unseen`, which stands still in such a hold.
+
+## The fix
+
+The state now moves on regardless, and remembers from when it lacks the series that had never been seen. Outputs that those could change stay undecided until a replay starts afresh.
+
+## The tests
+
+`TestEarlyPassesCostNoMoreInAnOldHold`. It fails on 18c2b0d, and passes now.
+
+## What it cost
+
+An aggregate whose series all arrive during a hold for another reason waits for the next fresh replay: see [H6](bug-h6-caught-up-series-stayed-mute.md).
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+The simulation judges every early page against the truth.
+
+No second reader has attacked it yet.

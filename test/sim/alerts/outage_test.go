@@ -1,0 +1,136 @@
+//go:build slow
+
+package alerts
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+// Each of these stories has default settings and ordinary senders. The world's own checks end it with
+// "early watermark", "early window" or "false page" as soon as a rule may see a gap that is only late data.
+
+var (
+	likePrometheus = style{batchSize: 100, parallel: 1, minBackoff: 30 * ms, maxBackoff: 5 * sec}
+	likeVMAgent    = style{batchSize: 1, parallel: 8, minBackoff: sec, maxBackoff: time.Minute}
+)
+
+// playOutage tells a story of a healthy cluster with so many tenants of five hosts each.
+func playOutage(t *testing.T, nodes, tenants int, watchedBy sign, pinned bool, s style, story func(*world)) {
+	sim.RunFewer(t, 3, nil, playing(func(w *world) {
+		w.sign = watchedBy
+		w.found(nodes)
+		w.pinned = pinned
+		w.Pass(8 * sec)
+		settings := tenant.Defaults()
+		settings.Partitions = 1
+		for i := range tenants {
+			fleet := w.newFleet(fmt.Sprintf("%c", 'a'+i), settings, 1)
+			for _, a := range fleet.agents {
+				a.style, a.every, a.jitter, a.home = s, scrapeEvery, 0, w.nodes[0]
+			}
+			w.teams = append(w.teams, fleet)
+		}
+		w.Pass(92 * sec) // The fault begins at 1m40s.
+		story(w)
+		w.Pass(3 * time.Minute)
+	}))
+}
+
+// cutOffSenders has the senders reach nothing for a while. They go on measuring, and deliver it all afterwards.
+func cutOffSenders(w *world, d time.Duration) {
+	for _, t := range w.teams {
+		for _, a := range t.agents {
+			a.restUntil = w.Now + d
+			w.After(d, a.send)
+		}
+	}
+}
+
+// One power cut takes the nodes and their load balancer. The nodes are back after 30 s, and the balancer after 4 minutes.
+func TestABalancerThatIsBackLaterThanTheNodesPagesNobody(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.balancerDownUntil = w.Now + 4*time.Minute
+		for _, n := range w.nodes {
+			n.kill(true)
+			w.After(30*sec, n.start)
+		}
+		w.Pass(4 * time.Minute)
+	})
+}
+
+// The senders' way to the load balancer is cut for a minute, while the nodes still reach it. Six tenants fall silent at once.
+func TestACutUplinkPagesNobody(t *testing.T) {
+	t.Parallel()
+	for name, watchedBy := range map[string]sign{"without --external-url": bySilence, "with --external-url": byProbe} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOutage(t, 3, 6, watchedBy, false, likePrometheus, func(w *world) {
+				cutOffSenders(w, time.Minute)
+				w.Pass(time.Minute)
+			})
+		})
+	}
+}
+
+func TestAnOutageOfOverTenMinutesPagesNobody(t *testing.T) {
+	t.Parallel()
+	const outage = 13 * time.Minute
+	t.Run("senders know only a node that is down", func(t *testing.T) {
+		t.Parallel()
+		playOutage(t, 3, 1, byProbe, true, likePrometheus, func(w *world) {
+			w.nodes[0].kill(false)
+			w.Pass(outage)
+			w.nodes[0].start()
+		})
+	})
+	t.Run("the load balancer is down, and its health checks with it", func(t *testing.T) {
+		t.Parallel()
+		playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
+			w.balancerDownUntil = w.Now + outage
+			w.Pass(outage)
+		})
+	})
+}
+
+// An outage of the load balancer fails every retry, so an earlier wait must not run out during it.
+func TestAnOutageOfTheBalancerProlongsEarlierWaits(t *testing.T) {
+	t.Parallel()
+	t.Run("after its own earlier outage", func(t *testing.T) {
+		t.Parallel()
+		playOutage(t, 3, 1, byProbe, false, likeVMAgent, func(w *world) {
+			w.balancerDownUntil = w.Now + 150*sec
+			w.Pass(170 * sec)
+			w.balancerDownUntil = w.Now + 6*time.Minute
+			w.Pass(6 * time.Minute)
+		})
+	})
+	t.Run("after an outage of the whole cluster", func(t *testing.T) {
+		t.Parallel()
+		playOutage(t, 3, 1, byProbe, false, likeVMAgent, func(w *world) {
+			for _, n := range w.nodes {
+				n.kill(false)
+				w.After(150*sec, n.start)
+			}
+			w.Pass(170 * sec)
+			w.balancerDownUntil = w.Now + 6*time.Minute
+			w.Pass(6 * time.Minute)
+		})
+	})
+}
+
+// The load balancer is in a crash loop: down for 2.7 s, and up for 1.2 s. Two of every three probes fail.
+func TestABalancerThatKeepsCrashingPagesNobody(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byProbe, false, likeVMAgent, func(w *world) {
+		for range 30 {
+			w.balancerDownUntil = w.Now + 2700*ms
+			w.Pass(3900 * ms)
+		}
+	})
+}
