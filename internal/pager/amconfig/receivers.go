@@ -17,6 +17,11 @@ const (
 	maxNameBytes               = 256
 )
 
+// LeftDelimiter takes the place of "{{" in the templates of Integration.Settings, which are the only ones that a node
+// runs. A tenant cannot spell it: its first byte never occurs in UTF-8, and both a configuration and what its templates
+// expand to are valid UTF-8.
+const LeftDelimiter = "\xff{{"
+
 // A Receiver is a named list of integrations.
 type Receiver struct {
 	Name         string
@@ -28,8 +33,8 @@ type Integration struct {
 	// Kind is like "webhook", and Name like "webhook[0]".
 	Kind, Name   string
 	SendResolved bool
-	// Templates are the settings that hold a template. Settings has {{ expanded N }} in the place of Templates[N], so
-	// whoever runs the integration runs none of the tenant's templates.
+	// Templates are the settings that hold a template. Settings has the action "expanded N" in the place of Templates[N],
+	// opened by LeftDelimiter, so whoever runs the integration runs none of the tenant's templates.
 	Templates []string
 	// Settings is a receiver that has this integration alone.
 	Settings config.Receiver
@@ -110,7 +115,8 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 		}
 	case kind == reflect.Struct:
 		for field, value := range v.Fields() {
-			if field.Tag.Get("yaml") != "" && !slices.Contains(neverExpanded, field.Name) {
+			// A field without a tag is part of a parsed value, such as a URL. Some settings have a tag only for JSON.
+			if field.Tag != "" && field.IsExported() && !slices.Contains(neverExpanded, field.Name) {
 				copied.FieldByIndex(field.Index).Set(in.withoutTemplates(value))
 			}
 		}
@@ -121,7 +127,7 @@ func (in *Integration) withoutTemplates(v reflect.Value) reflect.Value {
 // addTemplate returns what stands for a template in the settings.
 func (in *Integration) addTemplate(text string) string {
 	in.Templates = append(in.Templates, text)
-	return fmt.Sprintf("{{ expanded %d }}", len(in.Templates)-1)
+	return fmt.Sprintf("%s expanded %d }}", LeftDelimiter, len(in.Templates)-1)
 }
 
 // hasAliases errs on the side of true.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/alertmanager/notify"
@@ -82,7 +83,7 @@ func (n *Notification) ID(tenant string) string {
 func (n *Notification) Sent(thread *pagerstate.Thread, templateError string) *pagerstate.Record {
 	r := proto.CloneOf(n.after)
 	r.Thread = thread
-	r.TemplateError = templateError
+	r.TemplateError = storable(templateError)
 	return r
 }
 
@@ -90,9 +91,12 @@ func (n *Notification) Sent(thread *pagerstate.Thread, templateError string) *pa
 func (n *Notification) Failed(at int64, cause string) *pagerstate.Record {
 	r := proto.CloneOf(n.before)
 	r.Revision++
-	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: cause}
+	r.Failure = &pagerstate.Failure{Since: cmp.Or(r.Failure.GetSince(), at), AttemptedAt: at, Attempts: r.Failure.GetAttempts() + 1, Error: storable(cause)}
 	return r
 }
+
+// storable makes an error's text valid UTF-8, without which a record cannot be encoded. It may quote any bytes of a tenant's.
+func storable(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // A planning is the making of one Plan.
 type planning struct {

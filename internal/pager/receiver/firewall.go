@@ -86,6 +86,9 @@ func withoutAddresses(err error) error {
 	if _, ok := errors.AsType[*net.DNSError](err); ok {
 		return errors.New("its name cannot be resolved")
 	}
+	if _, ok := errors.AsType[*net.AddrError](err); ok {
+		return errors.New("its address is not valid")
+	}
 	if failed, ok := errors.AsType[*net.OpError](err); ok {
 		return failed.Err
 	}

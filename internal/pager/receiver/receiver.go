@@ -24,6 +24,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	texttemplate "text/template"
 	"time"
@@ -237,8 +238,11 @@ func run(ctx context.Context, settings config.Receiver, c content, e expansion, 
 
 func build(settings config.Receiver, externalURL string, e expansion, dial httpconfig.DialContextFunc) (*notify.Integration, error) {
 	templates, err := template.New(func(text *texttemplate.Template, html *htmltemplate.Template) {
-		text.Funcs(map[string]any{"expanded": func(i int) string { return e.Text[i] }})
-		html.Funcs(map[string]any{"expanded": func(i int) htmltemplate.HTML { return htmltemplate.HTML(e.HTML[i]) }})
+		// Some integrations expand the result of a template again. Valid text cannot contain this delimiter, so it stays as it is.
+		text.Delims(amconfig.LeftDelimiter, "}}")
+		html.Delims(amconfig.LeftDelimiter, "}}")
+		text.Funcs(map[string]any{"expanded": func(i int) string { return validText(e.Text[i]) }})
+		html.Funcs(map[string]any{"expanded": func(i int) htmltemplate.HTML { return htmltemplate.HTML(validText(e.HTML[i])) }})
 	})
 	if err != nil {
 		return nil, err
@@ -255,6 +259,8 @@ func build(settings config.Receiver, externalURL string, e expansion, dial httpc
 	}
 	return &built[0], nil
 }
+
+func validText(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 var (
 	// badStatus finds the status in an integration's error. What follows is the answer's body, which may echo the request.
@@ -296,5 +302,5 @@ func (e Expanded) explain(ctx context.Context, err error, f *firewall) error {
 	case f.read.Load() > 0 && e.message.Integration.Kind != "email" && !errors.As(err, new(*url.Error)):
 		return refusal{errors.New("the receiver's answer does not say that it took the notification")}
 	}
-	return refusal{errors.New(e.message.Config.Secrets.Hide(err.Error()))}
+	return refusal{errors.New(validText(e.message.Config.Secrets.Hide(err.Error())))}
 }

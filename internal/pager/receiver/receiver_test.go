@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
@@ -355,4 +356,39 @@ func TestARedirectToALoginIsNoNotification(t *testing.T) {
 	require.Error(t, err, "the POST became a GET without a body, and counts as taken")
 	_, err = send(t, newSandbox(t), `webhook_configs: [{url: "`+server.URL+`/hook", http_config: {follow_redirects: true}}]`, true)
 	require.NoError(t, err)
+}
+
+func TestARocketChatFieldIsExpandedInTheSandbox(t *testing.T) {
+	url, requests := startService(t)
+	// Only the sandbox has the tenant's template files.
+	_, err := send(t, newSandbox(t), `rocketchat_configs: [{token: a, token_id: b, api_url: "`+url+`/",
+		fields: [{value: '{{ template "mine" . }}'}], actions: [{text: 'see {{ template "mine" . }}'}]}]`, true)
+	require.Len(t, requests, 1, "nothing was sent: %v", err)
+	request := <-requests
+	require.Contains(t, request, `"value":"Down for db-firing"`)
+	require.Contains(t, request, `"text":"see Down for db-firing"`)
+}
+
+// Opsgenie's integration expands the name of a team twice.
+func TestNoTextIsExpandedAgainInTheNode(t *testing.T) {
+	s := newSandbox(t)
+	for name, want := range map[string]string{
+		`'{{ index .CommonLabels "service.name" }}'`: `"name":"\u003cdb\u003e{{ 6 }}"`,
+		// This one tries to spell the node's own delimiter.
+		`'{{ "\xff{{ 6 }}" }}'`: `"name":"{{ 6 }}"`,
+	} {
+		url, requests := startService(t)
+		_, err := send(t, s, `opsgenie_configs: [{api_key: k, api_url: "`+url+`/", responders: [{type: teams, name: `+name+` }]}]`, true)
+		require.NoError(t, err)
+		require.Contains(t, <-requests, want)
+	}
+}
+
+func TestAFailureCanBeRecordedWhateverItQuotes(t *testing.T) {
+	e, err := send(t, newSandbox(t), `webhook_configs: [{url: "http://a]%ff/"}]`, false)
+	require.EqualError(t, err, "cannot reach the receiver: its address is not valid")
+	for _, record := range []*pagerstate.Record{e.message.Failed(1, "a\xff"), e.message.Sent(nil, "a\xff")} {
+		_, err := proto.Marshal(record)
+		require.NoError(t, err)
+	}
 }
