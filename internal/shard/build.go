@@ -8,10 +8,8 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
@@ -27,66 +25,6 @@ type source interface {
 	list(ctx context.Context, t *tenant, into *seriesList) error
 	// read appends at least a series' points in [minT, maxT], less the deleted ones, in the order of the log. Series are read in order of key.
 	read(ctx context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error
-}
-
-// A seriesList holds one tenant's series while its part of some blocks is written.
-type seriesList struct {
-	// series begins with those that are in memory, in order of key. A partition may have millions, so their labels are
-	// left in the view, and they are not in positions.
-	series    []listedSeries
-	inMemory  int
-	view      index.View
-	positions map[seriestable.Key]int
-	labels    model.Labels
-}
-
-type listedSeries struct {
-	diskindex.Series
-	slot uint32    // in the series table, if it is still there
-	doc  index.Doc // in the list's view, if Labels is nil
-	// deleted are the tombstones that match it, while it is being read.
-	deleted tombstones
-}
-
-func (l *seriesList) sort() {
-	slices.SortFunc(l.series, func(x, y listedSeries) int { return cmp.Compare(x.Key, y.Key) })
-}
-
-func findListed(sorted []listedSeries, key seriestable.Key) (int, bool) {
-	return sort.Find(len(sorted), func(i int) int { return cmp.Compare(key, sorted[i].Key) })
-}
-
-// labelsOf is for a series of a list that has been sorted. The result is valid until the next call.
-func (l *seriesList) labelsOf(key seriestable.Key) model.Labels {
-	i, _ := findListed(l.series, key)
-	if s := &l.series[i]; s.Labels != nil {
-		return s.Labels
-	}
-	l.labels = l.view.Labels(l.labels[:0], l.series[i].doc)
-	return l.labels
-}
-
-func (l *seriesList) add(s diskindex.Series) {
-	i, ok := l.positions[s.Key]
-	if !ok {
-		i, ok = findListed(l.series[:l.inMemory], s.Key)
-	}
-	if ok {
-		l.series[i].Lifetime = l.series[i].Lifetime.Union(s.Lifetime)
-		return
-	}
-	s.Labels = slices.Clone(s.Labels)
-	l.positions[s.Key] = len(l.series)
-	l.series = append(l.series, listedSeries{Series: s})
-}
-
-// addFrom adds all that an on-disk index has of a tenant.
-func (l *seriesList) addFrom(ctx context.Context, index *table.Table, tenant uint32) error {
-	all := diskindex.Query{Tenant: tenant, During: seriestable.Between(math.MinInt64, math.MaxInt64)}
-	return new(diskindex.Search).Find(ctx, index, all, func(s diskindex.Series) error {
-		l.add(s)
-		return ctx.Err()
-	})
 }
 
 // build writes the unexpired points of a source to new blocks, one for each retention and
@@ -148,8 +86,8 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 }
 
 func (b *builder) addTenant(t *tenant) error {
-	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}}
-	defer list.view.Close()
+	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}, scratch: b.scratchTable}
+	defer list.close()
 	if err := b.from.list(b.ctx, t, &list); err != nil {
 		return err
 	}
@@ -159,12 +97,14 @@ func (b *builder) addTenant(t *tenant) error {
 	var deleted tombstones
 	for i := range list.series {
 		s := &list.series[i]
-		var err error
 		if len(stones) > 0 {
-			deleted, err = stones.matching(b.ctx, deleted[:0], list.labelsOf(s.Key))
-		}
-		if err != nil {
-			return err
+			labels, err := list.labelsOf(s.Key)
+			if err == nil {
+				deleted, err = stones.matching(b.ctx, deleted[:0], labels)
+			}
+			if err != nil {
+				return withoutDamage(err)
+			}
 		}
 		s.deleted = deleted
 		first, last := s.Lifetime.Bounds()
@@ -173,7 +113,9 @@ func (b *builder) addTenant(t *tenant) error {
 		}
 	}
 	for _, w := range b.writers {
-		w.EndTenant(t.number, t.name, list.labelsOf)
+		if err := w.EndTenant(b.ctx, t.number, t.name, list.labelsOf, b.scratchTable); err != nil {
+			return withoutDamage(err)
+		}
 	}
 	return nil
 }
@@ -302,7 +244,10 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT,
 	r := &p.reader
 	r.deleted = s.deleted
 	for {
-		files, _, err := r.readHeads(p.Shard, s.slot, s.Key, p.period)
+		files, _, err := r.copyHeads(p.Shard, s.slot, s.Key, p.period)
+		if err == nil {
+			err = r.decodeHeadsWithin(minT, maxT, into.Meter)
+		}
 		if err != nil {
 			return err
 		}

@@ -74,11 +74,10 @@ func (r *reader) readDownsampled(c *table.Cursor, t *table.Table, minT, maxT int
 	return true, r.meter.Add(d.points.Len()-from, 0)
 }
 
-// addDownsampled merges the downsampled points in [minT, maxT] into r.points, and sets into.Skipped.
+// addDownsampled merges the downsampled points in [minT, maxT] into r.points, which are normalized, and sets into.Skipped.
 // It reports false if a run overlaps another or a raw point.
 func (r *reader) addDownsampled(into *Samples, minT, maxT int64) bool {
 	d := &r.downsampled
-	r.points.Normalize()
 	if len(r.points.H) > 0 {
 		return false
 	}

@@ -46,7 +46,7 @@ func (c *snapshot) chooseEvictions() {
 	}
 }
 
-// seriesPerIndexFile bounds the postings that are held in memory while a file is written.
+// An index file ends at seriesPerIndexFile, or sooner if the postings that must be held for it are too large.
 const seriesPerIndexFile = 64 << 10
 
 func (c *snapshot) writeIndexFiles(captured []*capturedSeries) error {
@@ -58,10 +58,12 @@ func (c *snapshot) writeIndexFiles(captured []*capturedSeries) error {
 	}
 	source := labelSource{snapshot: c}
 	defer source.close()
-	for some := range slices.Chunk(evicting, seriesPerIndexFile) {
+	for len(evicting) > 0 {
 		err := c.add(indexFiles, func(t *table.Writer) error {
 			w := diskindex.NewWriter(t)
-			for _, m := range some {
+			for n := 0; n < seriesPerIndexFile && len(evicting) > 0 && !w.Full(); n++ {
+				m := evicting[0]
+				evicting = evicting[1:]
 				w.Add(m.Tenant, diskindex.Series{Key: m.Key, ID: m.ID, Lifetime: m.Lifetime, Labels: source.labels(m)})
 			}
 			w.Flush()

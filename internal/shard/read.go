@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
-	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -83,17 +82,22 @@ func (set *Set) read(ctx context.Context, r *reader, i int, minT int64, into *Sa
 	if err == nil {
 		err = r.readSeries(ctx, f, l, minT)
 	}
+	if err == nil && len(r.downsampled.runs) > 0 {
+		err = p.NormalizeUnlessStopped(ctx)
+	}
 	if err == nil && len(r.downsampled.runs) > 0 && !r.addDownsampled(into, minT, f.sel.MaxT) {
 		r.downsampled.need = downsample.Raw
 		r.restart()
 		err = r.readSeries(ctx, f, l, minT)
+	}
+	if err == nil {
+		err = p.NormalizeUnlessStopped(ctx)
 	}
 	if err != nil {
 		p.T = p.T[:0]
 		p.V = p.V[:0]
 		p.H = nil
 	}
-	p.Normalize()
 	p.Clip(minT, f.sel.MaxT)
 	if f.sel.Latest && p.Len() > 1 {
 		p.Keep(p.Len()-1, p.Len())
@@ -158,7 +162,7 @@ func (s *Samples) take(p *chunk.Points) {
 // readSeries fills r.points with the points of an incarnation and those before it, in the order of the log.
 func (r *reader) readSeries(ctx context.Context, f *finder, l *incarnation, minT int64) error {
 	for {
-		again, err := f.shards[l.part].settle(ctx, &r.missed, r.readIncarnations(f, l, minT))
+		again, err := f.shards[l.part].settle(ctx, &r.missed, r.readIncarnations(ctx, f, l, minT))
 		if !again {
 			return err
 		}
@@ -173,14 +177,17 @@ func (r *reader) restart() {
 	r.meter = chunk.Meter{Room: r.meter.Room}
 }
 
-func (r *reader) readIncarnations(f *finder, l *incarnation, minT int64) error {
+func (r *reader) readIncarnations(ctx context.Context, f *finder, l *incarnation, minT int64) error {
 	if l.earlier >= 0 {
-		if err := r.readIncarnations(f, &f.incarnations[l.earlier], minT); err != nil {
+		if err := r.readIncarnations(ctx, f, &f.incarnations[l.earlier], minT); err != nil {
 			return err
 		}
 	}
 	p := &f.shards[l.part]
-	files, served, err := r.readHeads(p.Shard, l.slot, l.key, allPeriods)
+	files, served, err := r.copyHeads(p.Shard, l.slot, l.key, allPeriods)
+	if err == nil {
+		err = r.decodeHeads(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -213,9 +220,9 @@ func (sh *Shard) reading(step func()) {
 
 const allPeriods = math.MaxUint64
 
-// readHeads fills r.recent from the periods that are not sealed, up to the given one. It
+// copyHeads fills r.streams from the periods that are not sealed, up to the given one. It
 // returns the chunk files and the blocks that had all other points at that moment.
-func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
+func (r *reader) copyHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeriod uint64) ([]file, *history, error) {
 	r.streams = r.streams[:0]
 	r.ends = r.ends[:0]
 	var closed bool
@@ -237,17 +244,6 @@ func (r *reader) readHeads(sh *Shard, slot uint32, key seriestable.Key, lastPeri
 	})
 	if closed {
 		return nil, nil, notOpen(sh.partition)
-	}
-	if err := r.meterHeads(); err != nil {
-		return nil, nil, err
-	}
-	r.recent.Reset()
-	start := 0
-	for _, end := range r.ends {
-		from := r.recent.Len()
-		head.Decode(&r.recent, r.streams[start:end.offset])
-		r.deleted.erase(&r.recent, from, end.period-1)
-		start = end.offset
 	}
 	return ofPeriods(files, served.Sealed+1, lastPeriod), served, nil
 }
@@ -321,13 +317,4 @@ func (r *reader) readChunkFiles(into *chunk.Points, list []file, minT, maxT int6
 		r.deleted.erase(into, from, f.period-1)
 	}
 	return nil
-}
-
-// meterHeads accounts for decoding r.streams, unless they are too short to matter. A histogram is copied out of them.
-func (r *reader) meterHeads() error {
-	const shortStreams = 16 << 10
-	if len(r.streams) <= shortStreams {
-		return nil
-	}
-	return r.meter.Add(head.Count(r.streams), 2*len(r.streams))
 }

@@ -9,9 +9,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/block"
-	"github.com/harborlight/tidemark/internal/shard/chunk"
-	"github.com/harborlight/tidemark/internal/shard/chunkfile"
-	"github.com/harborlight/tidemark/internal/shard/head"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
 )
@@ -150,7 +147,7 @@ func (c *snapshot) writeFiles() error {
 		for n < len(rest) && rest[n].period == rest[0].period {
 			n++
 		}
-		if err := c.writeChunkFile(byKey, rest[:n]); err != nil {
+		if err := c.writeChunkFiles(byKey, rest[:n]); err != nil {
 			return err
 		}
 		rest = rest[n:]
@@ -259,46 +256,6 @@ func (c *snapshot) add(kind fileKind, fill func(*table.Writer) error) error {
 	created, err := c.create(kind, provenance{c.period.number, c.serial}, fill)
 	c.next[kind] = append(c.next[kind], created...)
 	return err
-}
-
-// writeChunkFile writes the heads of one period, unless it has been sealed already.
-func (c *snapshot) writeChunkFile(captured []*capturedSeries, heads []*periodHead) error {
-	period := heads[0].period
-	if period <= c.served.Sealed || !slices.ContainsFunc(heads, func(g *periodHead) bool { return g.PointBytes() > 0 }) {
-		return nil
-	}
-	created, err := c.create(chunkFiles, provenance{period, c.serial}, func(t *table.Writer) error {
-		w := chunkfile.NewWriter(t)
-		var points chunk.Points
-		var stream []byte
-		for i, m := range captured {
-			if i%PrefetchBatch == 0 {
-				prefetchStreams(heads, captured[i:min(i+PrefetchBatch, len(captured))])
-			}
-			points.Reset()
-			for _, g := range heads {
-				stream = g.Stream(stream[:0], m.slot)
-				head.Decode(&points, stream)
-			}
-			points.Normalize()
-			key := chunkfile.KeyOf(m.Tenant, m.Key)
-			w.Add(key[:], &points)
-		}
-		return nil
-	})
-	c.next[chunkFiles] = append(c.next[chunkFiles], created...)
-	return err
-}
-
-// prefetchStreams reads ahead for some series. Files go by metric and memory by target, so each is a cache miss or more.
-func prefetchStreams(heads []*periodHead, series []*capturedSeries) {
-	slots := make([]uint32, 0, PrefetchBatch)
-	for _, m := range series {
-		slots = append(slots, m.slot)
-	}
-	for _, g := range heads {
-		g.PrefetchStreams(slots)
-	}
 }
 
 // discard removes the files that this snapshot created and that are not kept.

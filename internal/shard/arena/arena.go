@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/slab"
 )
@@ -102,9 +103,25 @@ func (a *Arena) Read(dst []byte, r Buffer) []byte {
 		if r.tail <= end {
 			return append(dst, a.bytes[at:r.tail]...)
 		}
+		if level == topLevel && len(dst) >= longString && cap(dst)-len(dst) < payload(topLevel) {
+			dst = slices.Grow(dst, a.lengthFrom(at, r))
+		}
 		dst = append(dst, a.bytes[at:end]...)
 		at = binary.LittleEndian.Uint32(a.bytes[end:])
 	}
+}
+
+// The copy of a string of over longString bytes is allocated at once. Growing it would leave several times its size in garbage.
+const longString = 1 << 20
+
+// lengthFrom bounds the length of the rest of r, from one of its pieces of the top level on.
+func (a *Arena) lengthFrom(at uint32, r Buffer) int {
+	size := payload(topLevel)
+	length := size
+	for ; r.tail > at+uint32(size); length += size {
+		at = binary.LittleEndian.Uint32(a.bytes[at+uint32(size):])
+	}
+	return length
 }
 
 // Bytes is the arena's memory.

@@ -37,7 +37,7 @@ const (
 )
 
 // MaxNewSeries bounds the series that begin in the blocks of one merge, or in one period of all but a huge shard. Building a block
-// holds a tenant's labels in memory, so without it a tenant whose series are all short-lived could fill a node.
+// holds a list of a tenant's series in memory, so without it a tenant whose series are all short-lived could fill a node.
 const MaxNewSeries = 256 << 10
 
 // Policy decides how a partition's points are divided among blocks. Its methods are pure.

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -93,24 +94,18 @@ func (w *Writer) Add(tenant uint32, s *diskindex.Series, points *chunk.Points) e
 	return w.table.Err()
 }
 
+// LabelsOf returns the labels of a series, which need be valid only until the next call.
+type LabelsOf func(seriestable.Key) (model.Labels, error)
+
 // EndTenant writes the index of the series that have been added since it was last called, if there are any.
 // It asks for their labels only now, so that those of millions of series need not be in memory together.
-func (w *Writer) EndTenant(tenant uint32, name string, labelsOf func(seriestable.Key) model.Labels) {
+func (w *Writer) EndTenant(ctx context.Context, tenant uint32, name string, labelsOf LabelsOf, scratch diskindex.Scratch) error {
 	if len(w.series) == 0 {
-		return
+		return nil
 	}
-	w.table.SetFormat(diskindex.Format())
-	index := diskindex.NewWriter(w.table)
-	for _, e := range w.series {
-		s := *e.series
-		s.Lifetime = e.lifetime
-		s.Labels = labelsOf(s.Key)
-		index.Add(tenant, s)
-		if s.Key.Serial() > w.sealedSerial {
-			w.meta.NewSeries++
-		}
+	if err := w.writeIndex(ctx, tenant, labelsOf, scratch); err != nil {
+		return err
 	}
-	index.Flush()
 	w.table.Add(append(table.AppendTenant(nil, tenant), table.TenantNameRow), []byte(name))
 	w.table.SetFormat(chunkfile.Format())
 	for _, e := range w.series {
@@ -126,6 +121,28 @@ func (w *Writer) EndTenant(tenant uint32, name string, labelsOf func(seriestable
 	w.points = 0
 	w.series = nil
 	w.rows = w.rows[:0]
+	return nil
+}
+
+func (w *Writer) writeIndex(ctx context.Context, tenant uint32, labelsOf LabelsOf, scratch diskindex.Scratch) (err error) {
+	w.table.SetFormat(diskindex.Format())
+	index := diskindex.NewSpillingWriter(w.table, scratch)
+	defer index.Close()
+	for _, e := range w.series {
+		s := *e.series
+		s.Lifetime = e.lifetime
+		s.Labels, err = labelsOf(s.Key)
+		if err != nil {
+			return err
+		}
+		if err := index.Add(ctx, tenant, s); err != nil {
+			return err
+		}
+		if s.Key.Serial() > w.sealedSerial {
+			w.meta.NewSeries++
+		}
+	}
+	return index.Flush(ctx)
 }
 
 // Finish completes the block. The caller must release it.

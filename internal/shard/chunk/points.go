@@ -1,6 +1,7 @@
 package chunk
 
 import (
+	"context"
 	"slices"
 	"sort"
 )
@@ -98,22 +99,51 @@ func (p *Points) Erase(from int, minT, maxT int64) {
 	p.Keep(0, kept)
 }
 
+// EraseOutside is Erase for the points that are not in [minT, maxT].
+func (p *Points) EraseOutside(from int, minT, maxT int64) {
+	kept := from
+	for i := from; i < len(p.T); i++ {
+		if p.T[i] >= minT && p.T[i] <= maxT {
+			p.swap(kept, i)
+			kept++
+		}
+	}
+	p.Keep(0, kept)
+}
+
+// HistogramBytes is the size of the histograms among the points from a position on.
+func (p *Points) HistogramBytes(from int) (bytes int) {
+	for _, h := range p.H[min(from, len(p.H)):] {
+		bytes += len(h)
+	}
+	return bytes
+}
+
 // Normalize puts the points in order of time. Of those with one timestamp it keeps
 // the one that was added first.
 func (p *Points) Normalize() {
+	_ = p.NormalizeUnlessStopped(context.Background()) // That context never ends.
+}
+
+// NormalizeUnlessStopped is Normalize, but it calls ctx.Err every few microseconds while it sorts. After an error the order is undefined.
+func (p *Points) NormalizeUnlessStopped(ctx context.Context) error {
 	sorted := 1
 	for sorted < len(p.T) && p.T[sorted-1] < p.T[sorted] {
 		sorted++
 	}
 	if sorted >= len(p.T) {
-		return
+		return nil
 	}
 	// Disorder is nearly always a few late or repeated points, so most of p stays where it is.
 	from, _ := slices.BinarySearch(p.T[:sorted], slices.Min(p.T[sorted:]))
 	if len(p.H) == 0 && len(p.T)-from <= mostInserted {
 		p.insertLate(sorted)
 	} else {
-		sort.Stable(tail{p, from})
+		t := &tail{ctx: ctx, p: p, from: from}
+		sort.Stable(t)
+		if t.err != nil {
+			return t.err
+		}
 	}
 	n := from + 1
 	for i := n; i < len(p.T); i++ {
@@ -123,6 +153,7 @@ func (p *Points) Normalize() {
 		}
 	}
 	p.Keep(0, n)
+	return nil
 }
 
 // Up to so many floats, moving each late one to its place is quicker than sorting.
@@ -149,11 +180,29 @@ func (p *Points) swap(i, j int) {
 	}
 }
 
+// A tail is the points from a position on, for sorting. Once its context has ended they all count as equal, which ends the sort.
 type tail struct {
-	p    *Points
-	from int
+	ctx   context.Context
+	p     *Points
+	from  int
+	steps int
+	err   error
 }
 
-func (t tail) Len() int           { return len(t.p.T) - t.from }
-func (t tail) Less(i, j int) bool { return t.p.T[t.from+i] < t.p.T[t.from+j] }
-func (t tail) Swap(i, j int)      { t.p.swap(t.from+i, t.from+j) }
+func (t *tail) Len() int           { return len(t.p.T) - t.from }
+func (t *tail) Less(i, j int) bool { return t.step() && t.p.T[t.from+i] < t.p.T[t.from+j] }
+
+func (t *tail) Swap(i, j int) {
+	if t.step() {
+		t.p.swap(t.from+i, t.from+j)
+	}
+}
+
+func (t *tail) step() bool {
+	const stepsPerCheck = 1024
+	t.steps++
+	if t.steps%stepsPerCheck == 0 && t.err == nil {
+		t.err = t.ctx.Err()
+	}
+	return t.err == nil
+}

@@ -76,11 +76,7 @@ func Read(p *chunk.Points, c *table.Cursor, file *table.Table, key []byte, minT,
 			if err := chunk.Decode(p, c.Value(), file.BaseTime()); err != nil {
 				c.Fail(err)
 			}
-			histogramBytes := 0
-			for _, h := range p.H[min(known, len(p.H)):] {
-				histogramBytes += len(h)
-			}
-			if err := p.Meter.Add(int(s.Points), histogramBytes); err != nil {
+			if err := p.Meter.Add(int(s.Points), p.HistogramBytes(known)); err != nil {
 				return err
 			}
 		}

@@ -31,11 +31,20 @@ type Series struct {
 	Labels   model.Labels
 }
 
-// A Writer fills a table. It holds a tenant's postings in memory until the next tenant begins.
+const (
+	// maxHeldBytes is the memory of a Writer that is Full.
+	maxHeldBytes = 16 << 20
+	// These are the memory of a distinct label, apart from its text, and of each series that has it.
+	bytesPerLabel, bytesPerPosting = 160, 12
+)
+
+// A Writer fills a table. It holds a tenant's postings in memory until the next tenant begins, so its user must end the
+// table once it is Full. A SpillingWriter has no such limit.
 type Writer struct {
 	table      *table.Writer
 	tenant     uint32
 	postings   map[string]*postings
+	heldBytes  int
 	key, value []byte
 }
 
@@ -70,29 +79,37 @@ func (w *Writer) Add(tenant uint32, s Series) {
 		if p == nil {
 			p = &postings{lifetime: s.Lifetime}
 			w.postings[string(pair)] = p
+			w.heldBytes += bytesPerLabel + len(pair)
 		}
+		w.heldBytes += bytesPerPosting
 		p.keys = append(p.keys, s.Key)
 		p.lifetime = p.lifetime.Union(s.Lifetime)
 		l = rest
 	}
 }
 
+// Full reports whether the postings in memory are as many as they should be.
+func (w *Writer) Full() bool { return w.heldBytes >= maxHeldBytes }
+
 // Flush must follow the last Add.
-func (w *Writer) Flush() {
+func (w *Writer) Flush() { w.flushTo(w.table) }
+
+func (w *Writer) flushTo(t *table.Writer) {
 	pairs := slices.Sorted(maps.Keys(w.postings))
 	for _, pair := range pairs {
 		prefix := append(append(table.AppendTenant(w.key[:0], w.tenant), table.PostingRow), pair...)
 		for _, key := range w.postings[pair].keys {
 			w.key = appendKey(prefix, key)
-			w.table.Add(w.key, nil)
+			t.Add(w.key, nil)
 		}
 	}
-	w.addLabelRows(pairs)
+	w.addLabelRows(t, pairs)
 	clear(w.postings)
+	w.heldBytes = 0
 }
 
 // addLabelRows takes the pairs in order, in which those of one name are neighbours.
-func (w *Writer) addLabelRows(pairs []string) {
+func (w *Writer) addLabelRows(t *table.Writer, pairs []string) {
 	for rest := pairs; len(rest) > 0; {
 		name, _, _, _ := model.Labels(rest[0]).Next()
 		prefix := string(codec.AppendBytes(nil, name))
@@ -100,17 +117,21 @@ func (w *Writer) addLabelRows(pairs []string) {
 		for ; len(rest) > 0 && strings.HasPrefix(rest[0], prefix); rest = rest[1:] {
 			lifetime = lifetime.Union(w.postings[rest[0]].lifetime)
 		}
-		w.addLabelRow(append(labelPrefix(w.key[:0], w.tenant, ""), prefix...), lifetime)
+		w.addLabelRow(t, append(labelPrefix(w.key[:0], w.tenant, ""), prefix...), lifetime)
 	}
 	for _, pair := range pairs {
-		w.addLabelRow(append(append(table.AppendTenant(w.key[:0], w.tenant), table.LabelRow), pair...), w.postings[pair].lifetime)
+		w.addLabelRow(t, append(append(table.AppendTenant(w.key[:0], w.tenant), table.LabelRow), pair...), w.postings[pair].lifetime)
 	}
 }
 
-func (w *Writer) addLabelRow(key []byte, lifetime seriestable.Lifetime) {
+func (w *Writer) addLabelRow(t *table.Writer, key []byte, lifetime seriestable.Lifetime) {
 	w.key = key
-	w.value = codec.AppendVarints(w.value[:0], int64(lifetime.First), int64(lifetime.Last))
-	w.table.Add(w.key, w.value)
+	w.value = appendLifetime(w.value[:0], lifetime)
+	t.Add(w.key, w.value)
+}
+
+func appendLifetime(dst []byte, lifetime seriestable.Lifetime) []byte {
+	return codec.AppendVarints(dst, int64(lifetime.First), int64(lifetime.Last))
 }
 
 func appendKey(dst []byte, key seriestable.Key) []byte {

@@ -137,7 +137,7 @@ func (h *Head) Absorb(later *Head) {
 	h.streams = slab.Grow(h.pool, h.streams, len(later.streams))
 	for slot, s := range later.streams {
 		if !s.bytes.Empty() {
-			h.buf = later.arena.Read(append(h.buf[:0], restart, 0), s.bytes)
+			h.buf = later.arena.Read(Restart(h.buf[:0]), s.bytes)
 			s.bytes = h.streams[slot].bytes
 			h.arena.Append(h.pool, &s.bytes, h.buf)
 			h.streams[slot] = s
@@ -157,7 +157,7 @@ func (h *Head) PrefetchStreams(slots []uint32) {
 	h.arena.Prefetch(buffers)
 }
 
-// Stream appends a copy of a slot's stream to dst, for Decode.
+// Stream appends a copy of a slot's stream to dst, for a Decoder.
 func (h *Head) Stream(dst []byte, slot uint32) []byte {
 	if int(slot) >= len(h.streams) {
 		return dst
@@ -165,12 +165,33 @@ func (h *Head) Stream(dst []byte, slot uint32) []byte {
 	return h.arena.Read(dst, h.streams[slot].bytes)
 }
 
-// Decode appends the points of one stream to p, in the order that they came.
-func Decode(p *chunk.Points, stream []byte) {
-	var t, step, integer int64
+// Restart readies a stream to be followed by that of a later head.
+func Restart(stream []byte) []byte { return append(stream, restart, 0) }
+
+// pieceBytes is how much of a stream is decoded at a time. A point may take one byte in a stream, and sixteen or more once decoded.
+const pieceBytes = 256 << 10
+
+// A Decoder reads one stream, a piece at a time. A copy of it goes on from the same place.
+type Decoder struct {
+	rest             []byte
+	t, step, integer int64
+	unit             float64
+}
+
+// NewDecoder returns a Decoder that keeps the stream.
+func NewDecoder(stream []byte) Decoder { return Decoder{rest: stream, unit: 1} }
+
+// More reports whether any of the stream is left.
+func (d *Decoder) More() bool { return len(d.rest) > 0 }
+
+// Next appends the points of the next piece to p, in the order that they came.
+func (d *Decoder) Next(p *chunk.Points) {
+	stream := d.rest
+	t, step := d.t, d.step
+	integer, unit := d.integer, d.unit
 	var tag, u uint64
-	unit := 1.0
-	for i := 0; i < len(stream); {
+	i := 0
+	for end := min(len(stream), pieceBytes); i < end; {
 		tag, i = uvarint(stream, i)
 		var v float64
 		switch tag & 3 {
@@ -207,6 +228,7 @@ func Decode(p *chunk.Points, stream []byte) {
 		t, step = t+step, expectedStep(step)
 		p.AddFloat(t, v)
 	}
+	*d = Decoder{rest: stream[i:], t: t, step: step, integer: integer, unit: unit}
 }
 
 // uvarint trusts its input, which never left memory, and is small enough to be inlined.

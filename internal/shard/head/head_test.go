@@ -49,7 +49,9 @@ func FuzzStream(f *testing.F) {
 				want.AddFloat(at, v)
 			}
 		}
-		Decode(&got, h.Stream(nil, 0))
+		for d := NewDecoder(h.Stream(nil, 0)); d.More(); {
+			d.Next(&got)
+		}
 		want.Normalize()
 		got.Normalize()
 		require.Equal(t, want.T, got.T)

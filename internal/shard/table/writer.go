@@ -15,7 +15,12 @@ import (
 
 const (
 	// A directory of more pages than this is itself kept in pages, on disk.
-	maxRootEntries     = 1024
+	maxRootEntries = 1024
+	// So is one whose keys take more than this.
+	maxRootKeyBytes = 256 << 10
+	// A page may grow to this many times the length of its last key, which the directory repeats. Keys hold labels, so
+	// without it the directory of some tables would be as large as all their rows.
+	minKeysPerPage     = 16
 	directoryPageBytes = 4 << 10
 	// A page that compresses further is stored plain, which bounds what a reader allocates.
 	maxRatio = 256
@@ -107,7 +112,7 @@ func (w *Writer) Extend(items uint64, minT, maxT int64) {
 func (w *Writer) Err() error { return w.err }
 
 func (w *Writer) add(key, value []byte, pageBytes int) (size int) {
-	if len(w.page)+len(key)+len(value) > pageBytes-16 {
+	if len(w.page)+len(key)+len(value) > max(pageBytes, minKeysPerPage*len(w.lastKey))-16 {
 		w.endPage()
 	}
 	shared, start := 0, len(w.page)
@@ -191,7 +196,7 @@ func (w *Writer) Finish() (*Table, error) {
 // End writes the directory and the footer, and returns the table's Sum. It does not sync.
 func (w *Writer) End() (uint32, error) {
 	w.endPage()
-	twoLevel := len(w.pages.entries) > maxRootEntries
+	twoLevel := len(w.pages.entries) > maxRootEntries || len(w.pages.keys) > maxRootKeyBytes
 	if twoLevel {
 		leaves := w.pages
 		w.pages = directory{}
