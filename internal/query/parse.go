@@ -66,14 +66,14 @@ func ParseSelectors(texts []string) ([][]*labels.Matcher, error) {
 func (e *Engine) ParsingLarge(ctx context.Context, tenant string, o *Options, texts []string, parse func() error) error {
 	_, stats, err := e.run(ctx, tenant, *o, func(ctx context.Context, r *read) error {
 		r.fetched = true // There is no answer that needs a watermark.
-		return r.parsing(ctx, texts, parse)
+		return r.parsing(ctx, texts, func(context.Context) error { return parse() })
 	})
 	o.spent += stats.Total
 	return err
 }
 
 // parsing calls parse on a core that no small query needs, once the read has the memory for the result.
-func (r *read) parsing(ctx context.Context, texts []string, parse func() error) error {
+func (r *read) parsing(ctx context.Context, texts []string, parse func(context.Context) error) error {
 	return r.onCore(ctx, scan.UninterruptedTurns, func(ctx context.Context) error {
 		size, err := checkSize(scan.MaxRegexSize, texts...)
 		if err != nil {
@@ -82,7 +82,7 @@ func (r *read) parsing(ctx context.Context, texts []string, parse func() error) 
 		if err := cmp.Or(r.lease.Grow(int64(size*regex.BytesPerStep+totalLength(texts)*bytesPerCharacter)), ctx.Err()); err != nil {
 			return err
 		}
-		return parse()
+		return parse(ctx)
 	})
 }
 

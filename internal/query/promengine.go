@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,15 +97,15 @@ func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, push
 
 // prepareForEngine has the engine parse the query again.
 func (r *read) prepareForEngine(ctx context.Context, request promengine.Request) (q *promengine.Query, err error) {
-	prepare := func() (err error) {
+	prepare := func(ctx context.Context) (err error) {
 		q, err = r.promEngine.Prepare(ctx, request)
 		if err != nil {
-			return failure{ErrBadQuery, err}
+			return cmp.Or[error](ctx.Err(), failure{ErrBadQuery, err})
 		}
 		return nil
 	}
 	if isSmall(request.Text) {
-		err = prepare()
+		err = prepare(ctx)
 	} else {
 		err = r.parsing(ctx, []string{request.Text}, prepare)
 	}

@@ -14,6 +14,7 @@ package plan
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -23,7 +24,6 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
@@ -41,21 +41,13 @@ type Plan struct {
 	// the expression, newer is the plan that relabelsOnNodes. It has the same leaves, and Fits the same grids.
 	canRelabelOnNodes, relabelsOnNodes bool
 	newer                              *Plan
+
+	// planner is set only while the plan is being compiled.
+	planner *Planner
 }
 
 // New returns the plan of an expression, or nil if it has none. Any cluster can run it.
-func New(expr parser.Expr) *Plan {
-	p := &Plan{}
-	p.root = p.compile(expr)
-	if p.root == nil {
-		return nil
-	}
-	if p.canRelabelOnNodes && p.regexSize <= regex.Small {
-		p.newer = &Plan{relabelsOnNodes: true}
-		p.newer.root = p.newer.compile(expr)
-	}
-	return p
-}
+func New(expr parser.Expr) *Plan { return NewPlanner(context.Background()).Plan(expr) }
 
 // For returns the best plan for a cluster of the given version.
 func (p *Plan) For(v release.Version) *Plan {
@@ -65,10 +57,10 @@ func (p *Plan) For(v release.Version) *Plan {
 	return p
 }
 
-// NewHistogramSum returns a plan that takes native histograms as well as floats, or nil. Only the sum of one
+// HistogramSum returns a plan that takes native histograms as well as floats, or nil. Only the sum of one
 // metric's rates or increases has one. If the metric has histograms, the plan's rows are those of package buckets.
-func NewHistogramSum(expr parser.Expr) *Plan {
-	p := New(expr)
+func (pl *Planner) HistogramSum(expr parser.Expr) *Plan {
+	p := pl.Plan(expr)
 	if p == nil {
 		return nil
 	}
@@ -132,7 +124,19 @@ func (p *Plan) Span(g kernel.Grid, lookback time.Duration) (minT, maxT int64) {
 	return minT, maxT
 }
 
+// compile returns nil if the expression has no plan, or if the planner has been stopped.
 func (p *Plan) compile(expr parser.Expr) node {
+	if p.planner.hasNoPlan[expr] || p.planner.ctx.Err() != nil {
+		return nil
+	}
+	n := p.compileAfresh(expr)
+	if n == nil {
+		p.planner.hasNoPlan[expr] = true
+	}
+	return n
+}
+
+func (p *Plan) compileAfresh(expr parser.Expr) node {
 	switch e := unwrapParens(expr).(type) {
 	case *parser.VectorSelector:
 		return p.selector(e, kernel.Window{Func: kernel.Latest}, e)
@@ -271,7 +275,7 @@ func (p *Plan) call(e *parser.Call) node {
 		return nil
 	case "label_replace":
 		r := &pipeline.Relabel{Label: text(e.Args[1]), Replacement: text(e.Args[2]), Source: text(e.Args[3]), Pattern: text(e.Args[4])}
-		return p.relabel(p.compile(e.Args[0]), r)
+		return p.relabel(p.compile(e.Args[0]), e, r)
 	default:
 		op := kernel.Op{Func: name, Arg: 1}
 		ok := true // 1 is what round takes by default

@@ -1,11 +1,11 @@
 package plan
 
 import (
-	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 )
@@ -35,25 +35,21 @@ func (r *labelReplace) evaluate(e *evaluation) ([]kernel.Row, error) {
 }
 
 // relabel returns a node for label_replace of n, which may be nil.
-func (p *Plan) relabel(n node, r *pipeline.Relabel) node {
+func (p *Plan) relabel(n node, call *parser.Call, r *pipeline.Relabel) node {
 	if n == nil {
 		return nil
 	}
-	if c, ok := n.(*chain); ok && c.open() && c.selector != nil && r.CanBeStage() {
+	pattern := p.planner.patternOf(call, r)
+	if c, ok := n.(*chain); ok && c.open() && c.selector != nil && pattern.canBeStage {
 		p.canRelabelOnNodes = true
 		// A node that selects nothing compiles no pattern, but one that is not valid must fail the query all the same.
-		if p.relabelsOnNodes && isValid(r) {
+		if p.relabelsOnNodes && pattern.valid {
 			c.pipeline.Stages = append(c.pipeline.Stages, pipeline.Stage{Relabel: r})
 			return c
 		}
 	}
-	p.regexSize += regex.Size(r.Pattern, math.MaxInt) // The query was checked for size before it was parsed.
+	p.regexSize += pattern.size
 	return &labelReplace{r, n}
-}
-
-func isValid(r *pipeline.Relabel) bool {
-	_, err := pipeline.NewRelabeler(r)
-	return err == nil
 }
 
 // without differs from a Grouping in keeping the metric's name.

@@ -22,10 +22,10 @@ var reduceFloatsFunction = &parser.Function{Name: "reduce_floats", ReturnType: p
 func init() { promql.FunctionCalls[reduceFloatsFunction.Name] = reduceFloats }
 
 // makeExact rewrites the aggregations whose result could depend on the path or on the order of the series.
-func makeExact(expr parser.Expr) {
+func makeExact(expr parser.Expr, planner *plan.Planner) {
 	var found []*parser.AggregateExpr
 	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
-		if a, ok := n.(*parser.AggregateExpr); ok && needsExactness(a) {
+		if a, ok := n.(*parser.AggregateExpr); ok && needsExactness(a, planner) {
 			found = append(found, a)
 		}
 		return nil
@@ -47,8 +47,8 @@ func makeExact(expr parser.Expr) {
 }
 
 // needsExactness spares the sums that only the engine ever evaluates, since it compensates for their rounding.
-func needsExactness(a *parser.AggregateExpr) bool {
-	return a.Op == parser.AVG || isDeviation(a.Op.String()) || (a.Op == parser.SUM && plan.New(a) != nil)
+func needsExactness(a *parser.AggregateExpr, planner *plan.Planner) bool {
+	return a.Op == parser.AVG || isDeviation(a.Op.String()) || (a.Op == parser.SUM && planner.Plan(a) != nil)
 }
 
 func isDeviation(op string) bool { return op == "stddev" || op == "stdvar" }

@@ -99,7 +99,7 @@ type Query struct {
 	selectors map[*parser.VectorSelector]int
 }
 
-// Prepare parses a request and finds what it selects.
+// Prepare parses a request and finds what it selects. It calls ctx.Err often, except while it parses.
 func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	q := &Query{request: r, source: &source{}, selectors: map[*parser.VectorSelector]int{}}
 	options := promql.NewPrometheusQueryOpts(false, r.Lookback, nil)
@@ -113,9 +113,10 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 		return nil, err
 	}
 	plans := map[*parser.VectorSelector]Selection{}
-	planOf := plan.New
+	planner := plan.NewPlanner(ctx)
+	planOf := planner.Plan
 	if r.PushDown == HistogramSums {
-		planOf = plan.NewHistogramSum
+		planOf = planner.HistogramSum
 	}
 	if r.PushDown != NoPlans {
 		plan.FindSubplans(&q.statement().Expr, r.Grid(), planOf, func(part *parser.Expr, p *plan.Plan, g kernel.Grid) {
@@ -126,7 +127,10 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 			*part = selector
 		})
 	}
-	makeExact(q.statement().Expr)
+	makeExact(q.statement().Expr, plan.NewPlanner(ctx))
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	q.findSelections(plans)
 	return q, nil
 }
