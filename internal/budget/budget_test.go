@@ -105,6 +105,19 @@ func TestMemoryPressureFallsOnWhoeverCausesIt(t *testing.T) {
 	})
 }
 
+func TestSeriesThatAreLongInComingCountUntilTheyHaveCome(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := newNode(1 << 30)
+		require.NoError(t, n.Reserve("burst", 500*mib))
+		time.Sleep(5 * time.Second)
+		require.Error(t, n.Reserve("burst", 500*mib))
+		n.Unreserve(500 * mib)
+		require.Error(t, n.Reserve("burst", 500*mib), "before they have been measured")
+		time.Sleep(5 * time.Second)
+		require.NoError(t, n.Reserve("burst", 500*mib))
+	})
+}
+
 func TestABorrowerLeavesRoomForItsResultAndForOtherTenants(t *testing.T) {
 	m := newNode(256 * mib).Queries
 	greedy := m.Lease("greedy")

@@ -32,6 +32,8 @@ type growth struct {
 	// promised is the memory of the series just allowed, which no measurement shows yet.
 	promised            float64
 	fadedAt, promisedAt time.Duration
+	// reserved is the memory of the series that have been allowed by Reserve, and do not exist yet.
+	reserved int64
 }
 
 // MayCreate decides whether a tenant may create so many series on this node, and otherwise says why not. Refused
@@ -39,14 +41,44 @@ type growth struct {
 func (b *Budget) MayCreate(tenant string, series int) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	bytes := float64(series * BytesPerSeries)
+	if err := b.judge(tenant, bytes); err != nil {
+		return err
+	}
+	b.promised += bytes
+	return nil
+}
+
+// Reserve is MayCreate for series that will take so many bytes, and may be long in coming. Unless it fails, their memory
+// counts as used until Unreserve is called.
+func (b *Budget) Reserve(tenant string, bytes int64) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if err := b.judge(tenant, float64(bytes)); err != nil {
+		return err
+	}
+	b.reserved += bytes
+	return nil
+}
+
+// Unreserve says that the series of a call of Reserve have been created, or will not be.
+func (b *Budget) Unreserve(bytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.fade()
-	asked := b.asked[tenant] + float64(series)
+	b.reserved -= bytes
+	b.promised += float64(bytes)
+}
+
+// judge is called with mu held.
+func (b *Budget) judge(tenant string, bytes float64) error {
+	b.fade()
+	asked := b.asked[tenant] + bytes/BytesPerSeries
 	b.asked[tenant] = asked
 	b.most = max(b.most, asked)
 
-	bytes := float64(series * BytesPerSeries)
 	used := b.usedFraction()
-	foreseen := used + (b.promised+bytes)/float64(b.limit)
+	foreseen := used + (b.promised+float64(b.reserved)+bytes)/float64(b.limit)
 	// The tighter it gets, the less it takes to be a culprit, since many tenants may be growing at once.
 	leeway := min(1, max(0, (critical-used)/(critical-tight)))
 	culprit := asked >= b.most/2*math.Pow(leeway, 4) && asked*BytesPerSeries >= float64(b.limit)/100
@@ -56,7 +88,6 @@ func (b *Budget) MayCreate(tenant string, series int) error {
 	case used >= critical:
 		return b.Shortage("it creates no series for anyone")
 	}
-	b.promised += bytes
 	return nil
 }
 

@@ -48,6 +48,7 @@ const (
 type cluster struct {
 	t       *testing.T
 	nodes   []*node
+	intake  *intake.Intake
 	write   func(w http.ResponseWriter, r *http.Request, tenant string)
 	used    atomic.Int64
 	version atomic.Uint64 // of the catalog
@@ -78,6 +79,7 @@ type node struct {
 	store   *shard.Store
 	set     *partition.Set
 	service *intake.Service
+	memory  *budget.Budget
 
 	paused          atomic.Bool
 	delay           atomic.Int64 // of batches on their way in
@@ -101,7 +103,8 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
 		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
-		c.write = writeapi.Routes(c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, discardExemplars{}))[0].Serve
+		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, discardExemplars{})
+		c.write = writeapi.Routes(c.intake)[0].Serve
 		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })
 		}
@@ -121,6 +124,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 		c.t.Cleanup(machine.Close)
 	}
 	nodeMemory := budget.New(&c.clock, memory, func() int64 { return memory - c.used.Load() })
+	n.memory = nodeMemory
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size), Memory: nodeMemory, Clock: &c.clock,

@@ -296,6 +296,10 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		a.close()
 		in.bodies.put(a, a.body.Size()/2)
 	}()
+	// The buffer was picked by the length that the sender announced, and is held for as long as the sender likes.
+	if a.grow(a.body.Size()) != nil {
+		a.body = decode.Body{}
+	}
 	if err := a.grow(initialBodyBytes); err != nil {
 		return nil, err
 	}
@@ -328,6 +332,12 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	if err := j.grow(estimate); err != nil {
 		return j, err
 	}
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, scheduler.MaxWriteWait-r.queued)
+	if err != nil {
+		return j, in.overloaded(r)
+	}
+	defer decoding.End()
+	r.queued = in.clock.Mono() - began
 	decompressor := in.decompressors.get(expected)
 	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
 	j.largest = max(j.largest, expected)
@@ -367,16 +377,17 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 // decode fills the job's builder, and resizes its reservation to what the request needs from now on.
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.base = len(plain)
+	reused := j.builder.Capacity()
 	err := j.builder.Decode(r.Decoder, plain, in.rulesFor(r, j.reserve))
-	j.largest = max(j.largest, j.builder.Size()/4)
+	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
 		return err
 	}
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.Tenant, metadata)
 	}
-	// Sorting and encoding take about as much memory again as the decoded series.
-	return j.resize(requestOverhead + 2*j.builder.Size())
+	// Sorting and encoding take about as much memory again as the decoded series. What dropped series made the buffers grow by is held too.
+	return j.resize(requestOverhead + max(2*j.builder.Size(), j.builder.Capacity()-reused))
 }
 
 func (in *Intake) release(j *job) {

@@ -41,7 +41,7 @@ type Scheduler struct {
 	// The turns of small jobs have a queue of their own, so that they never wait for a large turn to end.
 	small, large           *Queue
 	queries, rules, writes *Queue
-	alerts                 *Queue
+	alerts, decoding       *Queue
 
 	mu          sync.Mutex
 	jobs        uint64
@@ -61,6 +61,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.large = s.NewQueue(QueueConfig{places: s.largeTurnPlaces, pacing: heavyReads})
 	s.queries = s.NewQueue(QueueConfig{places: s.queryPlaces})
 	s.rules = s.NewQueue(QueueConfig{places: s.rulePlaces})
+	s.decoding = s.NewQueue(QueueConfig{places: s.decodingPlaces})
 	s.alerts = s.NewQueue(QueueConfig{pacing: heavyReads})
 	s.writes = s.NewQueue(QueueConfig{
 		Room:   func() int64 { return min(memoryForWrites()/4, maxWriteBytes) },

@@ -42,6 +42,31 @@ func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool
 	})
 }
 
+// BeginDecoding waits, for maxWait at most, until a write that has been admitted may be decompressed and decoded.
+//
+// Nothing tells beforehand how long decoding will take, and it cannot pause. Go gives every goroutine the same share of the
+// processors, so hundreds that decode at once would leave almost none to heartbeats and the logs. So one tenant decodes one
+// request for each core, all tenants together twice that, and the tenant whose decoding has lately taken least goes first.
+func (s *Scheduler) BeginDecoding(ctx context.Context, tenant string, backfill bool, maxWait time.Duration) (Decoding, error) {
+	permit, err := s.decoding.Acquire(ctx, Claim{
+		Flow: Flow{Tenant: tenant, Background: backfill}, Limit: int64(s.Cores()), MaxWait: max(maxWait, turnLength), cost: costPerWrite,
+	})
+	return Decoding{permit, s.clock.Mono()}, err
+}
+
+// A Decoding is one write's claim to a processor. It must be ended exactly once.
+type Decoding struct {
+	permit Permit
+	began  time.Duration
+}
+
+// End charges the tenant for the time that decoding took.
+func (d Decoding) End() {
+	d.permit.settle(d.permit.queue.scheduler.clock.Mono() - d.began - costPerWrite)
+}
+
+func (s *Scheduler) decodingPlaces(*Queue, *flow) int64 { return 2 * int64(s.Cores()) }
+
 // BookRetry returns how long the sender of a refused write should stay away. Each is given a time after the last
 // one's, because the retries of many senders would otherwise take all of the processors, and keep the node refusing
 // long after the cause has gone. The lower the pressure, the closer together those times are.

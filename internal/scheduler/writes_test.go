@@ -3,6 +3,7 @@ package scheduler_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -350,5 +351,28 @@ func TestASaturatedNodeSpreadsRetriesOut(t *testing.T) {
 		require.Equal(t, 30*time.Second, book(100_000))
 		time.Sleep(30 * time.Second)
 		require.Less(t, book(1), time.Second)
+	})
+}
+
+func TestOnlyAFewWritesDecodeAtOnceAndNoTenantHasAllThePlaces(t *testing.T) {
+	withCores(t, 2, func(n node) {
+		var decoding atomic.Int64
+		for range 400 {
+			go func() {
+				if d, err := n.BeginDecoding(n.ctx, "flood", false, scheduler.MaxWriteWait); err == nil {
+					decoding.Add(1)
+					time.Sleep(time.Second)
+					d.End()
+				}
+			}()
+		}
+		synctest.Wait()
+		require.EqualValues(t, 2, decoding.Load())
+		began := time.Now()
+		d, err := n.BeginDecoding(n.ctx, "honest", false, scheduler.MaxWriteWait)
+		require.NoError(t, err)
+		d.End()
+		require.Zero(t, time.Since(began))
+		time.Sleep(2 * scheduler.MaxWriteWait)
 	})
 }

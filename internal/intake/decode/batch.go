@@ -88,13 +88,15 @@ type Builder struct {
 	firstBad       string
 	wasted         int   // on the labels of series that were dropped
 	granted        int   // by Reserve
+	scratch        int   // what the decoder has taken for itself, and holds until it returns
 	err            error // ends the request
 }
 
 // A pendingSeries is the open series: the one that a decoder has begun and not yet ended.
 type pendingSeries struct {
+	// pairs has all its labels, unless it has too many to be valid.
 	pairs              []pair
-	size               int // of the pairs
+	labels, size       int // the number of its labels, and their bytes
 	points, histograms int // where its own begin in the arenas
 	exemplars          int
 	invalid            bool
@@ -102,6 +104,9 @@ type pendingSeries struct {
 }
 
 type pair struct{ name, value []byte }
+
+// mostKeptPairs is how many pairs a Builder keeps of a series that has too many labels, for naming it in the error.
+const mostKeptPairs = 128
 
 // Reset empties b for another request, and invalidates its Series.
 func (b *Builder) Reset(rules Rules) {
@@ -117,11 +122,24 @@ func (b *Builder) Reset(rules Rules) {
 // Decode resets b and fills it from body.
 func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 	b.Reset(rules)
+	defer b.dropScratch()
 	if err := decode(body, b); err != nil {
 		return err
 	}
 	b.nameHalves()
 	return b.err
+}
+
+// dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,
+// which leaves out the lists of one series' labels. Where the limits allow it, those may be megabytes long.
+func (b *Builder) dropScratch() {
+	b.scratch = 0
+	if cap(b.open.pairs) > 2*mostKeptPairs {
+		b.open.pairs = nil
+	}
+	if cap(b.exemplarPairs) > 2*mostKeptPairs {
+		b.exemplarPairs = nil
+	}
 }
 
 // fits reports whether b may grow by so many bytes.
@@ -141,13 +159,21 @@ func (b *Builder) fits(more int) bool {
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return len(b.labels) + len(b.data) +
+	return len(b.labels) + len(b.data) + b.scratch +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
 		len(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{})) +
 		len(b.Series)*int(unsafe.Sizeof(model.Series{})) +
 		len(b.points)*int(unsafe.Sizeof(model.Point{})) +
 		len(b.histograms)*int(unsafe.Sizeof(model.Histogram{}))
+}
+
+// Capacity is the memory that b's largest buffers take, in bytes. It is far more than Size if large series were dropped.
+func (b *Builder) Capacity() int {
+	return cap(b.labels) + cap(b.data) +
+		cap(b.points)*int(unsafe.Sizeof(model.Point{})) +
+		cap(b.histograms)*int(unsafe.Sizeof(model.Histogram{})) +
+		cap(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{}))
 }
 
 // Cost is what b counts for against a limit on points. A float is one point. So is every
@@ -182,10 +208,18 @@ func (b *Builder) Invalid() error {
 // Label adds a label to the open series. The bytes must stay as they are until End.
 // An empty value is no label.
 func (b *Builder) Label(name, value []byte) {
-	if len(value) > 0 && len(b.open.pairs) <= maxPairs {
-		b.open.pairs = append(b.open.pairs, pair{name, value})
-		b.open.size += len(name) + len(value)
+	if len(value) == 0 || b.open.labels > maxPairs {
+		return
 	}
+	b.open.labels++
+	b.open.size += len(name) + len(value)
+	if b.open.labels <= mostKeptPairs || b.open.labels <= b.mostLabels() {
+		b.open.pairs = append(b.open.pairs, pair{name, value})
+	}
+}
+
+func (b *Builder) mostLabels() int {
+	return min(cmp.Or(b.rules.MaxLabels, maxPairs), maxPairs)
 }
 
 // Point adds a float to the open series, unless its timestamp is out of bounds.
@@ -257,7 +291,7 @@ func (b *Builder) Drop(format string, args ...any) {
 	b.Exemplars = b.Exemplars[:b.open.exemplars]
 	// Dropped series take no memory, so no other limit stops them. In a format that shares labels between series, a
 	// small request full of them could keep a processor busy for hours.
-	b.wasted += b.open.size + len(b.open.pairs)
+	b.wasted += b.open.size + b.open.labels
 	if b.wasted > maxBatchBytes && b.err == nil {
 		b.err = fmt.Errorf("%w: its bad series have over %d MiB of labels; the first is %s", ErrTooLarge, maxBatchBytes>>20, b.firstBad)
 	}
@@ -327,8 +361,8 @@ func (b *Builder) close() {
 func (b *Builder) encodeLabels() (ok bool) {
 	pairs := b.open.pairs
 	rules := &b.rules
-	if most := min(cmp.Or(rules.MaxLabels, maxPairs), maxPairs); len(pairs) > most {
-		b.Drop("it has %d labels, and max_labels_per_series allows %d", len(pairs), most)
+	if most := b.mostLabels(); b.open.labels > most {
+		b.Drop("it has %d labels, and max_labels_per_series allows %d", b.open.labels, most)
 		return false
 	}
 	if twice := sortPairs(pairs); twice >= 0 {

@@ -21,6 +21,8 @@ const (
 type attributes struct {
 	pairs []pair
 	text  []byte // of the values that were not strings
+	// charged is the capacity that text had when the Builder was last told of it.
+	charged int
 }
 
 func (a *attributes) reset() {
@@ -42,9 +44,8 @@ func (a *attributes) add(keyValue []byte, b *Builder) error {
 	case len(value) > maxValueBytes:
 		return fmt.Errorf("%w: the attribute %s has over 1 MiB", ErrTooLarge, quote(key))
 	default:
-		a.text, err = appendValue(a.text, value, 0)
+		err = a.appendValue(value, 0, b)
 		value = a.text[start:]
-		b.fits(len(a.text))
 	}
 	if len(value) > 0 {
 		a.pairs = append(a.pairs, pair{key, value})
@@ -67,41 +68,44 @@ func splitKeyValue(message []byte) (key, value []byte, err error) {
 	return key, value, f.err
 }
 
-// appendValue spells an AnyValue. Lists and maps become JSON.
-func appendValue(dst, value []byte, depth int) ([]byte, error) {
+// appendValue spells an AnyValue at the end of a.text. Lists and maps become JSON.
+func (a *attributes) appendValue(value []byte, depth int, b *Builder) error {
 	if depth > maxValueDepth {
-		return dst, fmt.Errorf("an attribute is nested over %d deep", maxValueDepth)
+		return fmt.Errorf("an attribute is nested over %d deep", maxValueDepth)
 	}
 	f := fields{rest: value}
 	f.next()
 	switch f.tag {
 	case 1<<3 | wireBytes:
-		return appendJSON(dst, f.bytes), nil
+		a.text = appendJSON(a.text, f.bytes)
 	case 2<<3 | wireVarint:
-		return strconv.AppendBool(dst, f.number != 0), nil
+		a.text = strconv.AppendBool(a.text, f.number != 0)
 	case 3<<3 | wireVarint:
-		return strconv.AppendInt(dst, int64(f.number), 10), nil
+		a.text = strconv.AppendInt(a.text, int64(f.number), 10)
 	case 4<<3 | wireFixed64:
-		return strconv.AppendFloat(dst, math.Float64frombits(f.number), 'f', -1, 64), nil
+		a.text = strconv.AppendFloat(a.text, math.Float64frombits(f.number), 'f', -1, 64)
 	case 5<<3 | wireBytes:
-		return appendElements(dst, f.bytes, "[]", depth+1)
+		return a.appendElements(f.bytes, "[]", depth+1, b)
 	case 6<<3 | wireBytes:
-		return appendElements(dst, f.bytes, "{}", depth+1)
+		return a.appendElements(f.bytes, "{}", depth+1, b)
 	case 7<<3 | wireBytes:
 		if depth > 0 {
-			return appendJSON(dst, base64.StdEncoding.AppendEncode(nil, f.bytes)), nil
+			a.text = appendJSON(a.text, base64.StdEncoding.AppendEncode(nil, f.bytes))
+		} else {
+			a.text = base64.StdEncoding.AppendEncode(a.text, f.bytes)
 		}
-		return base64.StdEncoding.AppendEncode(dst, f.bytes), nil
+	default:
+		a.text = append(a.text, "null"...)
 	}
-	return append(dst, "null"...), f.err
+	return cmp.Or(f.err, a.charge(b))
 }
 
-func appendElements(dst, list []byte, brackets string, depth int) ([]byte, error) {
-	dst = append(dst, brackets[0])
-	start := len(dst)
+func (a *attributes) appendElements(list []byte, brackets string, depth int, b *Builder) error {
+	a.text = append(a.text, brackets[0])
+	start := len(a.text)
 	err := each(list, 1, func(element []byte) (err error) {
-		if len(dst) > start {
-			dst = append(dst, ',')
+		if len(a.text) > start {
+			a.text = append(a.text, ',')
 		}
 		if brackets == "{}" {
 			var key []byte
@@ -109,12 +113,23 @@ func appendElements(dst, list []byte, brackets string, depth int) ([]byte, error
 			if err != nil {
 				return err
 			}
-			dst = append(appendJSON(dst, key), ':')
+			a.text = append(appendJSON(a.text, key), ':')
 		}
-		dst, err = appendValue(dst, element, depth)
-		return err
+		return a.appendValue(element, depth, b)
 	})
-	return append(dst, brackets[1]), err
+	a.text = append(a.text, brackets[1])
+	return cmp.Or(err, a.charge(b))
+}
+
+// charge follows each value, because a list of numbers may be thirty times as long once it is spelled. It counts every
+// array that the text has had, since the pairs that were added earlier still point into them.
+func (a *attributes) charge(b *Builder) error {
+	if cap(a.text) > a.charged {
+		a.charged = cap(a.text)
+		b.scratch += a.charged
+		b.fits(0)
+	}
+	return b.err
 }
 
 func appendJSON(dst, text []byte) []byte {

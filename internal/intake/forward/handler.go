@@ -170,6 +170,8 @@ type admittedBatch struct {
 	holder    budget.Holder
 	bytes     int64
 	newSeries int // series that it creates
+	// reserved is the memory that their labels will take, beyond what is usual.
+	reserved int64
 	// creation is held only if newSeries is not zero.
 	creation scheduler.Permit
 }
@@ -183,10 +185,17 @@ func (t *admittedBatch) claim() scheduler.Claim {
 
 func (h *AppendHandler) release(batches []admittedBatch) {
 	for _, t := range batches {
-		h.cfg.Memory.Proposals.Give(t.holder, t.bytes)
+		h.releaseMemory(t)
 		if t.newSeries > 0 {
 			t.creation.Release()
 		}
+	}
+}
+
+func (h *AppendHandler) releaseMemory(t admittedBatch) {
+	h.cfg.Memory.Proposals.Give(t.holder, t.bytes)
+	if t.reserved > 0 {
+		h.cfg.Memory.Unreserve(t.reserved)
 	}
 }
 
@@ -244,7 +253,7 @@ func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Rep
 	var err error
 	t.creation, err = h.creation.Acquire(ctx, t.claim())
 	if err != nil {
-		h.cfg.Memory.Proposals.Give(t.holder, t.bytes)
+		h.releaseMemory(t)
 		r.complete([]admittedBatch{t}, *throttled(t.holder.Tenant, replica), nil)
 		return
 	}
@@ -287,22 +296,26 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	if !p.Empty() {
 		s.serials, unknown = replica.Shard().Identify(p.Tenant, p.Series, s.serials)
 	}
-	fresh := len(unknown)
-	if err := h.mayStoreLabels(p, unknown); err != nil {
-		return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
-	}
-	unknown = slices.DeleteFunc(unknown, func(i int) bool { return p.Series[i].Labels != nil })
-	if len(unknown) > 0 {
-		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unknown)); err != nil {
-			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
+	if unlabelled := slices.DeleteFunc(slices.Clone(unknown), func(i int) bool { return p.Series[i].Labels != nil }); len(unlabelled) > 0 {
+		if err := h.cfg.Memory.MayCreate(p.Tenant, len(unlabelled)); err != nil {
+			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unlabelled, Detail: err.Error()}
 		}
-		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unknown}
+		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unlabelled}
 	}
-	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: fresh}
+	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
 	// Any one batch must be able to enter, however small the pool has become.
 	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
 	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {
 		return admittedBatch{}, throttled(p.Tenant, replica)
+	}
+	if further := furtherBytes(p, unknown); further > 0 {
+		// The leaders of this node's other replicas may be allowing as much just now, which it will have to store too.
+		further *= int64(max(1, len(replica.Status().Voters)))
+		if err := h.cfg.Memory.Reserve(p.Tenant, further); err != nil {
+			h.releaseMemory(t)
+			return admittedBatch{}, &Ack{Outcome: NoMemory, Series: unknown, Detail: err.Error()}
+		}
+		t.reserved = further
 	}
 	if class == Live {
 		h.countLate(replica, p)
@@ -322,18 +335,6 @@ func (h *AppendHandler) isDeleted(replica *partition.Replica, id string) bool {
 	}
 	_, exists := h.cfg.Tenant(id)
 	return !exists
-}
-
-// mayStoreLabels judges new series again once their labels have come, if those are far longer than usual. The first time, only their number was known.
-func (h *AppendHandler) mayStoreLabels(p *batch.Batch, unknown []int) error {
-	further := 0
-	for _, i := range unknown {
-		further += len(p.Series[i].Labels) / budget.BytesPerSeries
-	}
-	if further == 0 {
-		return nil
-	}
-	return h.cfg.Memory.MayCreate(p.Tenant, further)
 }
 
 func throttled(tenant string, replica *partition.Replica) *Ack {
