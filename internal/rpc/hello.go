@@ -3,7 +3,6 @@ package rpc
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -78,7 +77,7 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 		return nil, err
 	}
 	if n.cfg.Keyring != nil {
-		conn = tls.Client(conn, n.cfg.Keyring.tlsConfig(func(*key) {}))
+		conn = n.cfg.Keyring.client(conn)
 	}
 	if h.via == 0 {
 		conn = n.cfg.Wrap(conn, h.to)

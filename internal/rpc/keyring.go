@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net"
 	"slices"
 	"sync"
 )
@@ -40,7 +41,7 @@ func NewKeyring(secrets ...string) (*Keyring, error) {
 	return k, k.Replace(secrets)
 }
 
-// Replace changes the secrets, and ends the connections of callers that used one which is not among them.
+// Replace changes the secrets, and ends the connections, in both directions, whose peers used one which is not among them.
 func (k *Keyring) Replace(secrets []string) error {
 	if len(secrets) == 0 {
 		return errors.New("there is no cluster secret")
@@ -91,7 +92,9 @@ func (k *Keyring) tlsConfig(verified func(*key)) *tls.Config {
 	keys := k.keys
 	k.mu.Unlock()
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
+		MinVersion: tls.VersionTLS13,
+		// Anyone who reaches the port chooses among these, and the larger NIST curves would cost the node many times as much.
+		CurvePreferences:       []tls.CurveID{tls.X25519MLKEM768, tls.X25519},
 		Certificates:           []tls.Certificate{keys[0].certificate},
 		ClientAuth:             tls.RequireAnyClientCert,
 		SessionTicketsDisabled: true,
@@ -106,4 +109,36 @@ func (k *Keyring) tlsConfig(verified func(*key)) *tls.Config {
 			return errors.New("the other node has a different cluster secret")
 		},
 	}
+}
+
+// client secures a connection that this node has dialled. It is closed when the secret that the peer proved is withdrawn.
+func (k *Keyring) client(conn net.Conn) net.Conn {
+	c := &keyedConn{Conn: conn}
+	return tls.Client(c, k.tlsConfig(c.closeWith))
+}
+
+type keyedConn struct {
+	net.Conn
+
+	mu     sync.Mutex
+	closed bool
+	stop   func() bool // nil until the peer's key is known
+}
+
+func (c *keyedConn) closeWith(k *key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.closed {
+		c.stop = context.AfterFunc(k.accepted, func() { _ = c.Conn.Close() })
+	}
+}
+
+func (c *keyedConn) Close() error {
+	c.mu.Lock()
+	c.closed = true
+	if c.stop != nil {
+		c.stop()
+	}
+	c.mu.Unlock()
+	return c.Conn.Close()
 }
