@@ -34,7 +34,8 @@ func Handler(routes []rest.Route, authorizer *access.Authorizer, logger *slog.Lo
 	sameSite := http.NewCrossOriginProtection()
 	for _, route := range withIndex(routes) {
 		var handler http.Handler = authorize(route, authorizer, logger)
-		if route.Scope != rest.Write {
+		// Compressing for a stranger would be work that is charged to nobody.
+		if route.Scope != rest.Write && route.Scope != rest.Public {
 			handler = compress(handler)
 		}
 		if route.Scope != rest.Read {
@@ -90,7 +91,7 @@ func attributeConnection(w http.ResponseWriter, r *http.Request, scope rest.Scop
 	case rest.Public:
 	case rest.Admin, rest.Metrics:
 		conntrack.Identify(w, r, administrators)
-	case rest.Read:
+	case rest.Read, rest.Delete: // Their bodies are forms, which are read before any other limit applies.
 		conntrack.ChargeBody(r.Context())
 		fallthrough
 	default:

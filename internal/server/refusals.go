@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -42,6 +44,10 @@ func (n *node) overflowed(id string) {
 	n.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
+func (n *node) flooded(id string) {
+	n.holdFor(id, "", "an address that the tenant uses floods the node with TLS handshakes, so its senders may not be getting through")
+}
+
 // A refusal is a write that reached a node without the intake role.
 type refusal struct{ Tenant, Sender, Node string }
 
@@ -73,4 +79,19 @@ func (n *node) serveRefused(_ context.Context, _ rpc.NodeID, r refusal) (struct{
 		n.sender.Begin(t, r.Sender).Refused("no_intake_role", "it wrote to "+r.Node+", which takes no writes")
 	}
 	return struct{}{}, nil
+}
+
+// handler serves the node's routes.
+func (n *node) handler() http.Handler {
+	handler := api.Handler(n.routes, n.authorizer, n.cfg.Logger)
+	if n.cfg.AdminToken != "" || n.cfg.Insecure {
+		return handler
+	}
+	var names []string
+	for _, address := range []string{n.cfg.ExternalURL, n.self.URL} {
+		if u, err := url.Parse(address); err == nil {
+			names = append(names, u.Hostname())
+		}
+	}
+	return api.RefuseRebinding(handler, names...)
 }

@@ -184,3 +184,31 @@ func TestATenantCannotReadTheAddressOfItsAlertmanager(t *testing.T) {
 		}
 	}
 }
+
+// This is what a browser sends once a site's name has been pointed at 127.0.0.1.
+func TestAnotherSiteCannotUseAnOpenNodeByRebinding(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1, "--external-url", "http://tidemark.localdomain").Nodes[0].URL
+	send := func(method, path, body, host string, fromBrowser bool) int {
+		req, err := http.NewRequestWithContext(t.Context(), method, base+path, strings.NewReader(body))
+		require.NoError(t, err)
+		req.Host = host
+		if fromBrowser && method != "GET" {
+			req.Header.Set("Origin", "http://"+host)
+		}
+		resp, err := http.DefaultClient.Do(req)
+		require.NoError(t, err)
+		defer resp.Body.Close()
+		return resp.StatusCode
+	}
+	const other = "another-site.example:9400"
+	require.Equal(t, http.StatusForbidden, send("PUT", "/admin/tenants/default", `{"retention_days": 0.001}`, other, true))
+	require.Equal(t, http.StatusForbidden, send("GET", "/api/v1/labels", "", other, true))
+	require.Equal(t, http.StatusForbidden, send("POST", "/write", "load value=1", other, true))
+	for _, own := range []string{"localhost:9400", "[::1]:9400", "127.0.0.1", "Tidemark.localdomain"} {
+		require.Equal(t, http.StatusOK, send("GET", "/api/v1/status/buildinfo", "", own, true), own)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, send("POST", "/write", "load value=1", other, false), "an agent may use any name")
+	})
+}

@@ -57,6 +57,8 @@ type conn struct {
 	// readInRound counts the bytes that it has read since countedRound began.
 	countedRound uint64
 	readInRound  int
+	// hadTurn says that its handshake has begun.
+	hadTurn bool
 }
 
 func newConn(in *Listener, tcp *net.TCPConn) *conn {
@@ -98,8 +100,9 @@ func (c *conn) Read(p []byte) (int, error) {
 		c.cleared.Store(c.listener.round.Load())
 		time.Sleep(oversizedPause)
 	}
-	if c.handshaking.Load() {
-		c.takeTurn()
+	if c.handshaking.Load() && !c.takeTurn() {
+		c.endTurn()
+		return 0, os.ErrDeadlineExceeded
 	}
 	return c.n, nil
 }

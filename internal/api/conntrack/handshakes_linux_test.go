@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -77,4 +79,60 @@ func TestAHandlerLearnsThatItsClientHasGoneThoughTLSSaidGoodbye(t *testing.T) {
 		CancelIfGone(ctx)
 		return ctx.Err() != nil
 	}, 10*time.Second, time.Millisecond)
+}
+
+func TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress(t *testing.T) {
+	for name, c := range map[string]struct {
+		tenants   int
+		wasteful  bool
+		heldAlone []string
+	}{
+		"a flood":                       {tenants: 1, wasteful: true, heldAlone: []string{"tenant0"}},
+		"a flood at a load balancer":    {tenants: maxSuspectTenants + 1, wasteful: true},
+		"a rush of senders, behind NAT": {tenants: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			limits := limitsOf(10_000, 1<<30)
+			limits.Handshakes = 1
+			in := serveFleet(t, limits, &slowKey{}, nil)
+			dial := func(from string) *tls.Conn {
+				conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", in.Addr().String())
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = conn.Close() })
+				return tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+			}
+			const suspect = "127.0.0.2"
+			keptAlive(t, dial("127.0.0.1"), "bystander")
+			for i := range c.tenants {
+				keptAlive(t, dial(suspect), fmt.Sprint("tenant", i))
+			}
+			for c.wasteful && !isThrottled(in, suspect) {
+				conn := dial(suspect)
+				require.NoError(t, conn.Handshake())
+				require.NoError(t, conn.Close())
+			}
+			var held []string
+			missed := false
+			in.Missed = func(string) { missed = true }
+			in.Flooded = func(tenant string) { held = append(held, tenant) }
+			stuck := dial(suspect)
+			require.NoError(t, stuck.Handshake())
+			takeAllTurns(in)
+			_, err := io.WriteString(stuck, get("tenant0", "/"))
+			require.NoError(t, err)
+			awaitHandshakes(t, in, 1)
+
+			require.True(t, in.CatchUp(t.Context()))
+			require.Equal(t, c.heldAlone, slices.Compact(held))
+			require.Equal(t, c.heldAlone == nil, missed)
+			in.turns.give()
+		})
+	}
+}
+
+func isThrottled(in *Listener, address string) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.wasteful[address] != nil && in.now() < in.wasteful[address].throttleEnd
 }

@@ -90,7 +90,11 @@ func (b allowance) afterEviction() int64 { return b.bytes / 32 * 31 }
 // full reports whether the connections, including those that are still being closed, exceed the budget.
 func (in *Listener) full() bool {
 	b := in.limits.allowance()
-	return in.open.Load()*b.perConnection+in.charged.Load() > b.bytes
+	return in.used(b) > b.bytes
+}
+
+func (in *Listener) used(b allowance) int64 {
+	return in.open.Load()*b.perConnection + in.charged.Load()
 }
 
 func (in *Listener) manyAnonymous() bool {
@@ -107,7 +111,11 @@ func (in *Listener) mayKeepAlive(tenant string) bool {
 		return !in.manyAnonymous()
 	}
 	b := in.limits.allowance()
-	if in.identified.Load()*b.perConnection <= b.keptAlive() {
+	idleBytes := b.perConnection
+	if in.secure.Load() {
+		idleBytes += tlsBytes
+	}
+	if in.identified.Load()*idleBytes <= b.keptAlive() {
 		return true
 	}
 	in.mu.Lock()

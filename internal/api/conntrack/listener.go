@@ -53,6 +53,8 @@ type Listener struct {
 	Missed func(how string)
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
+	// Flooded, if it is set, is told by CatchUp of a tenant whose senders may be stuck in a flood of handshakes from an address that it uses.
+	Flooded func(tenant string)
 
 	fd      int32
 	limits  Limits
@@ -69,10 +71,9 @@ type Listener struct {
 	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
 	open, identified, charged atomic.Int64
 
-	// secure says that the connections use TLS. handshakeTurns holds a value for each that is working on its handshake.
-	secure         atomic.Bool
-	handshakeTurns chan struct{}
-	awaitingTurn   atomic.Int64
+	// secure says that the connections use TLS.
+	secure atomic.Bool
+	turns  *turns
 
 	evicting sync.Mutex
 	nextScan time.Duration
@@ -87,6 +88,11 @@ type Listener struct {
 	tenantsAt map[string]int
 	wasteful  map[string]*wasteful
 	forgetAt  time.Duration
+	// usersAt is pruned with it. It may lack some addresses until usersUnknownUntil.
+	usersAt           map[string]*users
+	usersUnknownUntil time.Duration
+	// floods are the addresses that CatchUp last passed over.
+	floods map[string]bool
 }
 
 // Listen opens a TCP port.
@@ -99,7 +105,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
 		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
-		handshakeTurns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		usersAt: map[string]*users{}, turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -163,6 +169,9 @@ func (in *Listener) count(c *conn, change int) {
 	if tenant == "" {
 		return
 	}
+	if c.secure {
+		in.noteUse(c)
+	}
 	in.identified.Add(int64(change))
 	in.tenants[tenant] += change
 	if in.tenants[tenant] == 0 {
@@ -185,26 +194,17 @@ func (in *Listener) Close() error {
 }
 
 // CatchUp waits until every request whose headers had reached the machine at the
-// time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
+// time of the call has been Seen or answered, or Missed or Flooded has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	if !in.secure.Load() || in.Missed == nil {
-		return in.catchUpWithAll(ctx)
+		return in.catchUpWithAll(ctx, nil)
 	}
-	patient, cancel := context.WithTimeout(ctx, handshakePatience)
-	defer cancel()
-	if in.catchUpWithAll(patient) {
-		return true
-	}
-	if in.awaitingTurn.Load() == 0 {
-		return in.catchUpWithAll(ctx) // Something else is slow.
-	}
-	in.Missed("TLS handshakes wait for processor time")
-	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
-	return awaitConns(ctx, established, in.round.Add(1))
+	return in.catchUpDespiteHandshakes(ctx)
 }
 
-func (in *Listener) catchUpWithAll(ctx context.Context) bool {
-	for in.readAll(ctx) {
+// catchUpWithAll passes over the handshakes of some addresses.
+func (in *Listener) catchUpWithAll(ctx context.Context, except map[string]bool) bool {
+	for in.readAll(ctx, except) {
 		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
 		}
@@ -235,7 +235,7 @@ func (in *Listener) blameOverflow() bool {
 }
 
 // readAll is one round of CatchUp.
-func (in *Listener) readAll(ctx context.Context) bool {
+func (in *Listener) readAll(ctx context.Context, except map[string]bool) bool {
 	in.mu.Lock()
 	in.accepted = 0
 	clear(in.opened)
@@ -248,7 +248,8 @@ func (in *Listener) readAll(ctx context.Context) bool {
 		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
 		return false
 	})
-	return accepted && awaitConns(ctx, in.openConns(), round)
+	passedOver := func(c *conn) bool { return c.handshaking.Load() && except[c.address] }
+	return accepted && awaitConns(ctx, slices.DeleteFunc(in.openConns(), passedOver), round)
 }
 
 func (in *Listener) openConns() []*conn {

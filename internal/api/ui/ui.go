@@ -6,9 +6,18 @@
 package ui
 
 import (
+	"bytes"
+	"cmp"
 	"embed"
 	"io/fs"
+	"mime"
 	"net/http"
+	"path"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/gzip"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
@@ -25,15 +34,25 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src
 func Routes() []rest.Route { return routes(static) }
 
 func routes(files fs.FS) []rest.Route {
-	index := "static/built/index.html"
-	if !isFile(files, index) {
-		index = "static/unbuilt.html"
+	index := newFile(files, "static/built/index.html")
+	if _, err := fs.Stat(files, index.name); err != nil {
+		index = newFile(files, "static/unbuilt.html")
+	}
+	assets := map[string]*file{}
+	names, _ := fs.Glob(files, "static/built/assets/*") // The pattern is valid.
+	for _, name := range names {
+		assets[path.Base(name)] = newFile(files, name)
 	}
 	asset := func(w http.ResponseWriter, r *http.Request, _ string) {
+		f, ok := assets[r.PathValue("name")]
+		if !ok {
+			http.NotFound(w, r)
+			return
+		}
 		// An asset's name holds the hash of its content.
-		serve(w, r, files, "static/built/assets/"+r.PathValue("name"), "max-age=31536000, immutable")
+		f.serve(w, r, "max-age=31536000, immutable")
 	}
-	page := func(w http.ResponseWriter, r *http.Request, _ string) { serve(w, r, files, index, "no-cache") }
+	page := func(w http.ResponseWriter, r *http.Request, _ string) { index.serve(w, r, "no-cache") }
 
 	all := []rest.Route{{Pattern: "GET /assets/{name}", Scope: rest.Public, Serve: asset}}
 	// The pages are named one by one, so that a mistyped call of the API gets 404 and not HTML.
@@ -43,19 +62,53 @@ func routes(files fs.FS) []rest.Route {
 	return all
 }
 
-func serve(w http.ResponseWriter, r *http.Request, files fs.FS, name, caching string) {
-	if !isFile(files, name) {
-		http.NotFound(w, r)
-		return
-	}
-	w.Header().Set("Cache-Control", caching)
-	w.Header().Set("Content-Security-Policy", policy)
-	w.Header().Set("Referrer-Policy", "no-referrer")
-	w.Header().Set("X-Content-Type-Options", "nosniff")
-	http.ServeFileFS(w, r, files, name)
+// A file is read and compressed only once, when it is first asked for. Anyone may ask for it, so an answer must cost the
+// node no more than sending it does.
+type file struct {
+	name           string
+	plain, gzipped func() []byte
 }
 
-func isFile(files fs.FS, name string) bool {
-	info, err := fs.Stat(files, name)
-	return err == nil && !info.IsDir()
+func newFile(files fs.FS, name string) *file {
+	f := &file{name: name}
+	f.plain = sync.OnceValue(func() []byte {
+		content, _ := fs.ReadFile(files, name) // It is part of the program.
+		return content
+	})
+	f.gzipped = sync.OnceValue(func() []byte {
+		var out bytes.Buffer
+		w := gzip.NewWriter(&out)
+		_, _ = w.Write(f.plain()) // Writing to a buffer cannot fail.
+		_ = w.Close()
+		return out.Bytes()
+	})
+	return f
+}
+
+// serve ignores a Range header, with which a small request could ask for thousands of parts.
+func (f *file) serve(w http.ResponseWriter, r *http.Request, caching string) {
+	h := w.Header()
+	h.Set("Cache-Control", caching)
+	h.Set("Content-Security-Policy", policy)
+	h.Set("Referrer-Policy", "no-referrer")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Vary", "Accept-Encoding")
+	content := f.plain()
+	h.Set("Content-Type", cmp.Or(mime.TypeByExtension(path.Ext(f.name)), http.DetectContentType(content)))
+	if acceptsGzip(r) && len(f.gzipped()) < len(content) {
+		content = f.gzipped()
+		h.Set("Content-Encoding", "gzip")
+	}
+	h.Set("Content-Length", strconv.Itoa(len(content)))
+	_, _ = w.Write(content) // If the client has gone, there is nobody to tell.
+}
+
+func acceptsGzip(r *http.Request) bool {
+	for coding := range strings.SplitSeq(r.Header.Get("Accept-Encoding"), ",") {
+		if name, parameter, _ := strings.Cut(coding, ";"); strings.TrimSpace(name) == "gzip" {
+			weight, err := strconv.ParseFloat(strings.TrimPrefix(strings.TrimSpace(parameter), "q="), 64)
+			return err != nil || weight > 0
+		}
+	}
+	return false
 }

@@ -1,9 +1,13 @@
 package ui
 
 import (
+	"bytes"
+	"compress/gzip"
+	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/fstest"
 
@@ -43,4 +47,31 @@ func TestAProgramWithoutTheUISaysHowToGetIt(t *testing.T) {
 	page, err := static.ReadFile("static/unbuilt.html")
 	require.NoError(t, err)
 	require.Contains(t, get(fstest.MapFS{"static/unbuilt.html": {Data: page}}, "/").Body.String(), "make build")
+}
+
+// Anyone may ask for an asset, so compressing it for each request would let a stranger take all the processors.
+func TestAnAssetIsCompressedOnlyOnce(t *testing.T) {
+	script := []byte(strings.Repeat("let a = 1;\n", 50_000))
+	files := fstest.MapFS{"static/built/assets/app-1.js": {Data: script}}
+	handler := api.Handler(routes(files), access.NewAuthorizer("secret", nil, clock.System()), nil)
+	load := func(encodings string) *httptest.ResponseRecorder {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/assets/app-1.js", nil)
+		r.Header.Set("Accept-Encoding", encodings)
+		handler.ServeHTTP(w, r)
+		require.Contains(t, w.Header().Get("Content-Type"), "javascript")
+		return w
+	}
+	first := load("br, gzip;q=0.8")
+	require.Equal(t, "gzip", first.Header().Get("Content-Encoding"))
+	files["static/built/assets/app-1.js"].Data = []byte(strings.Repeat("read again", 1000))
+	require.Equal(t, first.Body.Bytes(), load("gzip").Body.Bytes())
+
+	unzipped, err := gzip.NewReader(first.Body)
+	require.NoError(t, err)
+	content, err := io.ReadAll(unzipped)
+	require.NoError(t, err)
+	require.Equal(t, script, content)
+	for _, encodings := range []string{"", "identity", "gzip;q=0", "zstd"} {
+		require.True(t, bytes.Equal(script, load(encodings).Body.Bytes()), encodings)
+	}
 }

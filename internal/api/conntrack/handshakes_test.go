@@ -1,0 +1,153 @@
+package conntrack
+
+import (
+	"context"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+// A slowKey takes its time over each signature, without using a processor.
+type slowKey struct {
+	crypto.Signer
+	takes  time.Duration
+	signed atomic.Int64
+}
+
+func (k *slowKey) Sign(random io.Reader, digest []byte, opts crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(k.takes)
+	k.signed.Add(1)
+	return k.Signer.Sign(random, digest, opts)
+}
+
+// serveFleet serves as a node does, with TLS unless key is nil. A request for /stuck is never answered.
+func serveFleet(t *testing.T, limits Limits, key *slowKey, stuck chan<- context.Context) *Listener {
+	in := listenWithin(t, limits)
+	server := &http.Server{ReadHeaderTimeout: 10 * time.Second, ErrorLog: log.New(io.Discard, "", 0)}
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		Identify(w, r, r.Host)
+		MarkSeen(r.Context())
+		if r.URL.Path == "/stuck" {
+			stuck <- r.Context()
+			<-r.Context().Done()
+		}
+	})
+	ConfigureServer(server)
+	var listener net.Listener = in
+	if key != nil {
+		var err error
+		key.Signer, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+		require.NoError(t, err)
+		template := &x509.Certificate{NotAfter: time.Now().Add(time.Hour)}
+		cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key.Signer)
+		require.NoError(t, err)
+		listener = tls.NewListener(in, &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{cert}, PrivateKey: key}}})
+	}
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return in
+}
+
+// overBudget has more agents than the budget has room for come one after another, while a write is under way.
+func overBudget(t *testing.T, key *slowKey) {
+	stuck := make(chan context.Context, 1)
+	in := serveFleet(t, limitsOf(10_000, 100*connectionBytes), key, stuck)
+	dial := func() net.Conn {
+		if key == nil {
+			return send(t, in, "")
+		}
+		return tls.Client(send(t, in, ""), &tls.Config{InsecureSkipVerify: true})
+	}
+	_, err := io.WriteString(dial(), get("fleet", "/stuck"))
+	require.NoError(t, err)
+	write := <-stuck
+	askedToClose := 0
+	for range 150 {
+		c := dial()
+		if !keptAlive(t, c, "fleet") {
+			askedToClose++
+			_ = c.Close()
+		}
+	}
+	require.NoError(t, write.Err(), "the write was evicted, and %d of 150 agents were asked to take turns", askedToClose)
+	require.NotZero(t, askedToClose)
+}
+
+func TestAgentsWithTLSTakeTurnsBeforeAWriteIsEvicted(t *testing.T) { overBudget(t, &slowKey{}) }
+
+func TestAgentsWithoutTLSTakeTurnsBeforeAWriteIsEvicted(t *testing.T) { overBudget(t, nil) }
+
+// orderOfTurns has some handshakes wait for the only turn, and returns the order in which they get it. Each is named by its
+// address, a letter, and then by a digit. Those with a capital letter have begun.
+func orderOfTurns(t *testing.T, arrivals ...string) (order []string) {
+	bubble.Test(t, func(t *testing.T) {
+		turns := newTurns(1)
+		require.True(t, turns.take("", false, 0, nil))
+		for _, name := range arrivals {
+			go func() {
+				turns.take(strings.ToLower(name[:1]), name[0] < 'a', 0, nil)
+				order = append(order, name)
+				turns.give()
+			}()
+			synctest.Wait()
+		}
+		turns.give()
+		synctest.Wait()
+	})
+	return order
+}
+
+func TestHandshakesThatHaveBegunGoFirstAndThenTheNewest(t *testing.T) {
+	require.Equal(t, []string{"A2", "A4", "a3", "a1"}, orderOfTurns(t, "a1", "A2", "a3", "A4"))
+	require.Equal(t, []string{"B1", "D1", "c1", "a1"}, orderOfTurns(t, "a1", "B1", "c1", "D1"))
+}
+
+func TestAFloodOfHandshakesDelaysOnlyItsOwnAddress(t *testing.T) {
+	require.Equal(t, []string{"f3", "a1", "f2", "f1"}, orderOfTurns(t, "a1", "f1", "f2", "f3"))
+	require.Equal(t, []string{"F1", "A1", "F2", "F3"}, orderOfTurns(t, "F1", "F2", "F3", "A1"))
+	order := orderOfTurns(t, append(slices.Repeat([]string{"F1"}, 100), "a1")...)
+	require.Equal(t, begunPerFresh, slices.Index(order, "a1"))
+}
+
+func TestNoHandshakeIsSignedForAClientThatHasGone(t *testing.T) {
+	key := &slowKey{}
+	in := serveFleet(t, limitsOf(1000, 1<<30), key, nil)
+	takeAllTurns(in)
+	client := send(t, in, "")
+	go func() { _ = tls.Client(client, &tls.Config{InsecureSkipVerify: true}).Handshake() }() // It fails when the connection closes.
+	awaitHandshakes(t, in, 1)
+	require.NoError(t, client.Close())
+	require.Eventually(t, func() bool { return in.openConns()[0].hungUp() }, time.Minute, time.Millisecond)
+	in.turns.give()
+	require.Eventually(t, func() bool { return in.open.Load() == 0 }, time.Minute, time.Millisecond)
+	require.Zero(t, key.signed.Load())
+}
+
+func takeAllTurns(in *Listener) {
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		in.turns.take("", true, 0, nil)
+	}
+}
+
+// awaitHandshakes waits until so many addresses have a handshake that waits for its turn.
+func awaitHandshakes(t *testing.T, in *Listener, addresses int) {
+	require.Eventually(t, func() bool { return len(in.turns.waitingSince(in.now())) == addresses }, time.Minute, time.Millisecond)
+}

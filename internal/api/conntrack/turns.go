@@ -1,0 +1,160 @@
+package conntrack
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// begunPerFresh is how many turns go to handshakes that have begun, for each that goes to a new one while both kinds wait.
+// A handshake needs only a few. The bound keeps clients that drag theirs out from shutting out all others.
+const begunPerFresh = 16
+
+// turns shares the processors that TLS handshakes get. A handshake takes a turn for each piece that it reads.
+//
+// Serving them in order of arrival fails once the line is longer than a handshake's deadline: each is signed, queues again,
+// and expires, so the node works without pause and lets nobody in. So handshakes that have begun go first. Of the others the
+// newest goes first, since its client is the surest to be there still. Addresses take turns, so a flood delays only its own.
+type turns struct {
+	mu           sync.Mutex
+	free         int
+	begun, fresh line
+	begunInARow  int
+}
+
+func newTurns(processors int) *turns { return &turns{free: processors, fresh: line{newestFirst: true}} }
+
+// take waits for a turn, which must be given back. It gives up if expired, which may be nil, yields first.
+func (t *turns) take(address string, begun bool, now time.Duration, expired <-chan time.Time) (granted bool) {
+	l := &t.fresh
+	if begun {
+		l = &t.begun
+	}
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+		return true
+	}
+	w := &waiter{address: address, since: now, granted: make(chan struct{})}
+	l.add(w)
+	t.mu.Unlock()
+	select {
+	case <-w.granted:
+		return true
+	case <-expired:
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if w.place == nil {
+		return true
+	}
+	l.remove(w)
+	return false
+}
+
+func (t *turns) give() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case !t.begun.empty() && (t.fresh.empty() || t.begunInARow < begunPerFresh):
+		t.begunInARow++
+		close(t.begun.next().granted)
+	case !t.fresh.empty():
+		t.begunInARow = 0
+		close(t.fresh.next().granted)
+	default:
+		t.free++
+	}
+}
+
+// waitingSince returns the addresses at which a handshake has been waiting since some time, or longer.
+func (t *turns) waitingSince(since time.Duration) (addresses []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range []*line{&t.begun, &t.fresh} {
+		for address, q := range l.queues {
+			if q.waiters.Front().Value.(*waiter).since <= since {
+				addresses = append(addresses, address)
+			}
+		}
+	}
+	return addresses
+}
+
+// A line serves its waiters in rounds, in each of which an address has one turn.
+type line struct {
+	newestFirst bool
+	queues      map[string]*queue
+	// Each queue is in due or, if its address is among those served in this round, in later.
+	due, later list.List
+	served     map[string]bool
+}
+
+// A queue has the waiters of one address, the oldest first. It is never empty.
+type queue struct {
+	waiters list.List
+	place   *list.Element
+}
+
+type waiter struct {
+	address string
+	since   time.Duration
+	granted chan struct{}
+	place   *list.Element // nil once it has left its queue
+}
+
+func (l *line) empty() bool { return len(l.queues) == 0 }
+
+func (l *line) add(w *waiter) {
+	if l.empty() {
+		l.queues = map[string]*queue{}
+		l.served = map[string]bool{}
+	}
+	q := l.queues[w.address]
+	if q == nil {
+		q = &queue{}
+		l.queues[w.address] = q
+		if l.served[w.address] {
+			q.place = l.later.PushBack(q)
+		} else {
+			q.place = l.due.PushBack(q)
+		}
+	}
+	w.place = q.waiters.PushBack(w)
+}
+
+func (l *line) remove(w *waiter) {
+	q := l.queues[w.address]
+	q.waiters.Remove(w.place)
+	w.place = nil
+	if q.waiters.Len() == 0 {
+		delete(l.queues, w.address)
+		l.due.Remove(q.place) // A list ignores an element that is not in it.
+		l.later.Remove(q.place)
+	}
+}
+
+// next removes the waiter whose turn it is. The line must not be empty.
+func (l *line) next() *waiter {
+	if l.due.Len() == 0 || len(l.served) >= maxAddresses {
+		clear(l.served)
+		for l.later.Len() > 0 {
+			q := l.later.Remove(l.later.Front()).(*queue)
+			q.place = l.due.PushBack(q)
+		}
+	}
+	q := l.due.Remove(l.first(&l.due)).(*queue)
+	q.place = l.later.PushBack(q)
+	w := l.first(&q.waiters).Value.(*waiter)
+	l.served[w.address] = true
+	l.remove(w)
+	return w
+}
+
+func (l *line) first(of *list.List) *list.Element {
+	if l.newestFirst {
+		return of.Back()
+	}
+	return of.Front()
+}
