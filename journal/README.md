@@ -262,6 +262,27 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Tenants, strangers and overload
 
+- [N1: a Rocket.Chat receiver's templates ran in the node](bug-n1-rocket-chat-templates.md)
+- [N2: an Opsgenie team's name was run as a template in the node](bug-n2-opsgenie-expands-twice.md)
+- [N3: a receiver's odd URL crashed the node that survived an outage](bug-n3-error-that-is-not-text.md)
+- [S1: one tenant's long labels ran every leader out of memory](bug-s1-long-labels-in-blocks.md)
+- [S11: one dense series took a snapshot past the node's memory](bug-s11-dense-series.md)
+- [Q11: reading a series that was written out of order stopped all of a node's queries](bug-q11-sorting-cannot-pause.md)
+- [X1: three writes took every replica over its memory](bug-x1-labels-counted-too-low.md)
+- [Q2: one query for each core stopped every tenant's rules for 45 minutes](bug-q2-planning-at-every-level.md)
+- [X4: a stranger who loaded the UI's script froze every watermark](bug-x4-compressing-for-strangers.md)
+- [X5: a tenant's writes of 111 bytes froze every watermark](bug-x5-decoding-without-a-bound.md)
+- [X7: one OTLP request of 16 kB took a node over its memory](bug-x7-otlp-attributes-as-text.md)
+- [X8: writes of 217 bytes each held 3 MB that nothing counted](bug-x8-dropped-series-keep-memory.md)
+- [X9: a stalled upload kept a buffer of 32 MiB, and was charged 16 KiB](bug-x9-stalled-upload-buffer.md)
+- [X10: the bodies of unfinished deletions were not charged](bug-x10-deletion-forms.md)
+- [X11: nodes went on sending to a peer that had only a withdrawn secret](bug-x11-withdrawn-secret.md)
+- [X13: a web page could administer a node without credentials](bug-x13-dns-rebinding.md)
+- [K9: a stranger at the peer port kept members from connecting](bug-k9-costly-key-exchange.md)
+- [C1: with TLS, a fleet that reconnected never got in again](bug-c1-rush-of-handshakes.md)
+- [X6: a flood of TLS handshakes held every tenant's missing-data alerts](bug-x6-handshake-flood-holds-all.md)
+- [C3: with TLS, a node at its budget of connections failed writes with no fault](bug-c3-tls-not-in-keep-alive.md)
+
 ### Queries, the UI and the commands
 
 - [P4](bug-p4-resharding-locks-series-out.md): resharding a full tenant locked its healthy series out.
