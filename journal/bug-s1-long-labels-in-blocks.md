@@ -24,7 +24,7 @@ We did not bound merges by their labels' bytes instead. That would leave seals a
 
 ## The tests
 
-`TestABlocksFooterIsSmallWhateverItsLabels` and `TestABlockIsRebuiltInBoundedMemoryWhateverItsLabels` in `shard` failed without the fix, with footers of 41 and 82 MB, and with 194 MiB live. `TestAnIndexThatWasSpilledHasTheSameRows` in `shard/diskindex` compares a spilled index with one that was not.
+`TestABlocksFooterIsSmallWhateverItsLabels` and `TestABlockIsRebuiltInBoundedMemoryWhateverItsLabels`, slow tests in `shard`, failed without the fix, with footers of 41 and 82 MB, and with 194 MiB live. `TestAnIndexThatWasSpilledHasTheSameRows` in `shard/diskindex` compares a spilled index with one that was not.
 
 The first cases are now slow tests in `test/cluster`: `TestSealingStaysWithinTheNodesMemory`, `TestRewritingABlockStaysWithinTheNodesMemory` and `TestAMergeOfBlocksStaysWithinMemory`. They fail on the old program. With the fix no node passed its limit, and the merge peaked at 222 of 256 MiB.
 

@@ -1,10 +1,11 @@
+//go:build slow
+
 package shard
 
 import (
 	"context"
 	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"runtime"
 	"slices"
 	"strings"
@@ -108,19 +109,6 @@ func TestABlockIsRebuiltInBoundedMemoryWhateverItsLabels(t *testing.T) {
 	}
 }
 
-// appendDense writes a float for each of some times, in requests of a usual size.
-func appendDense(sh *Shard, count int, at func(i int) model.Point) {
-	s := point("a", start, 1, "__name__", "dense")
-	s.Points = s.Points[:0]
-	for i := range count {
-		s.Points = append(s.Points, at(i))
-		if len(s.Points) == 100_000 || i == count-1 {
-			sh.Append("a", Origin{At: start}, []model.Series{s})
-			s.Points = s.Points[:0]
-		}
-	}
-}
-
 func allocatedBy(f func()) (mib uint64) {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
@@ -148,14 +136,6 @@ func TestADenseSeriesIsWrittenOutInBoundedMemory(t *testing.T) {
 	}
 }
 
-func readDense(t *testing.T, store *Store) (samples Samples) {
-	set, err := store.Select(t.Context(), everything("a"))
-	require.NoError(t, err)
-	defer set.Close()
-	require.NoError(t, set.Read(t.Context(), 0, &samples))
-	return samples
-}
-
 // The stream is several pieces long. It covers the same times again and again, each time with another value.
 func TestTheFirstValueStaysInALongStreamThatIsOutOfOrder(t *testing.T) {
 	const times, rounds = 300_000, 4
@@ -176,33 +156,4 @@ func TestTheFirstValueStaysInALongStreamThatIsOutOfOrder(t *testing.T) {
 		settleBlocks(t, sh, start)
 		require.True(t, slices.Equal(want, readDense(t, store).V), "after a seal")
 	}
-}
-
-// An impatient context ends once it has been asked so many times.
-type impatient struct {
-	context.Context
-	left int
-}
-
-func (c *impatient) Err() error {
-	if c.left--; c.left < 0 {
-		return context.DeadlineExceeded
-	}
-	return nil
-}
-
-// A query gives its core to others, and learns of its timeout, only when it asks its context.
-func TestAReadThatMustSortASeriesCanBeStopped(t *testing.T) {
-	const points = 200_000
-	store := New(Config{})
-	sh := openShard(t, store, 0, vfstest.NewMemory(), nil)
-	order := rand.Perm(points)
-	appendDense(sh, points, func(i int) model.Point { return model.Point{T: start + int64(order[i]), V: 1} })
-	set, err := store.Select(t.Context(), everything("a"))
-	require.NoError(t, err)
-	defer set.Close()
-	var samples Samples
-	require.ErrorIs(t, set.Read(&impatient{t.Context(), points / 100}, 0, &samples), context.DeadlineExceeded)
-	require.Empty(t, samples.T)
-	require.Len(t, readDense(t, store).T, points)
 }
