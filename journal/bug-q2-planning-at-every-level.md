@@ -22,7 +22,7 @@ Planning looks each node of the expression up in a map that is usually empty.
 
 ## What failed first
 
-Nothing.
+The first case passed on the old program on a faster machine, although both queries hung there too. The other tenant's queries were probably quick enough to count as small. The test now also checks that nothing is still being planned.
 
 ## How it was attacked
 

@@ -640,3 +640,17 @@ These demanded that a wait end while its sign lasted, which is bug [F2](bug-f2-w
 | The simulation's early passes | Nothing: they looked for lagging series among fewer than `scan` does | They select what `scan` selects, and also pass on the series that vouch |
 
 No second reader has checked this yet.
+
+## Tests of floods and of memory, as they moved in
+
+The tests that first showed [X1](bug-x1-labels-counted-too-low.md), [X4](bug-x4-compressing-for-strangers.md), [X5](bug-x5-decoding-without-a-bound.md), [X9](bug-x9-stalled-upload-buffer.md), [Q2](bug-q2-planning-at-every-level.md) and [C1](bug-c1-rush-of-handshakes.md) ran alone, and some asserted real time.
+None was changed because it failed. Each form below fails on the old program, and those of X4 and X5 also passed in their first form.
+
+| Test | Was | Is |
+|---|---|---|
+| `TestAFloodOfBadLinesHoldsNoOtherTenant`, `TestAStrangerWhoLoadsTheUIHoldsNoTenant` | In a flood of 30 s the watermark is never 10 s behind, and no write fails or takes 10 s | The flood goes on until the watermark has passed its twentieth second, for a minute at most, and no write fails. The stranger's clients pause for half a second after each answer |
+| `TestAStalledUploadHoldsOnlyWhatItIsChargedFor`, `TestSeriesWithManyNewLabelsCannotTakeAllReplicasOverTheirMemory` | Another tenant's one write succeeds | It is repeated if it ran out of time, and still must never be refused for memory |
+| `TestAFewQueriesThatAreSlowToPlanStopNoOtherTenant` | It passed on the old program on a fast machine | It also checks that no query is still being planned |
+| `TestARushOfHandshakesIsWorkedOff` | 1,000 of 2,500 senders are served in 40 s | All are served in three minutes. Three in four signatures must still be of use |
+
+No second reader has checked this yet.

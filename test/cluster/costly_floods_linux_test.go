@@ -211,4 +211,9 @@ func TestAFewQueriesThatAreSlowToPlanStopNoOtherTenant(t *testing.T) {
 	assert.Eventually(t, func() bool {
 		return strings.Contains(call("GET", base+"/api/v1/alerts", "", "X-Scope-OrgID", "victim").body, "High")
 	}, time.Minute, time.Second, "the other tenant's alert has not fired")
+
+	// On a fast machine the other tenant's queries count as small, and get through beside a core that is taken.
+	stacks := call("GET", base+"/debug/pprof/goroutine?debug=1", "")
+	require.Equal(t, http.StatusOK, stacks.status)
+	assert.False(t, strings.Contains(stacks.body, "plan.FindSubplans"), "a query is still being planned, long after its timeout")
 }

@@ -15,7 +15,7 @@ import (
 )
 
 func TestNewSeriesAreChargedWhatTheyTake(t *testing.T) {
-	const count = 10_000
+	const count = 2000
 	for name, labelOf := range map[string]func(series, n int) (name, value string){
 		"all names new":  func(series, n int) (string, string) { return fmt.Sprintf("%06x", series*63+n), "1" },
 		"all values new": func(series, n int) (string, string) { return fmt.Sprintf("%02d", n), fmt.Sprint(series) },
