@@ -57,7 +57,7 @@ func TestSealingStaysWithinTheNodesMemory(t *testing.T) {
 		t.Logf("before sealing, %s had at most %d MiB", n.Name, statusOf(n.PID()).VmHWM>>20)
 	}
 	// A deletion that matches nothing ends the period, as the hour would.
-	deleteMatching(t, n, "nothing")
+	mustDelete(t, n, "nothing")
 	assert.Equal(t, []int{0, 0, 0}, killOverMemory(c, limit, 90*time.Second), "how often each node passed its --memory")
 }
 
@@ -85,9 +85,9 @@ func TestRewritingABlockStaysWithinTheNodesMemory(t *testing.T) {
 	require.LessOrEqual(t, before, uint64(limit))
 
 	// The nightly merge does the same as this purge, unasked.
-	deleteMatching(t, n, `m{n="0"}`)
+	mustDelete(t, n, `m{n="0"}`)
 	awaitSealed(t, n)
-	deleteMatching(t, n, `m{n="1"}`)
+	mustDelete(t, n, `m{n="1"}`)
 	time.Sleep(40 * time.Second)
 	after := statusOf(n.PID()).VmHWM
 	assert.LessOrEqual(t, after, uint64(limit), "the most that was resident rose from %d to %d MiB", before>>20, after>>20)
@@ -158,7 +158,7 @@ func isTakenInTheEnd(t *testing.T, n *localcluster.Node, body string) bool {
 	return a.status/100 == 2
 }
 
-func deleteMatching(t *testing.T, n *localcluster.Node, selector string) {
+func mustDelete(t *testing.T, n *localcluster.Node, selector string) {
 	eventually(t, func(t *assert.CollectT) {
 		a := call("POST", n.URL+"/api/v1/admin/tsdb/delete_series?match[]="+url.QueryEscape(selector), "")
 		require.Equal(t, http.StatusNoContent, a.status, a.body)
