@@ -300,5 +300,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
 - [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
+- [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
+- [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
+- [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
+- [Q7](bug-q7-pair-looks-like-a-reset.md): a rolling restart of a pair could look like a counter's reset.
+- [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
+- [Q9](bug-q9-slow-pair-counts-twice.md): a pair that scraped every five minutes counted twice.
+- [Q10](bug-q10-one-sender-taken-for-a-pair.md): one sender was taken for a pair if its own series had the replica label.
 
 ### Checking the fixes

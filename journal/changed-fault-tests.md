@@ -652,5 +652,22 @@ None was changed because it failed. Each form below fails on the old program, an
 | `TestAStalledUploadHoldsOnlyWhatItIsChargedFor`, `TestSeriesWithManyNewLabelsCannotTakeAllReplicasOverTheirMemory` | Another tenant's one write succeeds | It is repeated if it ran out of time, and still must never be refused for memory |
 | `TestAFewQueriesThatAreSlowToPlanStopNoOtherTenant` | It passed on the old program on a fast machine | It also checks that no query is still being planned |
 | `TestARushOfHandshakesIsWorkedOff` | 1,000 of 2,500 senders are served in 40 s | All are served in three minutes. Three in four signatures must still be of use |
+## A change of half adds one point
+
+Four tests stop the halves of a pair in turn, and required what the old merge did: as many points as one server has, and gaps of up to one and a half intervals. That is [bug Q6](bug-q6-pair-has-no-rate.md), whose page shows that no merge can keep both the count and the gaps of one server.
+Their histories and seeds are as they were.
+
+| Test | Required | Requires now |
+|---|---|---|
+| `TestAPairCountsOnceWhileEachHalfDiesInTurn` | Exactly 151 points | Exactly 152, and a `rate` over two intervals at every second |
+| `TestAPairLooksLikeOneSenderThatNeverFailed` | N points, give or take one. Gaps between 0.4 and 1.5 intervals | N+1, give or take one. No gap of over an interval, and only two shorter ones away from the ends |
+| `TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted` | Exactly 1,440 points | Exactly 1,441 |
+| `TestMerge` | In six cases, that the first point of a gap is left out | That it is there |
+| `TestMerge` | That of one point from each half, only the preferred one's is shown | Both, which is [bug Q5](bug-q5-pair-hides-points.md) |
+
+The least gap of 0.4 intervals was there to prevent false resets. `TestAPairIsNoWorseThanOneHealthyServer` now checks for those directly, with skewed clocks.
+The second test also reads the wider margin, and `TestAnAnswerAboutAPairDependsNeitherOnTheRangeNorOnAResharding` checks the narrow one through the real reader.
+
+The first case of [Q10](bug-q10-one-sender-taken-for-a-pair.md) passed on any of three outcomes, one of which was a 400. It now requires that 400, and that all the points can be read.
 
 No second reader has checked this yet.

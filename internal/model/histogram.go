@@ -116,3 +116,15 @@ func readSpans(r *codec.Reader, spans []histogram.Span) []histogram.Span {
 	}
 	return spans
 }
+
+// HistogramCount returns the number of observations in an encoded histogram.
+func HistogramCount(data []byte) float64 {
+	r := codec.NewReader(data)
+	r.Version(histogramVersion)
+	r.Byte()
+	r.Varint()
+	// It follows the zero bucket's threshold and count.
+	readNumber(r)
+	readNumber(r)
+	return readNumber(r)
+}

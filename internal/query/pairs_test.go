@@ -58,7 +58,10 @@ func TestAPairCountsOnceWhileEachHalfDiesInTurn(t *testing.T) {
 			w.requireValue(`count_over_time(n{host="3"}[1m])`, at, 6, 1)
 		}
 		w.requireValue(`sum(resets(n[1h]))`, 1500, 0, 0)
-		w.requireValue(`count_over_time(n{host="3"}[1h])`, 1505, 151, 0)
+		// One server would have 151 points. The preferred half's outage adds one, without which there would be a window
+		// of two intervals that has no rate.
+		w.requireValue(`count_over_time(n{host="3"}[1h])`, 1505, 152, 0)
+		w.requireValue(`min_over_time(count(rate(n[20s]))[1400s:1s])`, 1500, hosts, 0)
 		require.Equal(w, query.Fused, w.ask(`sum(rate(n[1m]))`).Stats.Path)
 
 		all := query.Search{MinT: math.MinInt64, MaxT: math.MaxInt64}
@@ -127,6 +130,23 @@ func TestAPairLagsOnlyIfNeitherHalfIsWhole(t *testing.T) {
 		a, err = w.Nodes[0].Instant(w.Context(), "t", "sum(m)", time.UnixMilli(limit), query.Options{Outlook: &outlook})
 		require.NoError(w, err)
 		require.Len(w, a.Lagging, 1)
+	})
+}
+
+func TestAHalfThatCannotReachATargetDoesNotSpeakForOneThatIsLate(t *testing.T) {
+	simulate(t, func(w world) {
+		const held, limit = epoch + 600_000, epoch + 700_000
+		cutOff := scraped("up", "a is cut off", "a", 400, 700)
+		for i := len(cutOff.Points) - 5; i < len(cutOff.Points); i++ {
+			cutOff.Points[i].V = 0
+		}
+		w.Write("t", cutOff, scraped("up", "a is cut off", "b", 404, 634), scraped("up", "a reaches it", "a", 400, 700), scraped("up", "a reaches it", "b", 404, 634))
+		outlook := watermark.Outlook{Tenant: held, Unseen: limit, Limit: limit, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 30_000, To: limit}}}}
+		a, err := w.Nodes[0].Instant(w.Context(), "t", "up == 0", time.UnixMilli(limit), query.Options{Outlook: &outlook})
+		require.NoError(w, err)
+		require.Len(w, a.Lagging, 1)
+		require.Equal(w, "a is cut off", string(a.Lagging[0].Labels.Get("host")))
+		require.Less(w, a.Lagging[0].Watermark, int64(epoch+660_000), "that is when the first 0 was measured")
 	})
 }
 

@@ -63,8 +63,10 @@ type read struct {
 	coverage    Coverage
 	fetched     bool
 	split       bool // whether points were fetched for steps that span a resharding
-	// slice is set while the points of such steps are being fetched.
+	// slice is set while points are being fetched again, to be joined here.
 	slice *scan.Slice
+	// hasPairs says that the nodes have met pairs, and can give their halves unmerged.
+	hasPairs bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
 	// selectors are the matchers of each task so far.
@@ -196,12 +198,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	}
 	// The result is a copy, which matters: calls that lost a race on an earlier attempt may still be reading the tasks.
 	all, places := scan.Distinct(tasks)
-	split := r.splitAtResharding(all)
-	pointsBefore := r.stats.Points
-	results, err := r.scan(ctx, all)
-	if err == nil && len(split) > 0 {
-		err = r.evaluateSplit(ctx, split, r.stats.Points-pointsBefore, results)
-	}
+	results, err := r.scanAcrossReshardings(ctx, all)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -249,6 +246,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
 		r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
 		r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && request.Estimates())
+		r.hasPairs = r.hasPairs || (reply.Work.Pairs && r.cfg.ClusterVersion() >= release.UnmergedHalves)
 		r.changes = r.changes.Union(reply.Changes)
 		if r.slice == nil {
 			r.stats.Series += reply.Work.Series
@@ -393,6 +391,10 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
+	}
+	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
+	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
+		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel
 	}
 	if r.slice != nil {
 		// These series and points have already been held to the limits, and judged by the outlook.

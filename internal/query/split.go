@@ -3,11 +3,13 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/scan"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 // A splitTask is a task with steps whose windows hold a resharding. See scan.SplitSteps.
@@ -17,9 +19,40 @@ type splitTask struct {
 	points scan.Task // fetches what those steps need
 }
 
+// scanAcrossReshardings is scan, with the results that there would be if the tenant had never been resharded.
+func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([][][]byte, error) {
+	if r.tenant.Layout.Fixed() {
+		return r.scan(ctx, tasks)
+	}
+	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
+	split := r.splitAtResharding(tasks)
+	results, err := r.scan(ctx, tasks)
+	if err != nil {
+		return nil, err
+	}
+	if r.hasPairs && !hadPairs && slices.ContainsFunc(tasks, r.isPipelineWithSeam) {
+		// The nodes must leave out more steps. Calls that lost a race may still be reading the tasks.
+		r.stats.Series, r.stats.Points, r.moved = series, points, moved
+		return r.scanAcrossReshardings(ctx, slices.Clone(tasks))
+	}
+	if err := r.mendSeams(ctx, tasks, results); err != nil {
+		return nil, err
+	}
+	return results, r.evaluateSplit(ctx, split, r.stats.Points-points, results)
+}
+
+func (r *read) isPipelineWithSeam(t scan.Task) bool {
+	_, ok := t.Seam(r.tenant.Layout)
+	return ok && t.Kind == scan.Pipeline
+}
+
 func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
+	var margin int64
+	if r.hasPairs {
+		margin = pair.Reach
+	}
 	for i := range tasks {
-		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout); ok {
+		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout, margin); ok {
 			split = append(split, splitTask{Task: &tasks[i], place: i, points: points})
 		}
 	}
@@ -27,73 +60,100 @@ func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
 }
 
 // evaluateSplit adds the results of the split steps to those of the nodes, which have read so many points.
+func (r *read) evaluateSplit(ctx context.Context, split []splitTask, points int64, results [][][]byte) error {
+	if len(split) == 0 {
+		return nil
+	}
+	r.split = true
+	tasks := make([]scan.Task, len(split))
+	share := 0.0
+	for n, t := range split {
+		tasks[n] = t.points
+		share = max(share, float64(t.points.MaxT-t.points.MinT+1)/float64(t.MaxT-t.MinT+1))
+	}
+	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share, func(n int, points [][]byte) ([]byte, error) {
+		return r.server.EvaluateSplit(ctx, r.request(nil), r.lease, split[n].Task, points)
+	})
+	for n := range evaluated {
+		results[split[n].place] = append(results[split[n].place], evaluated[n]...)
+	}
+	return err
+}
+
+// mendSeams merges pairs again where the tasks have read their points near a resharding. See scan.Seam.
+func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, results [][][]byte) error {
+	var seams []scan.Seam
+	var halves []scan.Task
+	var places []int
+	for i := range tasks {
+		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs && tasks[i].Kind == scan.Points {
+			seams, halves, places = append(seams, seam), append(halves, seam.Halves), append(places, i)
+		}
+	}
+	if len(seams) == 0 {
+		return nil
+	}
+	merged, err := r.inSlices(ctx, halves, 0, func(n int, halves [][]byte) ([]byte, error) {
+		return r.server.MergeSeam(ctx, r.request(nil), r.lease, seams[n], halves)
+	})
+	for n := 0; n < len(seams) && err == nil; n++ {
+		results[places[n]], err = r.server.MendSeam(ctx, r.request(nil), r.lease, seams[n], results[places[n]], merged[n])
+	}
+	return err
+}
+
+// inSlices fetches the points of some tasks, of which it expects so many, and returns what reduce has made of each task's.
 //
 // The nodes need memory for only one series at a time, whatever the window. So that a resharding does not change what
 // fits, the points come here in slices of the series, which are halved until they fit.
-func (r *read) evaluateSplit(ctx context.Context, split []splitTask, points int64, results [][][]byte) error {
-	r.split = true
-	defer func() { r.slice = nil }()
-	sliced := r.cfg.ClusterVersion() >= release.SeriesSlices
-	width := uint32(scan.Places)
-	if sliced {
-		width = r.firstSliceWidth(split, points)
+func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, reduce func(task int, points [][]byte) ([]byte, error)) ([][][]byte, error) {
+	outer := r.slice
+	defer func() { r.slice = outer }()
+	whole := scan.Slice{To: scan.Places}
+	if outer != nil && outer.To != 0 {
+		whole = *outer
 	}
-	for from := uint32(0); from < scan.Places; {
+	sliced := r.cfg.ClusterVersion() >= release.SeriesSlices
+	width := whole.To - whole.From
+	// The first guess is what takes a small part of the memory that a query may hold.
+	const smallPart = 8
+	for bytes := points * raw.BytesPerPoint; sliced && bytes > float64(r.memory.Most()/smallPart) && width > 1; bytes /= 2 {
+		width /= 2
+	}
+	results := make([][][]byte, len(tasks))
+	for from := whole.From; from < whole.To; {
 		r.slice = &scan.Slice{}
 		if width < scan.Places {
 			r.slice = &scan.Slice{From: from, To: from + width}
 		}
 		giveBack := r.lease.Checkpoint()
-		evaluated, err := r.evaluateSlice(ctx, split)
+		reduced, err := r.reduceSlice(ctx, tasks, reduce)
 		giveBack()
 		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.QueryMemory && sliced && width > 1 {
 			width /= 2
 			continue
 		}
-		if err != nil {
-			return err
+		for n := 0; n < len(reduced) && err == nil; n++ {
+			results[n] = append(results[n], reduced[n])
+			err = r.lease.Grow(int64(len(reduced[n])))
 		}
-		for n, result := range evaluated {
-			results[split[n].place] = append(results[split[n].place], result)
-			if err := r.lease.Grow(int64(len(result))); err != nil {
-				return err
-			}
-		}
-		from += width
-	}
-	return nil
-}
-
-// firstSliceWidth guesses how many places' points take a small part of what a query may hold.
-func (r *read) firstSliceWidth(split []splitTask, points int64) uint32 {
-	const smallPart = 8
-	share := 0.0
-	for _, t := range split {
-		share = max(share, float64(t.points.MaxT-t.points.MinT+1)/float64(t.MaxT-t.MinT+1))
-	}
-	width := uint32(scan.Places)
-	for bytes := float64(points) * share * raw.BytesPerPoint; bytes > float64(r.memory.Most()/smallPart) && width > 1; bytes /= 2 {
-		width /= 2
-	}
-	return width
-}
-
-// evaluateSlice returns a result for each task, of the series in r.slice.
-func (r *read) evaluateSlice(ctx context.Context, split []splitTask) ([][]byte, error) {
-	tasks := make([]scan.Task, len(split))
-	for n, t := range split {
-		tasks[n] = t.points
-	}
-	points, err := r.scan(ctx, tasks)
-	if err != nil {
-		return nil, err
-	}
-	results := make([][]byte, len(split))
-	for n, t := range split {
-		results[n], err = r.server.EvaluateSplit(ctx, r.request(nil), r.lease, t.Task, points[n])
 		if err != nil {
 			return nil, err
 		}
+		from += width
 	}
 	return results, nil
+}
+
+// reduceSlice returns a result for each task, of the series in r.slice.
+func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(task int, points [][]byte) ([]byte, error)) ([][]byte, error) {
+	points, err := r.scan(ctx, tasks)
+	if err == nil {
+		err = r.mendSeams(ctx, tasks, points)
+	}
+	results := make([][]byte, len(tasks))
+	for n := 0; n < len(tasks) && err == nil; n++ {
+		results[n], err = reduce(n, points[n])
+	}
+	return results, err
 }

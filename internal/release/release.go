@@ -59,6 +59,8 @@ const (
 	KnownSeries Version = 3
 	// SeriesSlices lets a scan ask for only a slice of the series that it selects.
 	SeriesSlices Version = 3
+	// UnmergedHalves lets a scan ask for the halves of pairs as they are stored.
+	UnmergedHalves Version = 3
 	// JointGrowth takes a group from one voter to three in a single, joint change of members.
 	JointGrowth Version = 3
 	// TermHistory has a snapshot's manifest say where the terms of its log began.

@@ -23,6 +23,9 @@ type Selection struct {
 	Matchers   []*labels.Matcher // none selects every series
 	MinT, MaxT int64             // inclusive
 	MaxSeries  int               // for Select; 0 is no limit
+	// ReplicaLabel is the tenant's ha_replica_label, or empty. If a matcher requires that label, Select gives each half of
+	// a pair as a series of its own, with the label.
+	ReplicaLabel string
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
 	// Downsampled lets Read give downsampled points where they meet this need.

@@ -13,27 +13,54 @@ import (
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/downsample"
 	"github.com/harborlight/tidemark/internal/shard/pair"
+	"github.com/harborlight/tidemark/internal/shard/seriestable"
 )
 
 // Each half of a pair of senders writes series of its own, which differ in model.HalfLabel and lie in the same shard.
 // Nothing that stores them knows of pairs. Only a Set does: it lists the halves as one series, and package pair
 // merges their points as they are read.
 
+// margins are what pair.Merger.Margin may return.
+var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Far, pair.Reach}
+
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
-	// halves has the stored series. It reads all their points, in a span that is wider by pair.Margin.
-	halves Set
+	// halves has the stored series. Each of its sets reads all their points, in a span that is wider by one of margins.
+	halves [len(margins)]Set
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
 }
 
-// joinPairs leaves one half of each pair in the set. It changes nothing if there are no halves.
+func (f *finder) hasHalves() bool {
+	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
+}
+
+// selectPairs is Select for a selection that has halves. A half that has no points in the span can still decide which
+// of its partner's are shown, so it searches a wider one.
+func (s *Store) selectPairs(ctx context.Context, sel Selection) (*Set, error) {
+	wide := sel
+	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.Reach)
+	wide.MaxSeries = 0
+	f, err := s.findSeries(ctx, wide)
+	if err != nil {
+		return nil, err
+	}
+	f.sel = sel
+	for i := range f.shards {
+		f.shards[i].minT = max(f.shards[i].minT, sel.MinT)
+	}
+	set := &Set{store: s, f: f}
+	if err := set.joinPairs(ctx); err != nil {
+		set.Close()
+		return nil, err
+	}
+	return set, nil
+}
+
+// joinPairs leaves one half of each pair in the set, and drops the series that have not lived in its span.
 func (set *Set) joinPairs(ctx context.Context) error {
 	const bytesPerHalf = 96
 	f := set.f
-	if !slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() }) {
-		return nil
-	}
 	if err := f.sel.reserve(bytesPerHalf * len(f.series)); err != nil {
 		return err
 	}
@@ -60,77 +87,105 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		slices.SortFunc(own, func(a, b int32) int { return cmp.Compare(f.incarnations[a].id.Rank(), f.incarnations[b].id.Rank()) })
 		f.series[n] = own[0]
 	}
-	set.pairs = &pairs{halves: Set{store: set.store, f: f.withMargin(halves)}, starts: starts}
+	set.pairs = &pairs{starts: starts}
+	for i, margin := range margins {
+		set.pairs.halves[i] = Set{store: set.store, f: f.withMargin(halves, margin)}
+	}
 	return nil
 }
 
-// numberPairs gives the same number to the series that are halves of one pair in one shard.
+// numberPairs gives the same number to the series that are halves of one pair in one shard. It drops those of which no
+// half has lived in the span.
 func (f *finder) numberPairs(ctx context.Context) (numbers []int32, count int, _ error) {
 	type key struct {
 		id   model.PairID
 		part int32
 	}
+	keyOf := func(latest int32) key { return key{f.incarnations[latest].id.Pair(), f.incarnations[latest].part} }
 	known := make(map[key]int32, len(f.series)/2)
 	numbers = make([]int32, len(f.series))
+	const unnumbered = -1
 	for i, latest := range f.series {
 		if i%seriesPerLock == 0 && ctx.Err() != nil {
 			return nil, 0, ctx.Err()
 		}
-		k := key{f.incarnations[latest].id.Pair(), f.incarnations[latest].part}
-		n, ok := known[k]
-		if !ok {
+		n, ok := known[keyOf(latest)]
+		switch {
+		case ok:
+		case f.hasLived(latest):
 			n = int32(len(known))
-			known[k] = n
+			known[keyOf(latest)] = n
+		default:
+			n = unnumbered
 		}
 		numbers[i] = n
 	}
-	return numbers, len(known), nil
+	kept := 0
+	for i, latest := range f.series {
+		n, ok := numbers[i], true
+		if n == unnumbered {
+			n, ok = known[keyOf(latest)]
+		}
+		if ok {
+			f.series[kept], numbers[kept] = latest, n
+			kept++
+		}
+	}
+	f.series = f.series[:kept]
+	return numbers[:kept], len(known), nil
+}
+
+// hasLived reports whether an incarnation, or an earlier one of its series, has lived in the span.
+func (f *finder) hasLived(i int32) bool {
+	during := seriestable.Between(f.shards[f.incarnations[i].part].minT, f.sel.MaxT)
+	for i >= 0 && !f.incarnations[i].lifetime.Overlaps(during) {
+		i = f.incarnations[i].earlier
+	}
+	return i >= 0
 }
 
 // withMargin returns a finder that reads what merging needs of some series. It shares f's memory, and is not released.
-func (f *finder) withMargin(series []int32) *finder {
+func (f *finder) withMargin(series []int32, margin int64) *finder {
 	wide := *f
 	wide.series = series
-	wide.sel.MaxT = max(f.sel.MaxT, f.sel.MaxT+pair.Margin)
 	wide.sel.Latest = false
 	wide.sel.Downsampled = downsample.Raw
 	wide.shards = slices.Clone(f.shards)
 	for i := range wide.shards {
-		wide.shards[i].minT = lessMargin(wide.shards[i].minT)
+		wide.shards[i].minT, wide.sel.MaxT = pair.Widen(wide.shards[i].minT, f.sel.MaxT, margin)
 	}
 	return &wide
 }
 
-func lessMargin(t int64) int64 { return min(t, t-pair.Margin) }
+func lessReach(t int64) int64 { return min(t, t-pair.Reach) }
 
 // noteWrite records that a series is given points from minT on. Those of a pair may then read differently from earlier
 // still, and any series of a tenant that has pairs may be part of one.
 func (t *tenant) noteWrite(now int64, id model.SeriesID, minT int64) {
 	t.hasPairs = t.hasPairs || id.IsHalf()
 	if t.hasPairs {
-		minT = lessMargin(minT)
+		minT = lessReach(minT)
 	}
 	t.late.note(now, minT)
 }
+
+// HasPairs reports whether some of the series were written by a pair of senders, and are read as one.
+func (set *Set) HasPairs() bool { return set.pairs != nil }
 
 // Halves returns the stored series that series i is merged from, as those from one position up to another of a set
 // that lasts as long as this one. Unless there are several, that is series i itself.
 func (set *Set) Halves(i int) (_ *Set, from, to int) {
 	if p := set.pairs; p != nil && p.starts[i+1]-p.starts[i] > 1 {
-		return &p.halves, int(p.starts[i]), int(p.starts[i+1])
+		return &p.halves[0], int(p.starts[i]), int(p.starts[i+1])
 	}
 	return set, i, i + 1
 }
 
 // A pairReader holds the buffers for reading one pair.
 type pairReader struct {
-	half Samples
-	// values has the points of all the halves, which a pair.Point's Index refers to.
-	values  chunk.Points
-	points  []pair.Point
-	markers []int64
-	halves  []pair.Series
-	merger  pair.Merger
+	PairMerger
+	half   Samples
+	labels model.Labels
 }
 
 var pairReaders = sync.Pool{New: func() any { return new(pairReader) }}
@@ -139,85 +194,48 @@ var pairReaders = sync.Pool{New: func() any { return new(pairReader) }}
 func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) error {
 	pr := pairReaders.Get().(*pairReader)
 	defer pr.release()
-	// The halves lie apart on disk, so each has a reader that keeps its pages for the next pair.
-	readers := [...]*reader{set.store.readers.Get().(*reader), set.store.readers.Get().(*reader)}
-	defer set.store.putReader(readers[1])
-	defer set.store.putReader(readers[0])
-
-	held := 0
-	if into.Room != nil {
-		pr.half.Room = func(bytes int) error { return into.Room(held + bytes) }
-	}
-	into.take(&chunk.Points{T: into.T[:0], V: into.V[:0]})
-	into.Skipped = into.Skipped[:0]
-	halves, from, to := set.Halves(i)
-	for n := from; n < to; n++ {
-		if err := cmp.Or(ctx.Err(), halves.read(ctx, readers[(n-from)%len(readers)], n, lessMargin(minT), &pr.half)); err != nil {
+	sh := &set.f.shards[set.latest(i).part]
+	minT = max(minT, sh.minT)
+	pr.labels = set.Labels(i, pr.labels)
+	_, from, to := set.Halves(i)
+	for _, horizon := range [...]int64{pair.Near, pair.Far} {
+		pr.Begin(pr.labels, sh.clock.Load())
+		margin := pr.merger.Margin(to-from, horizon)
+		readFrom, readTo := pair.Widen(minT, set.f.sel.MaxT, margin)
+		if err := pr.readHalves(ctx, &set.pairs.halves[slices.Index(margins[:], margin)], from, to, readFrom, into.Room); err != nil {
+			into.take(&chunk.Points{T: into.T[:0], V: into.V[:0]})
 			return err
 		}
-		held += pr.keepHalf()
-		if held > chunk.LargeRead && into.Room != nil {
-			if err := into.Room(held); err != nil {
+		pr.merge(minT, set.f.sel.MaxT, set.f.sel.Latest, into)
+		if !pr.merger.LookedFar(readFrom, readTo) {
+			break
+		}
+	}
+	return nil
+}
+
+func (pr *pairReader) readHalves(ctx context.Context, halves *Set, from, to int, minT int64, room func(bytes int) error) error {
+	// The halves lie apart on disk, so each has a reader that keeps its pages for the next pair.
+	readers := [...]*reader{halves.store.readers.Get().(*reader), halves.store.readers.Get().(*reader)}
+	defer halves.store.putReader(readers[1])
+	defer halves.store.putReader(readers[0])
+
+	held := 0
+	if room != nil {
+		pr.half.Room = func(bytes int) error { return room(held + bytes) }
+	}
+	for n := from; n < to; n++ {
+		if err := cmp.Or(ctx.Err(), halves.read(ctx, readers[(n-from)%len(readers)], n, minT, &pr.half)); err != nil {
+			return err
+		}
+		held += pr.Add(&pr.half)
+		if held > chunk.LargeRead && room != nil {
+			if err := room(held); err != nil {
 				return err
 			}
 		}
 	}
-
-	merged := pr.merge(chunk.Points{T: into.T, V: into.V})
-	merged.Clip(max(minT, set.f.shards[set.latest(i).part].minT), set.f.sel.MaxT)
-	if set.f.sel.Latest && merged.Len() > 1 {
-		merged.Keep(merged.Len()-1, merged.Len())
-	}
-	into.take(&merged)
 	return nil
-}
-
-// keepHalf adds the half that has just been read, and returns about how much memory it takes until the merge is done.
-func (pr *pairReader) keepHalf() (bytes int) {
-	const bytesPerPoint = 128
-	points := len(pr.points)
-	markers := len(pr.markers)
-	for j, t := range pr.half.T {
-		if value.IsStaleNaN(pr.half.V[j]) {
-			pr.markers = append(pr.markers, t)
-			continue
-		}
-		pr.points = append(pr.points, pair.Point{T: t, Index: pr.values.Len()})
-		pr.values.AddFloat(t, pr.half.V[j])
-	}
-	for _, h := range pr.half.Histograms {
-		if model.IsStaleHistogram(h.Data) {
-			pr.markers = append(pr.markers, h.T)
-			continue
-		}
-		pr.points = append(pr.points, pair.Point{T: h.T, Index: pr.values.Len()})
-		pr.values.AddHistogram(h.T, h.Data)
-		bytes += len(h.Data)
-	}
-	half := pair.Series{Points: pr.points[points:], Markers: pr.markers[markers:]}
-	if len(pr.half.Histograms) > 0 {
-		slices.SortFunc(half.Points, func(a, b pair.Point) int { return cmp.Compare(a.T, b.T) })
-		slices.Sort(half.Markers)
-	}
-	pr.halves = append(pr.halves, half)
-	return bytes + bytesPerPoint*(1+len(half.Points)+len(half.Markers))
-}
-
-// merge appends the pair's points to some empty ones.
-func (pr *pairReader) merge(points chunk.Points) chunk.Points {
-	merged := pr.merger.Merge(pr.halves)
-	for _, p := range merged.Points {
-		if len(pr.values.H) > 0 && pr.values.H[p.Index] != nil {
-			points.AddHistogram(p.T, pr.values.H[p.Index])
-		} else {
-			points.AddFloat(p.T, pr.values.V[p.Index])
-		}
-	}
-	for _, t := range merged.Markers {
-		points.AddFloat(t, math.Float64frombits(value.StaleNaN))
-	}
-	points.Normalize()
-	return points
 }
 
 func (pr *pairReader) release() {
@@ -226,8 +244,83 @@ func (pr *pairReader) release() {
 	}
 	pr.half.Trim()
 	pr.values.Reset()
-	pr.points = pr.points[:0]
-	pr.markers = pr.markers[:0]
-	pr.halves = pr.halves[:0]
 	pairReaders.Put(pr)
+}
+
+// A PairMerger merges the halves of one pair at a time, as a Set does. A reader needs one of its own only for halves that
+// resharding has divided between partitions.
+type PairMerger struct {
+	// values has the points of all the halves, which a pair.Point's Index refers to.
+	values  chunk.Points
+	points  []pair.Point
+	markers []int64
+	halves  []pair.Series
+	merger  pair.Merger
+}
+
+// Begin starts on the series with some labels.
+func (m *PairMerger) Begin(l model.Labels, now int64) {
+	m.values.Reset()
+	m.points = m.points[:0]
+	m.markers = m.markers[:0]
+	m.halves = m.halves[:0]
+	m.merger.Now = now
+	m.merger.Up = string(l.Get(model.MetricName)) == pair.UpMetric
+}
+
+// Add adds a half, which is less preferred than those before it. It returns about how much memory that takes until the
+// merge is done.
+func (m *PairMerger) Add(s *Samples) (bytes int) {
+	const bytesPerPoint = 128
+	points := len(m.points)
+	markers := len(m.markers)
+	for j, t := range s.T {
+		if value.IsStaleNaN(s.V[j]) {
+			m.markers = append(m.markers, t)
+			continue
+		}
+		m.points = append(m.points, pair.Point{T: t, V: s.V[j], Index: m.values.Len()})
+		m.values.AddFloat(t, s.V[j])
+	}
+	for _, h := range s.Histograms {
+		if model.IsStaleHistogram(h.Data) {
+			m.markers = append(m.markers, h.T)
+			continue
+		}
+		m.points = append(m.points, pair.Point{T: h.T, V: model.HistogramCount(h.Data), Index: m.values.Len()})
+		m.values.AddHistogram(h.T, h.Data)
+		bytes += len(h.Data)
+	}
+	half := pair.Series{Points: m.points[points:], Markers: m.markers[markers:]}
+	if len(s.Histograms) > 0 {
+		slices.SortFunc(half.Points, func(a, b pair.Point) int { return cmp.Compare(a.T, b.T) })
+		slices.Sort(half.Markers)
+	}
+	m.halves = append(m.halves, half)
+	return bytes + bytesPerPoint*(1+len(half.Points)+len(half.Markers))
+}
+
+// Merge replaces the contents of into with the pair's points between two times. The halves must reach pair.Reach further.
+func (m *PairMerger) Merge(minT, maxT int64, into *Samples) { m.merge(minT, maxT, false, into) }
+
+func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {
+	points := chunk.Points{T: into.T[:0], V: into.V[:0]}
+	merged := m.merger.Merge(m.halves)
+	for _, p := range merged.Points {
+		if len(m.values.H) > 0 && m.values.H[p.Index] != nil {
+			points.AddHistogram(p.T, m.values.H[p.Index])
+		} else {
+			points.AddFloat(p.T, p.V)
+		}
+	}
+	for _, t := range merged.Markers {
+		points.AddFloat(t, math.Float64frombits(value.StaleNaN))
+	}
+	points.Normalize()
+	points.Clip(minT, maxT)
+	if onlyLatest && points.Len() > 1 {
+		points.Keep(points.Len()-1, points.Len())
+	}
+	into.Skipped = into.Skipped[:0]
+	into.take(&points)
 }

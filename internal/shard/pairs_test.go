@@ -49,7 +49,7 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 	}
 	require.Less(t, count("plain"), day/minute/2, "the points have not been downsampled, so this test shows nothing")
 	require.Equal(t, day/minute, count("deltas"))
-	require.Equal(t, day/minute, count("paired"))
+	require.Equal(t, day/minute+1, count("paired"), "the change of half adds a point")
 	names, err := s.LabelNames(t.Context(), everything("t"))
 	require.NoError(t, err)
 	require.Equal(t, []string{"__name__", model.TemporalityLabel}, names)

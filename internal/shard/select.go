@@ -20,6 +20,8 @@ type Set struct {
 	store *Store
 	f     *finder
 	pairs *pairs // nil unless some of the series were written by a pair of senders
+	// replicaLabel is set if halves are read apart, and is the name that their model.HalfLabel is given.
+	replicaLabel string
 }
 
 // selected is the contents of a Set.
@@ -47,6 +49,22 @@ type incarnation struct {
 // Select finds series. It fails, and never answers short, if a partition is not open
 // or is closed or found damaged on the way.
 func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
+	if sel.namesHalves() {
+		return s.selectHalves(ctx, sel)
+	}
+	f, err := s.findSeries(ctx, sel)
+	if err != nil {
+		return nil, err
+	}
+	if f.hasHalves() {
+		s.release(f)
+		return s.selectPairs(ctx, sel)
+	}
+	return &Set{store: s, f: f}, nil
+}
+
+// findSeries returns a finder with the stored series of a selection. It must be released.
+func (s *Store) findSeries(ctx context.Context, sel Selection) (*finder, error) {
 	f, err := s.match(ctx, sel)
 	if err != nil {
 		return nil, err
@@ -70,12 +88,7 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 			return nil, err
 		}
 	}
-	set := &Set{store: s, f: f}
-	if err := set.joinPairs(ctx); err != nil {
-		set.Close()
-		return nil, err
-	}
-	return set, nil
+	return f, nil
 }
 
 func (f *finder) collect(ctx context.Context, part int) error {
@@ -261,6 +274,9 @@ func (set *Set) LastWrite(i int) LastWrite {
 // Labels appends the labels of series i to buf[:0].
 func (set *Set) Labels(i int, buf []byte) model.Labels {
 	l := set.latest(i)
+	if l.id.IsHalf() && set.replicaLabel != "" {
+		return nameHalf(set.storedLabels(l, buf), set.replicaLabel)
+	}
 	if l.id.IsHalf() {
 		return set.storedLabels(l, buf).WithoutHalf()
 	}

@@ -36,7 +36,7 @@ func startHalf(t *testing.T, name, target, to string) (kill func()) {
 	address := localcluster.FreeAddress()
 	config := fmt.Sprintf(`
 global: {scrape_interval: 1s, external_labels: {__replica__: %s}}
-scrape_configs: [{job_name: shop, static_configs: [{targets: [%q]}]}]
+scrape_configs: [{job_name: shop, params: {half: [%[1]s]}, static_configs: [{targets: [%q]}]}]
 remote_write: [{url: "%s/api/v1/push", queue_config: {batch_send_deadline: 1s}}]
 `, name, target, to)
 	return launch(t, config, "http://"+address+"/-/ready", program(t, "prometheus"),
@@ -92,4 +92,36 @@ func TestAPairOfPrometheusServersCountsOnceWhileEachIsKilled(t *testing.T) {
 	require.InDelta(t, seconds+1, value("count_over_time(load[1h] offset 5s)"), 0.1*seconds)
 	_, names := call("GET", nodes[2].URL+"/api/v1/labels", "")
 	require.NotContains(t, names, "__replica__")
+}
+
+func TestAPairOfPrometheusServersIsDownOnlyIfBothHaveLostTheTarget(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Pointer[string]
+	refused.Store(new(""))
+	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(*refused.Load(), r.FormValue("half")) {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+		fmt.Fprintln(w, "load 1")
+	}))
+	t.Cleanup(target.Close)
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8}).Nodes[0].URL
+	holds := func(expr string) bool {
+		_, body := call("GET", node+"/api/v1/query?query="+url.QueryEscape(expr), "")
+		return strings.Contains(body, `"value"`)
+	}
+	for _, half := range []string{"a", "b"} {
+		startHalf(t, half, strings.TrimPrefix(target.URL, "http://"), node)
+	}
+	for _, lost := range []string{"a", "b"} {
+		refused.Store(new(""))
+		await(t, "both halves", func() bool { return holds(`count(sum_over_time(up{__replica__=~".+"}[4s] offset 2s) >= 4) == 2`) })
+		refused.Store(&lost)
+		await(t, lost+" to lose the target", func() bool { return holds(`max_over_time(up{__replica__="` + lost + `"}[4s] offset 3s) == 0`) })
+		await(t, "the pair to be up", func() bool { return holds(`min_over_time(up[3s] offset 3s) == 1 and on () load offset 3s`) })
+	}
+	refused.Store(new("ab"))
+	await(t, "the pair to be down", func() bool { return holds(`up == 0`) })
 }

@@ -99,8 +99,10 @@ type ScanRequest struct {
 	Irreplaceable bool `protobuf:"varint,25,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	// Unless slice_to is 0, tasks that list series or their points take only those whose place is at least slice_from and
 	// below slice_to. They may be set from cluster version 3 on.
-	SliceFrom     uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
-	SliceTo       uint32 `protobuf:"varint,31,opt,name=slice_to,json=sliceTo,proto3" json:"slice_to,omitempty"`
+	SliceFrom uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
+	SliceTo   uint32 `protobuf:"varint,31,opt,name=slice_to,json=sliceTo,proto3" json:"slice_to,omitempty"`
+	// The tenant's ha_replica_label, if matchers that require it are to select halves of pairs. It may be set from cluster version 3 on.
+	ReplicaLabel  string `protobuf:"bytes,32,opt,name=replica_label,json=replicaLabel,proto3" json:"replica_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *ScanRequest) GetSliceTo() uint32 {
 	return 0
 }
 
+func (x *ScanRequest) GetReplicaLabel() string {
+	if x != nil {
+		return x.ReplicaLabel
+	}
+	return ""
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -290,7 +299,9 @@ type ScanReply struct {
 	// Whether some series were read at the resolution of an hour.
 	Downsampled bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
 	// How many of the series were found in another partition than the one that has them at the end of their task's range.
-	Moved         int64 `protobuf:"varint,30,opt,name=moved,proto3" json:"moved,omitempty"`
+	Moved int64 `protobuf:"varint,30,opt,name=moved,proto3" json:"moved,omitempty"`
+	// Whether some of the series were written by a pair of senders.
+	Pairs         bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,13 +448,20 @@ func (x *ScanReply) GetMoved() int64 {
 	return 0
 }
 
+func (x *ScanReply) GetPairs() bool {
+	if x != nil {
+		return x.Pairs
+	}
+	return false
+}
+
 var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xb6\x04\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xdb\x04\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -471,7 +489,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\rirreplaceable\x18\x19 \x01(\bR\rirreplaceable\x12\x1d\n" +
 	"\n" +
 	"slice_from\x18\x1e \x01(\rR\tsliceFrom\x12\x19\n" +
-	"\bslice_to\x18\x1f \x01(\rR\asliceTo\"\xcb\x03\n" +
+	"\bslice_to\x18\x1f \x01(\rR\asliceTo\x12#\n" +
+	"\rreplica_label\x18  \x01(\tR\freplicaLabel\"\xe1\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
@@ -489,7 +508,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fchanges_from\x18\r \x01(\x12R\vchangesFrom\x12#\n" +
 	"\rchanges_until\x18\x0e \x01(\x03R\fchangesUntil\x12 \n" +
 	"\vdownsampled\x18\x0f \x01(\bR\vdownsampled\x12\x14\n" +
-	"\x05moved\x18\x1e \x01(\x03R\x05movedB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\x05moved\x18\x1e \x01(\x03R\x05moved\x12\x14\n" +
+	"\x05pairs\x18\x1f \x01(\bR\x05pairsB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once

@@ -3,14 +3,12 @@ package raw
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
-	"github.com/harborlight/tidemark/internal/shard/chunk"
 )
 
 // BytesPerPart is about the memory that Share.Each and Divide take for each part of a series.
@@ -61,36 +59,18 @@ func (s Share) Each(ctx context.Context, visit func(l model.Labels, samples *sha
 			return context.Cause(ctx)
 		}
 	}
-	var points chunk.Points
-	var samples shard.Samples
+	var d decoder
+	var parts []part
 	for _, n := range last {
-		labels := s[n-1].labels
-		points.Reset()
-		samples.Histograms = samples.Histograms[:0]
-		for ; n != 0; n = previous[n-1] {
-			if err := s[n-1].appendTo(&points, &samples.Histograms); err != nil {
-				return err
-			}
+		for parts = parts[:0]; n != 0; n = previous[n-1] {
+			parts = append(parts, s[n-1].part)
 		}
-		points.Normalize()
-		samples.T, samples.V = points.T, points.V
-		slices.SortFunc(samples.Histograms, func(a, b model.Histogram) int { return cmp.Compare(a.T, b.T) })
-		if err := cmp.Or(visit(labels, &samples), ctx.Err()); err != nil {
+		if err := d.decode(parts...); err != nil {
+			return err
+		}
+		if err := cmp.Or(visit(parts[0].labels, &d.samples), ctx.Err()); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (p part) appendTo(floats *chunk.Points, histograms *[]model.Histogram) error {
-	r := codec.NewReader(p.points)
-	var t int64
-	for range r.Count(9) {
-		t += int64(r.Uvarint())
-		floats.AddFloat(t, r.Float())
-	}
-	for range r.Count(2) {
-		*histograms = append(*histograms, model.Histogram{T: r.Varint(), Data: r.Bytes()})
-	}
-	return r.Finish()
 }

@@ -40,6 +40,7 @@ type execution struct {
 
 	regexSize       int // of the matchers compiled so far, until it is over regex.Small
 	series, moved   int64
+	pairs           bool
 	points, results atomic.Int64
 	downsampled     atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
@@ -58,7 +59,7 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
-	return Work{Series: x.series, Moved: x.moved, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
+	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -199,6 +200,10 @@ func (x *execution) visitSeries(ctx context.Context, set *shard.Set, newVisitor 
 // selectSeries returns a task's series, once they have been counted against the limits.
 func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, error) {
 	selection := x.selection(t)
+	// Listings are what a deletion is previewed with, and that cannot name a half.
+	if t.Kind != Series {
+		selection.ReplicaLabel = x.ReplicaLabel
+	}
 	selection.MaxSeries = int(mostCounted(x.layout, x.MaxSeries))
 	const bytesPerSelected = 64
 	var paid int
@@ -214,6 +219,7 @@ func (x *execution) selectSeries(ctx context.Context, t *Task) (*shard.Set, erro
 		return nil, err
 	}
 	x.series += int64(set.Len())
+	x.pairs = x.pairs || set.HasPairs()
 	x.moved += countMoved(x.layout, set, t.MaxT)
 	err = x.lease.Grow(bytesPerSelected * int64(max(0, set.Len()-paid)))
 	if ExceedsSeries(x.layout, x.series, x.moved, x.MaxSeries) {

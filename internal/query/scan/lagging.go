@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -123,6 +124,7 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 	mark := int64(math.MaxInt64)
 	awaited, vouches := false, false
 	unbroken := int64(math.MinInt64)
+	isUp := to-from > 1 && string(set.Labels(i, nil).Get(model.MetricName)) == pair.UpMetric
 	for half := from; half < to; half++ {
 		e, err := readEvidence(ctx, o, halves, half, buffer)
 		if err != nil {
@@ -133,21 +135,23 @@ func CheckSeries(ctx context.Context, o *watermark.Outlook, set *shard.Set, i in
 		awaited = awaited || isAwaited
 		vouches = vouches || (!isAwaited && o.Vouches(e))
 		if to-from > 1 {
-			unbroken = max(unbroken, unbrokenUntil(*o, e))
+			// A 0 of up may yet be replaced by the other half's 1, so it cannot make up for that half's being late.
+			failed := func(i int) bool { return isUp && len(buffer.V) == len(e.Times) && buffer.V[i] == 0 }
+			unbroken = max(unbroken, unbrokenUntil(*o, e, failed))
 		}
 	}
 	return LaggingSeries{Watermark: max(mark, unbroken), Awaited: awaited && unbroken < o.Limit, Vouches: vouches}, nil
 }
 
 // unbrokenUntil returns the time up to which a half has measured without a gap, since the tenant's watermark.
-func unbrokenUntil(o watermark.Outlook, e watermark.Evidence) int64 {
+func unbrokenUntil(o watermark.Outlook, e watermark.Evidence, failed func(i int) bool) int64 {
 	// With this outlook no gap is given up, so the watermark stops at the first.
 	o.Unseen = o.Tenant
 	// A stale marker is no measurement. Nothing is taken on trust from how the half was written, either: one that was
 	// imported, or has left memory, would pass for the output of a rule.
 	measured := watermark.Evidence{At: e.At, Lag: e.Lag, IsStale: func(int) bool { return false }}
 	for i, t := range e.Times {
-		if !e.IsStale(i) {
+		if !e.IsStale(i) && !failed(i) {
 			measured.Times = append(measured.Times, t)
 		}
 	}

@@ -42,6 +42,8 @@ type Work struct {
 	Series, Points int64
 	// Moved is the part of Series that may have been counted in another partition too. See ExceedsSeries.
 	Moved int64
+	// Pairs says that some of the series were written by a pair of senders.
+	Pairs bool
 	// Behind is the wait for replicas to apply their logs.
 	Behind time.Duration
 	// Queued and Busy are the times spent waiting for cores and on them, summed over all workers.
@@ -53,7 +55,7 @@ type Work struct {
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Watermark: p.Watermark, Resharded: p.Resharded,
-		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved,
+		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs,
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
@@ -99,7 +101,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
 		Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
 		Work: Work{
-			Downsampled: m.Downsampled, Moved: m.Moved,
+			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs,
 			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},
 	}

@@ -57,8 +57,10 @@ type Request struct {
 	LaggingByTask bool
 	// Irreplaceable is what the node is told of Outlook.Irreplaceable. See release.IrreplaceableSeries.
 	Irreplaceable bool
-	// Slice restricts the tasks of kind Points and Series. See release.SeriesSlices.
+	// Slice restricts the tasks of kind Points, Series and Halves. See release.SeriesSlices.
 	Slice Slice
+	// ReplicaLabel is shard.Selection's, for the tasks that read points. See release.UnmergedHalves.
+	ReplicaLabel string
 
 	// layout is the tenant's as the serving node knows it. It has no spans if the node does not.
 	layout tenant.Layout
@@ -83,6 +85,7 @@ const (
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
 	Pipeline                // a pipeline.Result
+	Halves                  // a batch of package raw, with the halves of pairs as they are stored; see release.UnmergedHalves
 	kinds
 )
 
@@ -119,7 +122,7 @@ func (q *Request) Encode() ([]byte, error) {
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
-		SliceFrom: q.Slice.From, SliceTo: q.Slice.To,
+		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -146,7 +149,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
-		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
+		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
 	for i, p := range m.Partitions {
 		q.Sources[i] = Source{Partition: model.Partition(p), ReadIndex: quorum.ReadIndex{Index: m.ReadIndexes[i]}}

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/pipeline"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -23,15 +24,16 @@ import (
 type SplitSteps struct{ From, To int }
 
 // SplitAtResharding sets the task's Split. If there are such steps, it returns the task that fetches their points.
-func (t *Task) SplitAtResharding(l tenant.Layout) (points Task, ok bool) {
+// It also takes in the steps whose windows come within a margin of such a moment.
+func (t *Task) SplitAtResharding(l tenant.Layout, margin int64) (points Task, ok bool) {
 	t.Split = SplitSteps{}
-	if t.Kind != Pipeline || !l.Straddles(t.MinT, t.MaxT) {
+	if t.Kind != Pipeline || !l.Straddles(pair.Widen(t.MinT, t.MaxT, margin)) {
 		return Task{}, false
 	}
 	g := t.Pipeline.Grid
 	points = Task{Kind: Points, Matchers: t.Matchers}
 	for i := range g.Count {
-		if minT, maxT := t.Pipeline.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(minT, maxT) {
+		if minT, maxT := t.Pipeline.Span(kernel.Grid{Start: g.At(i), Count: 1}); l.Straddles(pair.Widen(minT, maxT, margin)) {
 			if !ok {
 				ok = true
 				t.Split.From = i

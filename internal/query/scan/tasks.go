@@ -29,6 +29,8 @@ func (x *execution) run(ctx context.Context) ([]pieces, error) {
 			results[i], err = x.runPipeline(ctx, t)
 		case Series:
 			results[i], err = x.collect(ctx, t, seriesLister(t))
+		case Halves:
+			results[i], err = x.collect(ctx, t, appendHalves)
 		case Cardinality:
 			results[i], err = x.cardinality(ctx)
 		default:

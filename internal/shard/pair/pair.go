@@ -2,15 +2,17 @@
 //
 // The halves scrape the same targets at the same interval, but not at the same moments. Taking the points of both
 // would double every count, and two that are close together could be out of order, which looks like a counter's
-// reset. So one half is preferred, and the other's points are used only in place of those that it has missed.
+// reset. So one half is preferred, and the other's points are used only where that has missed some.
 //
 // Some targets stamp their own points, at uneven times. Both halves then give a measurement the same time, so every
 // time that either has sent is used.
 //
 // Invariants:
-//   - The result depends on the timestamps alone, and not on the order or the time of their arrival.
-//   - Whether a point is used depends only on the few points around it. A reader that takes [Margin] more on either
-//     side gets the same points whatever range it reads.
+//   - The result follows from the points, and not from the order or the time of their arrival. Only at the newest end
+//     does the clock matter, to tell a half that has stopped from one whose point is on its way.
+//   - Whether a point is used depends only on those within [Near] of it, or within [Far] if they show no short interval.
+//     So a reader that takes a [Merger.Margin] more on either side gets the same points whatever range it reads.
+//   - A change of half leaves no gap of over an interval, unless the point that would fill it contradicts its neighbour.
 //   - A stale marker ends the series only when the other half has ended too.
 package pair
 
@@ -19,30 +21,51 @@ import (
 	"slices"
 )
 
+// These are in milliseconds.
 const (
-	// Margin is how far beyond a range the halves must be read, in milliseconds. It is enough for the longest scrape
-	// interval that PromQL works well with, which is two minutes.
-	Margin = 3 * 60_000
+	// Near is how far the merge looks around a point of a series whose interval is shortInterval at most.
+	Near          = 3 * 60_000
+	shortInterval = Near * 2 / 5
+	// Far is how far it looks around any other. A time between points that is over longestInterval is a gap.
+	Far             = longestInterval*3/2 + deliveryTime
+	longestInterval = 10*60_000 + 10_000
+	// Reach is the most that Merger.Margin returns.
+	Reach = 2 * Far
+
+	// unknown is the interval of points that are too few to show one. Where one is needed, usualInterval is assumed.
+	unknown       = longestInterval + 1
+	usualInterval = 60_000
 	// deliveryTime is how long a point that is due may take to arrive, before its half counts as ended.
 	deliveryTime = 15_000
 )
 
-// A Point is the time of a measurement, and where the caller keeps its value.
+// UpMetric is the one by which Prometheus says whether a scrape succeeded. Its 0 tells of the half as much as of the target.
+const UpMetric = "up"
+
+// A Point is a measurement. V is its value, or a histogram's count, and Index says where the caller keeps it.
 type Point struct {
 	T     int64
+	V     float64
 	Index int
 }
 
-// A Series is the times of measurements and of stale markers, each in order.
+// A Series is measurements and the times of stale markers, each in order.
 type Series struct {
 	Points  []Point
 	Markers []int64
 }
 
-// A Merger merges halves, and reuses its memory. The zero value is ready for use.
+// A Merger merges halves, and reuses its memory.
 type Merger struct {
+	// Now is the time by the partition's clock.
+	Now int64
+	// Up says that the series is of UpMetric.
+	Up bool
+
 	points  []Point
 	markers []int64
+	// far has the times around which the last merge looked further than Near.
+	far []int64
 }
 
 // Merge returns one series for any number of halves, of which earlier ones are preferred. It is valid until the next
@@ -50,7 +73,30 @@ type Merger struct {
 func (m *Merger) Merge(halves []Series) Series {
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
+	m.far = m.far[:0]
+	if m.Up {
+		halves = m.withoutFailures(halves)
+	}
 	return m.mergeAll(halves)
+}
+
+// Margin is how far beyond a range so many halves must be read. Near will do for the horizon, unless LookedFar then says
+// otherwise. It is taken twice if the merge has a second step, which builds on what the first has decided.
+func (m *Merger) Margin(halves int, horizon int64) int64 {
+	if m.Up || halves > 2 {
+		return 2 * horizon
+	}
+	return horizon
+}
+
+// Widen returns a range with a margin on either side, as far as there are such times.
+func Widen(minT, maxT, margin int64) (from, to int64) {
+	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-margin) + margin
+}
+
+// LookedFar reports whether the last merge, of halves that were read between two times, would have needed more of them.
+func (m *Merger) LookedFar(minT, maxT int64) bool {
+	return slices.ContainsFunc(m.far, func(t int64) bool { return minT <= t-Near && t+Near <= maxT })
 }
 
 // mergeAll divides the list in two, so that a tenant which sends thousands of halves cannot make the work quadratic.
@@ -62,187 +108,116 @@ func (m *Merger) mergeAll(halves []Series) Series {
 	other := m.mergeAll(halves[len(halves)/2:])
 
 	points := len(m.points)
-	m.points = fillGaps(m.points, preferred.Points, other.Points)
+	m.fillGaps(preferred.Points, other)
 	markers := len(m.markers)
-	m.markers = appendEnds(m.markers, preferred, other)
-	m.markers = appendEnds(m.markers, other, preferred)
+	m.addEnds(preferred, other)
+	m.addEnds(other, preferred)
 	slices.Sort(m.markers[markers:])
 	return Series{Points: m.points[points:], Markers: slices.Compact(m.markers[markers:])}
 }
 
-// fillGaps appends all the preferred points, and those of the other half that stand in for missing ones.
-func fillGaps(dst, preferred, other []Point) []Point {
-	from := 0
-	for next := 0; next <= len(preferred); next++ {
-		to := from
-		for to < len(other) && (next == len(preferred) || other[to].T < preferred[next].T) {
-			to++
+// fillGaps adds all the preferred points, and those of the other half that stand in for missing ones.
+func (m *Merger) fillGaps(preferred []Point, other Series) {
+	next := 0
+	for j, p := range other.Points {
+		for ; next < len(preferred) && preferred[next].T <= p.T; next++ {
+			m.points = append(m.points, preferred[next])
 		}
-		if to > from && !inStep(preferred, next, other[:to], from) {
-			// A gap may be longer than Margin, so each of its ends goes by the interval there.
-			atStart := spacing(preferred, next-1, other, from)
-			atEnd := spacing(preferred, next, other, to-1)
-			dst = appendStandIns(dst, preferred[:next], other[from:to], preferred[next:], atStart, atEnd)
-		}
-		if next < len(preferred) {
-			dst = append(dst, preferred[next])
-		}
-		from = to
-	}
-	return dst
-}
-
-// inStep recognises the usual case quickly: the gap before preferred[next] is about as long as the one before it, and
-// each has one point of the other half. Those in the gap are other[from:].
-func inStep(preferred []Point, next int, other []Point, from int) bool {
-	if next < 2 || next == len(preferred) || from == 0 || len(other) > from+1 {
-		return false
-	}
-	first := preferred[next-2].T
-	second := preferred[next-1].T
-	between := other[from-1].T
-	return first < between && between < second && second-first < Margin/2 && preferred[next].T-second <= (second-first)*5/4
-}
-
-// appendStandIns takes the other half's points that lie between some preferred points and the rest. It appends none
-// unless the preferred half has missed a scrape there, and then about one for each that it missed.
-func appendStandIns(dst, before, candidates, after []Point, intervalAtStart, intervalAtEnd int64) []Point {
-	// A point that is nearer than this to a preferred one is that same scrape. It is a little under half an interval,
-	// so that jitter cannot make a scrape count for neither side.
-	const samePercent = 45
-	// Where the preferred half has yet to begin or to go on, only the other's points can show that one is overdue.
-	const overduePercent = 90
-
-	from := int64(math.MinInt64)
-	to := int64(math.MaxInt64)
-	missed := true
-	if len(before) > 0 {
-		last := before[len(before)-1].T
-		from = last + intervalAtStart*samePercent/100
-		missed = candidates[len(candidates)-1].T > last+intervalAtStart*overduePercent/100
-	}
-	if len(after) > 0 {
-		to = after[0].T - intervalAtEnd*samePercent/100
-		missed = candidates[0].T < after[0].T-intervalAtEnd*overduePercent/100
-	}
-	if len(before) > 0 && len(after) > 0 {
-		missed = after[0].T-before[len(before)-1].T > min(intervalAtStart, intervalAtEnd)*3/2
-	}
-	if !missed {
-		return dst
-	}
-	for _, p := range candidates {
-		if from < p.T && p.T <= to {
-			dst = append(dst, p)
+		c := candidate{preferred: preferred, next: next, other: other.Points, at: j}
+		if !c.isRepeated() && !c.isInStep() && (c.isAlone() || m.standsIn(c, other)) {
+			m.points = append(m.points, p)
 		}
 	}
-	return dst
+	m.points = append(m.points, preferred[next:]...)
 }
 
-// spacing is how far apart two different measurements are, where preferred[i] and other[j] meet at an end of a gap.
-//
-// That is the scrape interval, unless the target stamps its own points. Then both halves give a measurement the same
-// time, and the next may follow much sooner than the last ones did.
-func spacing(preferred []Point, i int, other []Point, j int) int64 {
-	const soonestFraction = 10
-	interval := min(intervalAt(preferred, i), intervalAt(other, j))
-	if i < 0 || i >= len(preferred) {
-		return interval
-	}
-	from := preferred[i].T - Margin/2
-	to := preferred[i].T + Margin/2
-	nearPreferred := nearby(preferred, i, from, to)
-	nearOther := nearby(other, j, from, to)
-	if !isUneven(nearPreferred) && !isUneven(nearOther) {
-		return interval
-	}
-	from = max(from, nearPreferred[0].T-interval)
-	to = min(to, nearPreferred[len(nearPreferred)-1].T+interval)
-	if takeTurns(preferred, nearby(other, j, from, to), other[j].T) {
-		return interval
-	}
-	return interval / soonestFraction
-}
-
-// nearby returns a few points on either side of points[i], as far as they lie between two times.
-func nearby(points []Point, i int, from, to int64) []Point {
-	const few = 4
-	points = points[max(i-few, 0):min(i+few+1, len(points))]
-	for len(points) > 0 && points[0].T < from {
-		points = points[1:]
-	}
-	for len(points) > 0 && points[len(points)-1].T > to {
-		points = points[:len(points)-1]
-	}
-	return points
-}
-
-// isUneven reports whether two intervals in a row differ by over a hundredth.
-func isUneven(points []Point) bool {
-	for i := 2; i < len(points); i++ {
-		earlier := points[i-1].T - points[i-2].T
-		later := points[i].T - points[i-1].T
-		if max(earlier-later, later-earlier) > earlier/100 {
-			return true
-		}
-	}
-	return false
-}
-
-// takeTurns reports whether the halves alternate, as they do when each stamps its own scrapes. The gap that is being
-// judged, which has the time given, shows nothing. One time in common may be chance.
-func takeTurns(preferred, other []Point, inGap int64) bool {
-	gap := countUntil(preferred, inGap)
-	common := 0
-	alternate := false
-	for _, p := range other {
-		n := countUntil(preferred, p.T)
-		if n > 0 && preferred[n-1].T == p.T {
-			common++
-		} else if n != gap {
-			alternate = true
-		}
-	}
-	return alternate && common < 2
-}
-
-// intervalAt estimates the scrape interval at a point, as the time to its nearer neighbour unless earlier ones were shorter. It is Margin at most.
-func intervalAt(points []Point, i int) int64 {
-	interval := int64(Margin)
-	if i > 0 && i < len(points) {
-		interval = min(interval, points[i].T-points[i-1].T)
-	}
-	if i >= 0 && i+1 < len(points) {
-		interval = min(interval, points[i+1].T-points[i].T)
-	}
-	return min(interval, earlierInterval(points, i))
-}
-
-// earlierInterval tells a point that stands alone after a gap from one of a slow series. It returns the longest of the
-// three intervals that end before the point, since a point out of its rhythm shortens only two. It looks back by half of
-// Margin at most, which every reader of the points nearby has, and returns Margin if there are not three.
-func earlierInterval(points []Point, i int) int64 {
-	if i < 4 || i >= len(points) || points[i].T-points[i-4].T > Margin/2 {
-		return Margin
-	}
-	return max(points[i-1].T-points[i-2].T, points[i-2].T-points[i-3].T, points[i-3].T-points[i-4].T)
-}
-
-// appendEnds appends the times at which one half's stale markers end the whole series. If the other half is running at
-// a marker, the series ends only when that half's next point is overdue, and not at all if either half goes on by then.
-func appendEnds(dst []int64, marked, other Series) []int64 {
-	for _, at := range marked.Markers {
-		last := countUntil(other.Points, at) - 1
-		if last < 0 || hasMarker(other, other.Points[last].T, at) {
-			dst = append(dst, at)
+// withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
+// then stand in, as they do for the target's other series.
+func (m *Merger) withoutFailures(halves []Series) []Series {
+	// Each 0 is compared with each half, so a tenant must not be able to have thousands compared.
+	const mostCompared = 8
+	isFailure := func(p Point) bool { return p.V == 0 }
+	kept := slices.Clone(halves)
+	for n, half := range halves {
+		if !slices.ContainsFunc(half.Points, isFailure) {
 			continue
 		}
-		end := max(at, other.Points[last].T+intervalAt(other.Points, last)*3/2+deliveryTime)
-		if !hasPoint(other, at, end) && !hasMarker(other, at, end) && !hasPoint(marked, at, end) {
-			dst = append(dst, end)
+		kept[n].Points = make([]Point, 0, len(half.Points))
+		for i, p := range half.Points {
+			excused := false
+			for o := 0; o < min(len(halves), mostCompared) && isFailure(p) && !excused; o++ {
+				excused = o != n && reaches(halves[o].Points, p.T, m.intervalAround(half.Points, i, p.T))
+			}
+			if !excused {
+				kept[n].Points = append(kept[n].Points, p)
+			}
 		}
 	}
-	return dst
+	return kept
+}
+
+// reaches reports whether a half's last scrape before t succeeded, and its next has not failed.
+func reaches(up []Point, t, interval int64) bool {
+	n := countUntil(up, t)
+	recent := interval * 5 / 4
+	return n > 0 && up[n-1].V != 0 && t-up[n-1].T <= recent && (n == len(up) || up[n].V != 0 || up[n].T-t > recent)
+}
+
+// addEnds adds the times at which one half's stale markers end the whole series. If the other half is running at
+// a marker, the series ends only when that half's next point is overdue, and not at all if either half goes on by then.
+func (m *Merger) addEnds(marked, other Series) {
+	for _, at := range marked.Markers {
+		last := countUntil(other.Points, at) - 1
+		interval := m.intervalAround(other.Points, last, at)
+		if last < 0 || hasMarker(other, other.Points[last].T, at) {
+			m.markers = append(m.markers, at)
+			continue
+		}
+		end := max(at, other.Points[last].T+interval*3/2+deliveryTime)
+		if !hasPoint(other, at, end) && !hasMarker(other, at, end) && !hasPoint(marked, at, end) {
+			m.markers = append(m.markers, end)
+		}
+	}
+}
+
+// intervalAround is the scrape interval at points[i], as far as the points around t show it.
+func (m *Merger) intervalAround(points []Point, i int, t int64) int64 {
+	near, before := within(points, t, Near)
+	if interval := intervalAt(near, i-before); interval <= shortInterval {
+		return interval
+	}
+	m.far = append(m.far, t)
+	far, before := within(points, t, Far)
+	if interval := intervalAt(far, i-before); interval != unknown {
+		return interval
+	}
+	return usualInterval
+}
+
+// intervalAt estimates the scrape interval at a point, as the time to its nearer neighbour unless earlier ones were shorter.
+func intervalAt(points []Point, i int) int64 {
+	interval := int64(unknown)
+	if i < 0 || i >= len(points) {
+		return interval
+	}
+	if i > 0 {
+		interval = min(interval, points[i].T-points[i-1].T)
+	}
+	if i+1 < len(points) {
+		interval = min(interval, points[i+1].T-points[i].T)
+	}
+	if i < 4 {
+		return interval
+	}
+	// This tells a point that stands alone after a gap from one of a slow series. It takes the longest of the three
+	// intervals before, since a point out of its rhythm shortens only two.
+	return min(interval, max(points[i-1].T-points[i-2].T, points[i-2].T-points[i-3].T, points[i-3].T-points[i-4].T))
+}
+
+// within returns the points that are no further from t than the horizon, and how many come before those.
+func within(points []Point, t, horizon int64) (_ []Point, before int) {
+	before = countUntil(points, t-horizon-1)
+	return points[before:countUntil(points, t+horizon)], before
 }
 
 // countUntil counts the points at or before t.

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const second = 1000
+const second, jitter = 1000, 20
 
 // parse reads seconds, each with an x before it if it is a stale marker. A point's Index is its half.
 func parse(half int, text string) (s Series) {
@@ -44,14 +44,14 @@ func TestMerge(t *testing.T) {
 		"both run":                            {"0 10 20 | 3 13 23", "a0 a10 a20"},
 		"both run, the other one first":       {"7 17 27 | 0 10 20", "a7 a17 a27"},
 		"both have the same timestamps":       {"0 10 20 | 0 10 20 30", "a0 a10 a20 b30"},
-		"each has one point":                  {"0 | 7", "a0"},
-		"the preferred one dies":              {"0 10 | 3 13 23 33", "a0 a10 b23 b33"},
+		"each has one point":                  {"0 | 7", "a0 b7"},
+		"the preferred one dies":              {"0 10 | 3 13 23 33", "a0 a10 b13 b23 b33"},
 		"it dies, and the other is later":     {"0 10 | 7 17 27 37", "a0 a10 b17 b27 b37"},
 		"the other one dies":                  {"0 10 20 30 | 3 13", "a0 a10 a20 a30"},
-		"it misses one scrape":                {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b23 a30 a40"},
+		"it misses one scrape":                {"0 10 30 40 | 3 13 23 33 43", "a0 a10 b13 b23 a30 a40"},
 		"it starts late":                      {"30 40 | 3 13 23 33 43", "b3 b13 b23 a30 a40"},
-		"each dies in turn":                   {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b23 b33 a40 a50 a60"},
-		"it returns with a shorter interval":  {"0 10 40 41 | 1 11 21 31 41", "a0 a10 b21 b31 a40 a41"},
+		"each dies in turn":                   {"0 10 40 50 60 | 3 13 23 33", "a0 a10 b13 b23 b33 a40 a50 a60"},
+		"it returns with a shorter interval":  {"0 10 40 41 | 1 11 21 31 41", "a0 a10 b11 b21 b31 a40 a41"},
 		"both are away":                       {"0 10 90 100 | 3 13 93 103", "a0 a10 a90 a100"},
 		"both are away, and each sends one":   {"0 5 10 15 35 | 0 5 10 15 40", "a0 a5 a10 a15 a35 b40"},
 		"they are back for the same scrape":   {"0 5 10 15 35 | 1 6 11 16 36", "a0 a5 a10 a15 a35"},
@@ -61,7 +61,7 @@ func TestMerge(t *testing.T) {
 		"both scrape unevenly":                {"0 11 19 31 | 3 14 22 35", "a0 a11 a19 a31"},
 		"both scrape unevenly, side by side":  {"0 11 19 30 | 0.5 10 21 29", "a0 a11 a19 a30"},
 		"the other starts beside an even one": {"0 10 20 30 | 37", "a0 a10 a20 a30"},
-		"it loses the target":                 {"0 10 x20 | 3 13 23 33", "a0 a10 b23 b33"},
+		"it loses the target":                 {"0 10 x20 | 3 13 23 33", "a0 a10 b13 b23 b33"},
 		"the other loses the target":          {"0 10 20 30 | 3 13 x23", "a0 a10 a20 a30"},
 		"the target goes":                     {"0 10 x20 | 3 13 x23", "a0 a10 x23"},
 		"the target goes, at one timestamp":   {"0 10 x20 | 0 10 x20", "a0 a10 x20"},
@@ -69,7 +69,7 @@ func TestMerge(t *testing.T) {
 		"it goes long after the other died":   {"50 60 x70 | 3 13", "b3 b13 a50 a60 x70"},
 		"it goes just as the other dies":      {"0 10 x20 | 3 13", "a0 a10 x43"},
 		"it is back before the other is due":  {"0 10 x20 30 | 3 13", "a0 a10 a30"},
-		"a third takes over from both":        {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b23 c36 c46"},
+		"a third takes over from both":        {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b13 b23 c26 c36 c46"},
 	} {
 		var halves []Series
 		for i, text := range strings.Split(c.halves, "|") {
@@ -81,7 +81,7 @@ func TestMerge(t *testing.T) {
 
 // scrapes returns an hour of a pair at random offsets. Each half is down once, but never both.
 func scrapes(r *rand.Rand, interval int64) []Series {
-	const hour, jitter = 3600 * second, 20
+	const hour = 3600 * second
 	halves := make([]Series, 2)
 	first := r.IntN(2)
 	for i := range halves {
@@ -106,18 +106,20 @@ func TestAPairLooksLikeOneSenderThatNeverFailed(t *testing.T) {
 		interval := []int64{second, 15 * second, 60 * second, 120 * second}[r.IntN(4)]
 		halves := scrapes(r, interval)
 		merged := new(Merger).Merge(halves).Points
-		require.InDelta(t, 3600*second/interval, len(merged), 1)
+		// The preferred half's outage adds one point, without which some gap would be longer than an interval.
+		require.InDelta(t, 3600*second/interval+1, len(merged), 1)
 		gaps := make([]int64, len(merged)-1)
 		for i := range gaps {
 			gaps[i] = merged[i+1].T - merged[i].T
 		}
-		require.Greater(t, slices.Min(gaps), interval*4/10)
-		require.Less(t, slices.Max(gaps), interval*3/2)
+		require.Positive(t, slices.Min(gaps))
+		require.LessOrEqual(t, slices.Max(gaps), interval+jitter)
+		require.LessOrEqual(t, len(slices.DeleteFunc(gaps[1:len(gaps)-1], func(gap int64) bool { return gap >= interval-jitter })), 2, "only a change of half shortens a gap")
 
 		from := r.Int64N(3600 * second)
 		to := from + r.Int64N(300*second)
 		for i := range halves {
-			halves[i].Points = between(halves[i].Points, from-Margin, to+Margin)
+			halves[i].Points = between(halves[i].Points, from-Far, to+Far)
 		}
 		part := between(new(Merger).Merge(halves).Points, from, to)
 		require.True(t, slices.Equal(between(merged, from, to), part), "a shorter range has other points")

@@ -1,0 +1,33 @@
+# Q7: a rolling restart of a pair could look like a counter's reset
+
+## How it showed
+
+One half stopped just as the other returned, and their clocks were 1.5 s apart. A rate of 1 read 3,499, for good.
+
+## The cause
+
+The preferred half's own gap made its times uneven, so the series was taken for one whose target stamps its points. Two points 1 s apart were both shown, in the wrong order.
+
+## The fix
+
+The merge now sees values. It leaves out a stand-in that is within about half an interval of a preferred point, if the later of the two is lower. For a histogram it looks at the count. It also leaves out a very close one that would make `irate` read over twice what either half shows.
+
+Among uneven times only falls count, only in a series that otherwise rises, and not if the halves have times in common, so that a gauge loses no measurement. It is one of six bugs in the merge of a pair, which [the page of Q6](bug-q6-pair-has-no-rate.md) describes as a whole.
+
+## The tests
+
+`TestAPairsCounterDoesNotResetInARollingRestart` in `internal/query` is the first case. It failed without the fix.
+
+## What it cost
+
+Where a point is left out, a gap of up to one and a half intervals stays, and `rate` over two intervals has a hole there.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+The random histories have clocks up to half an interval apart, and a half that goes as soon as the other has scraped again. They require no reset, and no `irate` over three times the true rate.
+
+No second reader has attacked it yet.
