@@ -159,3 +159,22 @@ func TestDeletingFromATenantThatNeverExistedFails(t *testing.T) {
 	sh.run(t, "delete --tenant typo up --yes", 1, `no tenant "typo"`)
 	sh.run(t, "tenant delete typo --yes", 1, `no tenant "typo"`)
 }
+
+func TestOneSenderIsNotTakenForAPairInSilence(t *testing.T) {
+	t.Parallel()
+	base := start(t, 1).Nodes[0].URL
+	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
+	now := time.Now().UnixMilli()
+	lines := ""
+	for at := now - 60_000; at <= now; at += 15_000 {
+		for replica, lag := range []int{1, 2, 900} {
+			lines += fmt.Sprintf("db,host=primary,replica=db-%d lag=%d %d\n", replica, lag, at)
+		}
+	}
+	eventually(t, func(t *assert.CollectT) {
+		a := call("POST", base+"/api/v2/write?precision=ms", lines)
+		require.Equal(t, http.StatusBadRequest, a.status, a.body)
+		require.Contains(t, a.body, "set ha_replica_label")
+	})
+	require.Equal(t, 903.0, instantValue(t, base, `sum(db_lag{replica=~".+"})`))
+}

@@ -38,3 +38,16 @@ func TestTheHalvesOfAPairAreNamedAndGoToOnePartition(t *testing.T) {
 		require.NotEqual(t, single.Pair(), hasher.ID(got[3]).Pair())
 	}
 }
+
+func TestSeriesThatWouldHideEachOtherAreNotTakenForHalvesInSilence(t *testing.T) {
+	for lines, hides := range map[string]bool{
+		"db,r=0 lag=1 5\ndb,r=1 lag=1 5\ndb,r=2 lag=900 5":   true,
+		"db,r=a lag=1 5\ndb,r=b lag=1 5":                     false,
+		"db,r=a lag=1 5\ndb,r=b lag=2 6":                     false,
+		"db,r=a lag=1 5\ndb,r=a lag=2 5\ndb,r=b,z=1 lag=3 5": false,
+	} {
+		var b Builder
+		require.NoError(t, b.Decode(lineProtocol(t, "ms"), []byte(lines), Rules{MaxT: 10, ReplicaLabel: "r"}))
+		require.Equal(t, hides, b.Invalid() != nil, lines)
+	}
+}
