@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-The simulation of three replicas with a faulty bucket passes. One way is left by reading: a replica that is refilled from the node with the wrong bucket takes that node's list with its snapshot, and gets only the recent blocks.
+The simulation of three replicas with a faulty bucket passes. We then found that a replica which is refilled from the node with the wrong bucket takes that node's list with its snapshot, and would drop the blocks that came with it. It now keeps them until it has seen them in its own bucket, which `TestABlockThatCameWithASnapshotIsKeptUntilItIsSeenInTheBucket` checks. Older blocks do not travel with a snapshot, so such a replica still lacks those.
 
 No second reader has attacked it yet.

@@ -10,7 +10,7 @@ A backup and a transfer marked the replica as damaged, to be copied from another
 
 ## The fix
 
-The log no longer takes a group's only voter out of service for damage to an open replica. An operator can [give a damaged block up](../docs/storage.md#giving-up-a-lost-block), and backups and growth then work again.
+The log no longer takes a group's only voter out of service for damage to an open replica. An operator can [give a damaged block up](../docs/storage.md#giving-up-a-lost-block), and the partition can then grow again. Until then a backup leaves the block out, names it and exits with 3.
 
 The only replica seals a period without the pages that fail their checksums, and with one more block, a *record of loss*. That lists the series which it could not read, and between which times. Reads of those go on failing, and backups exit with 3, until the operator gives the record up. Sealing without a record would have made answers short in silence. An error from the disk may pass, so it still stops the sealing.
 
@@ -20,11 +20,11 @@ The only replica seals a period without the pages that fail their checksums, and
 
 ## What it cost
 
-Until a damaged block is given up, backups of its partition fail, and it gets no more replicas. Lists have a new field from cluster version 3. Below that, a damaged page still stops the sealing. A series counts as lost for the whole span of its tenant in the damaged file, which is an hour at most unless there was backfill.
+Until a damaged block is given up, its partition gets no more replicas, and backups lack all of it, good pages too. Backups fail while a damaged file waits to be sealed, which is up to an hour. Lists have a new field from cluster version 3. Below that, a damaged page still stops the sealing. A series counts as lost for the whole span of its tenant in the damaged file, which is an hour at most unless there was backfill.
 
 ## What failed first
 
-Nothing.
+At first a damaged block on the only replica still made every backup fail until it was given up.
 
 ## How it was attacked
 

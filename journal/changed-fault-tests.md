@@ -622,6 +622,7 @@ The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `No
 | S13's `TestABackupGivesALaterTenantNothingOfADeletedOne` | The tenant is replaced before the last reading of the catalog, not the first, and the later tenant must be restored | There are now two readings, and the test would have passed without meeting the case |
 | D3's `TestALatePutDoesNotSetTheBucketsCopyBack` | The numbered names of one record count as one name, whose first PUT is held back | Otherwise every save would be held, and each would land with its own content |
 | S9's `TestOneDamagedPageDoesNotStopSealing` | The shard is told that it is the only replica, and the test goes on to check that the loss stays marked | A shard cannot know that by itself |
+| S9's `TestABackupDoesNotTakeDownAnOnlyReplica` | The backup must end with status 3 and restore the other tenant, where it was stopped after five seconds | Stricter |
 | S14's test | It damages the block wherever it lies, and does not skip if a snapshot has just moved it | Tests never skip |
 | The tests of S9 and S10 | They wait for a write or a complete answer for the usual three minutes, not one minute or 30 s | Tests do not assert how long real time took. Without the fixes those never come |
 | The tests of D6 and Y7 | They demand success within three minutes, not an end within seven or three. Y7's tenant has `max_query_seconds` of 10 | Stricter, and short enough for CI |

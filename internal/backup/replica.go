@@ -53,7 +53,7 @@ func newTempReplica(p model.Partition, fill func(vfs.FS, *tempReplica) (closeRep
 	if err != nil {
 		return nil, client.Permanent{Err: errors.Join(err, os.RemoveAll(folder))}
 	}
-	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks}), dashboards: new(dashboard.Store)}
+	r := &tempReplica{partition: p, folder: folder, store: shard.New(shard.Config{Blocks: blocks, MayLackBlocks: true}), dashboards: new(dashboard.Store)}
 	r.close, err = fill(vfs.OS(folder), r)
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(folder))

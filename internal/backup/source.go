@@ -22,7 +22,7 @@ import (
 const (
 	// ClusterHeader has the ID of the cluster that the archive is of.
 	ClusterHeader = "X-Tidemark-Cluster"
-	// SkipLostParameter asks the node to leave out the blocks that the bucket has lost, and not to fail.
+	// SkipLostParameter asks the node to leave out the blocks that it finds missing or damaged, and not to fail.
 	SkipLostParameter = "skip_lost"
 	// LostHeader names those blocks, with spaces between them.
 	LostHeader = "X-Tidemark-Lost-Blocks"

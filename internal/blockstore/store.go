@@ -83,8 +83,6 @@ type Store struct {
 	cacheRoom atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
-	// lost has the names of the blocks that CopyFromBucket last found missing or damaged.
-	lost sync.Map
 
 	mu         sync.Mutex
 	partitions map[model.Partition]*Partition

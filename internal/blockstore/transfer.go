@@ -28,7 +28,8 @@ const (
 	requestTimeout = 20 * time.Second
 )
 
-var errWrongHash = errors.New("a copy has the wrong hash")
+// ErrWrongHash says that a whole copy of a block was read, and is damaged.
+var ErrWrongHash = errors.New("a copy has the wrong hash")
 
 // A source returns exactly the range of a block that it is asked for.
 type source func(ctx context.Context, offset, length int64) ([]byte, error)
@@ -133,7 +134,7 @@ func (b *Block) copyFrom(ctx context.Context, from source, w io.Writer) error {
 	}
 	if hash.Sum128() != b.Hash {
 		b.store.metrics.damagedCopies.Inc()
-		return errWrongHash
+		return ErrWrongHash
 	}
 	return nil
 }
@@ -244,6 +245,9 @@ func (b *Block) ConfirmUpload(ctx context.Context) error {
 	return nil
 }
 
+// IsConfirmed reports whether Upload or ConfirmUpload has succeeded.
+func (b *Block) IsConfirmed() bool { return b.uploaded.Load() }
+
 // HasGoodCopy reports whether this node, a replica that answers or, if it should be there, the bucket has all of the block.
 func (b *Block) HasGoodCopy(ctx context.Context, inBucket bool) (bool, error) {
 	for _, from := range append([]source{b.readHere}, b.peers()...) {
@@ -276,28 +280,20 @@ func (b *Block) IsLost(ctx context.Context) (bool, error) {
 
 // showsLoss reports whether an error from reading the bucket says that a block is missing or damaged there.
 func showsLoss(err error) bool {
-	return errors.Is(err, errWrongHash) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
+	return errors.Is(err, ErrWrongHash) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF)
 }
 
-// IsKnownLost reports whether the last CopyFromBucket of a block found it missing or damaged, or it is missing now.
-func (s *Store) IsKnownLost(ctx context.Context, id model.Partition, ref Ref) bool {
-	if _, lost := s.lost.Load(ref.Name); lost {
-		return true
-	}
+// IsMissing reports whether the bucket answers, and lacks a block or its end.
+func (s *Store) IsMissing(ctx context.Context, id model.Partition, ref Ref) bool {
 	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
-	return errors.Is(b.ConfirmUpload(ctx), ErrNotInBucket)
+	_, err := b.readBucket(ctx, b.Size-1, 1)
+	return showsLoss(err)
 }
 
 // CopyFromBucket writes a block to w, and fails at the end if its hash was wrong.
 func (s *Store) CopyFromBucket(ctx context.Context, id model.Partition, ref Ref, w io.Writer) error {
 	b := &Block{Ref: ref, store: s, partition: &Partition{store: s, id: id}}
-	err := b.copyFrom(ctx, b.readBucket, w)
-	if err == nil {
-		s.lost.Delete(ref.Name)
-	} else if showsLoss(err) {
-		s.lost.Store(ref.Name, true)
-	}
-	return err
+	return b.copyFrom(ctx, b.readBucket, w)
 }
 
 // Stream returns a reader for one goroutine that goes through most of the block. It waits

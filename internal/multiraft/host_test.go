@@ -407,6 +407,23 @@ func TestAFailedSyncStopsTheNode(t *testing.T) {
 	})
 }
 
+func TestWritesAfterAFailedSyncAndARestartSurviveAPowerCut(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		n := c.bootstrapped(1, 1).nodes[1]
+		c.write(0, "a")
+		time.Sleep(time.Second)
+		n.memory.FailNextSync(syscall.EIO)
+		_, _ = n.propose(0, "in doubt")
+		<-n.done
+		c.crash(1)
+		c.start(1, n.memory) // The machine has stayed up, so its cache still has the batch.
+		c.write(0, "b")
+		want := c.read(0, 1)
+		require.Subset(t, want, []string{"a", "b"})
+		require.Equal(t, want, c.start(1, c.crash(1)).c.read(0, 1))
+	})
+}
+
 func TestADamagedSnapshotIsCopiedAgain(t *testing.T) {
 	for _, file := range []string{"groups/0/manifest", "groups/0/0/0-1"} {
 		t.Run(file, func(t *testing.T) {

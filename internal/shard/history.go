@@ -104,11 +104,18 @@ func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
 	return !list.InBucket || sh.policy.IsRecent(m.MaxT, sh.clock.Load())
 }
 
+// isUnconfirmedCopy reports whether the block is on this disk, and has not been seen in the bucket since the shard was
+// opened. The shard's snapshot may have come from a node with another bucket, so such a copy is not dropped.
+func (b *sealedBlock) isUnconfirmedCopy() bool { return b.bytes.IsLocal() && !b.bytes.IsConfirmed() }
+
 // AdoptionDue reports whether Adopt has anything to do.
 func (sh *Shard) AdoptionDue() bool {
 	logged, served := sh.lists()
 	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, func(b *sealedBlock) bool {
-		return sh.mustKeep(served.List, b.Meta) && !b.bytes.IsLocal()
+		if sh.mustKeep(served.List, b.Meta) {
+			return !b.bytes.IsLocal()
+		}
+		return b.isUnconfirmedCopy()
 	})
 }
 
@@ -160,7 +167,10 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	sh.mu.Unlock()
 	served.release()
 	for _, b := range next.blocks {
-		if !sh.mustKeep(logged, b.Meta) {
+		if !sh.mustKeep(logged, b.Meta) && b.bytes.IsLocal() {
+			if err := b.bytes.ConfirmUpload(ctx); err != nil {
+				return err
+			}
 			b.bytes.DropLocal()
 		}
 	}

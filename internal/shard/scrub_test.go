@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,27 @@ func TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica(t *testing.T) {
 	_, err = leader.Garbage(t.Context())
 	require.Error(t, err)
 	require.False(t, lost.bytes.IsUploaded(t.Context()), "a bucket without any of the blocks may be the wrong one")
+}
+
+func TestABlockThatCameWithASnapshotIsKeptUntilItIsSeenInTheBucket(t *testing.T) {
+	disk := vfstest.NewMemory()
+	sendersBucket := bucket.InFolder(vfstest.NewMemory())
+	blocks, dir := newBlockStore(t, disk, sendersBucket)
+	sender := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	sender.Append("a", Origin{At: start}, []model.Series{point("a", start, 1, "__name__", "m")})
+	sender.Cut(1)
+	compactNow(t, sender, start)
+	state, _ := snapshotNow(t, sender)
+
+	for b, kept := range map[bucket.Bucket]bool{sendersBucket: false, bucket.InFolder(vfstest.NewMemory()): true} {
+		blocks, dir := newBlockStore(t, disk.Crash(nil), b)
+		sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, state)
+		sh.Append("b", Origin{At: start + 24*hour}, []model.Series{point("b", start+24*hour, 1, "__name__", "m")})
+		require.Equal(t, kept, sh.Adopt(t.Context()) != nil)
+		_, names := snapshotNow(t, sh)
+		require.Equal(t, kept, slices.Contains(names, sh.served.Blocks[0].Name))
+		got, err := query(t, sh.store, everything("a"))
+		require.NoError(t, err)
+		require.Len(t, got, 1)
+	}
 }

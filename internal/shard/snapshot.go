@@ -176,7 +176,7 @@ func (c *snapshot) dropSealedFiles() {
 // their names. They then survive a restart, and travel with the snapshot to a new replica.
 func (c *snapshot) keepBlocks() (names []string, err error) {
 	for _, b := range c.served.blocks {
-		if !c.sh.mustKeep(c.served.List, b.Meta) || (c.served.InBucket && !b.bytes.IsLocal()) {
+		if keep := c.sh.mustKeep(c.served.List, b.Meta) || b.isUnconfirmedCopy(); !keep || (c.served.InBucket && !b.bytes.IsLocal()) {
 			b.bytes.DropLocal()
 			continue
 		}

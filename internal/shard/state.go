@@ -241,7 +241,7 @@ func (r *restorer) restoreBlocks() error {
 	for _, b := range r.served.blocks {
 		if _, found := slices.BinarySearch(names, b.Name); found {
 			b.bytes.UseFile(r.dir)
-		} else if !served.InBucket {
+		} else if !served.InBucket && !r.store.cfg.MayLackBlocks {
 			return fmt.Errorf("%w: block %s is missing", ErrDamaged, b.Name)
 		}
 	}

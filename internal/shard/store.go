@@ -83,6 +83,8 @@ type Config struct {
 	// MayRecordLoss reports whether a partition may be sealed without pages that fail their checksums, with a
 	// record of what they had. It must report false if another replica could have them.
 	MayRecordLoss func(model.Partition) bool
+	// MayLackBlocks lets a shard be opened without some of its blocks, for SkipRemoteBlocks.
+	MayLackBlocks bool
 	// Blocks is needed to build or read blocks.
 	Blocks *blockstore.Store
 	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.

@@ -1,11 +1,15 @@
 package transfer
 
 import (
+	"flag"
+	"fmt"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,6 +31,8 @@ type prometheus struct {
 	t       *testing.T
 	dir     string
 	options tsdb.Options
+	// revivable has out-of-order points that were deleted. After a restart Prometheus may wrongly answer with those again.
+	revivable []string
 }
 
 func startPrometheus(t *testing.T, configure func(*tsdb.Options)) *prometheus {
@@ -75,6 +81,11 @@ func (p *prometheus) requireCopy(parts []Part) {
 	got := points{}
 	require.NoError(p.t, copyAll(p.t, parts, got))
 	want := pointsOf(p.t, p.DB)
+	for _, key := range p.revivable {
+		if _, copied := got[key]; !copied {
+			delete(want, key)
+		}
+	}
 	require.Equal(p.t, countByMetric(want), countByMetric(got), "points of each metric, in Prometheus and in the import")
 	require.Equal(p.t, want, got)
 }
@@ -168,4 +179,53 @@ func TestADeletionInABlockOfStaleSeriesHolds(t *testing.T) {
 	p.delete("of_an_old_pod", 30, 60)
 	p.scrape(110, 130, "up", "of_an_old_pod")
 	p.requireCopy(partsOf(t, p.dir, allTime))
+}
+
+var folderSeeds = flag.Int("folder-seeds", 12, "how many seeds TestARandomFolderGivesWhatPrometheusAnswers runs")
+
+// Series come and go, and are deleted and sent late, while the server compacts and restarts.
+func TestARandomFolderGivesWhatPrometheusAnswers(t *testing.T) {
+	for seed := range uint64(*folderSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			late := rng.IntN(2) == 0
+			p := startPrometheus(t, func(o *tsdb.Options) {
+				o.EnableMemorySnapshotOnShutdown = rng.IntN(2) == 0
+				o.StripeSize = 16
+				if late {
+					o.OutOfOrderTimeWindow = 20 * hour
+				}
+			})
+			anyMetric := func() string { return fmt.Sprint("m", rng.IntN(4)) }
+			sentLate := map[string][]int64{}
+			p.scrape(0, 1, "up")
+			for now := int64(1); now < 400; {
+				switch rng.IntN(6) {
+				case 0:
+					p.restart()
+				case 1:
+					from := rng.Int64N(now)
+					metric, to := anyMetric(), from+rng.Int64N(now-from)
+					p.delete(metric, from, to)
+					for _, at := range sentLate[metric] {
+						if from*minute <= at && at <= to*minute {
+							p.revivable = append(p.revivable, fmt.Sprint(labels.FromStrings("__name__", metric), at))
+						}
+					}
+				case 2:
+					if late {
+						// No scrape has this time.
+						metric, at := anyMetric(), rng.Int64N(now)*minute-rng.Int64N(minute-1)+minute-1
+						p.add(metric, at, -1)
+						sentLate[metric] = append(sentLate[metric], at)
+					}
+				default:
+					until := now + 1 + rng.Int64N(100)
+					p.scrape(now, until, slices.Compact([]string{"up", anyMetric(), anyMetric()})...)
+					now = until
+				}
+			}
+			p.requireCopy(partsOf(t, p.dir, allTime))
+		})
+	}
 }

@@ -162,11 +162,16 @@ func TestABackupDoesNotTakeDownAnOnlyReplica(t *testing.T) {
 	f.write(t, n.URL)
 	f.check(t, n)
 
-	runFor(t, n, 5*time.Second, nil, "backup "+t.TempDir())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 3, filepath.Base(files[0]))
 	f.write(t, n.URL)
 	require.True(t, f.read(t, n.URL), "a query of another tenant's last hour is incomplete")
 
-	// The operator gives the block up, and backups work again.
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 3, "the points of tenant a")
+	require.Equal(t, feedSeries, pointsIn(t, fresh, "b", "cpu.load[1h]"))
+
+	// The operator gives the block up, and backups are whole again.
 	require.Equal(t, http.StatusNoContent, giveUp(t, filepath.Base(files[0]), n))
 	shell{node: n}.run(t, "backup "+t.TempDir(), 0)
 }
@@ -174,7 +179,7 @@ func TestABackupDoesNotTakeDownAnOnlyReplica(t *testing.T) {
 // A backup is killed while the server is slow to complete one upload, and is run again. The server then completes the first.
 func TestABackupThatWasKilledAndRunAgainCanBeRestored(t *testing.T) {
 	t.Parallel()
-	s := startProxiedS3(t)
+	s := startProxiedS3(t, "")
 	n, f := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0], &feed{tenant: "a"}
 	f.write(t, n.URL)
 	held := make(chan func() *httptest.ResponseRecorder, 1)

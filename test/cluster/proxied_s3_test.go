@@ -21,8 +21,8 @@ import (
 // request on, and may be called at any later time.
 type s3Fault func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool
 
-// A proxiedS3 is an S3 server with the bucket "metrics", behind a proxy. The server is the versitygw that
-// TEST_VERSITYGW names, or else one in memory.
+// A proxiedS3 is an S3 server with the bucket "metrics", behind a proxy. The server is the versitygw at a
+// given path, or else one in memory.
 type proxiedS3 struct {
 	env   []string
 	fault atomic.Pointer[s3Fault]
@@ -30,9 +30,9 @@ type proxiedS3 struct {
 
 func (s *proxiedS3) set(f s3Fault) { s.fault.Store(&f) }
 
-func startProxiedS3(t *testing.T) *proxiedS3 {
+func startProxiedS3(t *testing.T, program string) *proxiedS3 {
 	var address string
-	if program := os.Getenv("TEST_VERSITYGW"); program != "" {
+	if program != "" {
 		root := t.TempDir()
 		require.NoError(t, os.Mkdir(filepath.Join(root, "metrics"), 0o755))
 		address = localcluster.FreeAddress()

@@ -140,6 +140,9 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	assert.Contains(t, team{t, fresh.URL, "a"}.call("GET", "/prometheus/config/v1/rules", "").body, "Down")
 }
 
+// versitygw is a real S3 server, which "make tools" builds.
+const versitygw = "../../bin/versitygw"
+
 func startOnS3(t *testing.T, s *proxiedS3, nodes int) *localcluster.Cluster {
 	return clustertest.Start(t, localcluster.Config{Nodes: nodes, Partitions: 2, Env: s.env, Args: func(int) []string {
 		return []string{"--block-duration", "2s", "--bucket", "s3://metrics/history"}
@@ -162,7 +165,7 @@ func TestALatePutDoesNotSetTheBucketsCopyBack(t *testing.T) {
 	for _, object := range []string{"catalogs", "documents"} {
 		t.Run(object, func(t *testing.T) {
 			t.Parallel()
-			s := startProxiedS3(t)
+			s := startProxiedS3(t, versitygw)
 			held := make(chan func() *httptest.ResponseRecorder, 16)
 			var seen sync.Map
 			s.set(func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
@@ -209,7 +212,7 @@ func TestALatePutDoesNotSetTheBucketsCopyBack(t *testing.T) {
 // While a restore runs, one partition's listing lacks its objects, or only its list of blocks, or its documents get 404.
 func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 	t.Parallel()
-	s := startProxiedS3(t)
+	s := startProxiedS3(t, versitygw)
 	c := startOnS3(t, s, 1)
 	(&feed{tenant: "a"}).write(t, c.Nodes[0].URL)
 	team{t, c.Nodes[0].URL, "a"}.must("PUT", dashboardPath, `{"title":"kept"}`)
@@ -253,7 +256,7 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 // command must ask for the rest, and succeed.
 func TestACommandEndsThoughOneAnswerStalls(t *testing.T) {
 	t.Parallel()
-	s := startProxiedS3(t)
+	s := startProxiedS3(t, versitygw)
 	c := startOnS3(t, s, 1)
 	n := c.Nodes[0]
 	(&feed{tenant: "a"}).write(t, n.URL)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/shard"
 )
@@ -33,7 +35,7 @@ const (
 
 // Routes returns the endpoints.
 func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, replicas *partition.Set) []rest.Route {
-	s := server{c, host, blocks, replicas}
+	s := server{c, host, blocks, replicas, new(sync.Map)}
 	return []rest.Route{
 		{Pattern: "GET /admin/backup/catalog", Scope: rest.Admin, Serve: s.snapshot},
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
@@ -47,6 +49,8 @@ type server struct {
 	host     *multiraft.Host
 	blocks   *blockstore.Store
 	replicas *partition.Set
+	// damaged has the names of the blocks whose last copying failed its checksum.
+	damaged *sync.Map
 }
 
 func (s server) snapshot(w http.ResponseWriter, r *http.Request, _ string) {
@@ -84,17 +88,23 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 		if err != nil {
 			return err
 		}
+		skipLost := r.URL.Query().Get(backup.SkipLostParameter) == "true"
 		var lost []string
 		for _, m := range list.Blocks {
+			file, local := s.remoteFile(r.Context(), model.Partition(g), m.Ref), false
+			if i := slices.IndexFunc(files, func(f multiraft.ExportedFile) bool { return f.Name == m.Name }); i >= 0 {
+				file, local = files[i], true
+				files = slices.Delete(files, i, i+1)
+			}
+			_, damaged := s.damaged.Load(m.Name)
 			switch {
-			case slices.Contains(omit, m.Name), slices.ContainsFunc(files, func(f multiraft.ExportedFile) bool { return f.Name == m.Name }):
-			case r.URL.Query().Get(backup.SkipLostParameter) == "true" && s.blocks.IsKnownLost(r.Context(), model.Partition(g), m.Ref):
+			case slices.Contains(omit, m.Name):
+			case skipLost && (damaged || (!local && s.blocks.IsMissing(r.Context(), model.Partition(g), m.Ref))):
 				lost = append(lost, m.Name)
 			default:
-				files = append(files, s.remoteFile(r.Context(), model.Partition(g), m.Ref))
+				files = append(files, s.notingDamage(file))
 			}
 		}
-		files = slices.DeleteFunc(files, func(f multiraft.ExportedFile) bool { return slices.Contains(omit, f.Name) })
 		w.Header().Set(backup.ClusterHeader, blockstore.ClusterFolder(s.catalog.Cluster().ID))
 		w.Header().Set(backup.LostHeader, strings.Join(lost, " "))
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendWithin)) // Otherwise the server's own applies.
@@ -104,6 +114,19 @@ func (s server) export(w http.ResponseWriter, r *http.Request, g multiraft.Group
 		}
 		return nil
 	})
+}
+
+// notingDamage remembers whether a block could be copied. That shows only at its end, when the answer can no longer say so.
+func (s server) notingDamage(block multiraft.ExportedFile) multiraft.ExportedFile {
+	return multiraft.ExportedFile{Name: block.Name, Size: block.Size, Copy: func(w io.Writer) error {
+		err := block.Copy(w)
+		if errors.Is(err, snapshot.ErrDamaged) || errors.Is(err, blockstore.ErrWrongHash) {
+			s.damaged.Store(block.Name, true)
+		} else if err == nil {
+			s.damaged.Delete(block.Name)
+		}
+		return err
+	}}
 }
 
 // remoteFile stands for a block that is only in the bucket.
