@@ -16,7 +16,7 @@ A restore now tells two kinds of error apart. An *outage* of the cluster or the 
 
 ## The tests
 
-`TestWhateverARuleHasStoredCanBeRestored` and `TestANamespaceOfDotsCanBeRestored` are the first cases, on real processes. They fail with the program from before the fix. So do `TestARestoreGoesOnPastWhatTheClusterRefuses`, `TestARestoreThatFailsPutsTheLimitsBack` and `TestOnlyAnAdministratorWritesVerbatim`.
+`TestWhateverARuleHasStoredCanBeRestored`, `TestOneTenantsRuleCannotSpoilTheRestoreOfAll` and `TestANamespaceOfDotsCanBeRestored` are the first cases, on real processes. They fail with the program from before the fix. So do `TestARestoreGoesOnPastWhatTheClusterRefuses`, `TestARestoreThatFailsPutsTheLimitsBack` and `TestOnlyAnAdministratorWritesVerbatim`.
 
 ## What it cost
 
@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-The first test now also compares what the rule stored in both clusters. A proxy refused the points, and then the rules, with 400 and with 403.
+The first test now also compares what the rule stored in both clusters. A proxy refused the points, and then the rules, with 400 and with 403. `TestARestoreGivesWhatTheSourceAnswered` runs random histories with rules' output, deletions, reused names, reshardings and changes of retention on a real S3 server. It compares the source with restores of a full backup, an incremental one and the bucket.
 
 No second reader has attacked it yet.

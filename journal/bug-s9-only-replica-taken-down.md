@@ -24,7 +24,7 @@ Until a damaged block is given up, its partition gets no more replicas, and back
 
 ## What failed first
 
-At first a damaged block on the only replica still made every backup fail until it was given up.
+At first a damaged block on the only replica still made every backup fail until it was given up. And the first record of loss covered only chunk files, so a damaged index file still stopped the sealing. The series that such a page named are unknown, so the record then marks all of their tenant's reads of that time.
 
 ## How it was attacked
 

@@ -121,8 +121,9 @@ func (r *restore) restoreLimits(ctx context.Context, t *tenant.Tenant) error {
 	for _, name := range writeLimits() {
 		o[name] = r.catalog.Overrides(t.ID)[name] // Without one it is null, and the default again.
 	}
-	if _, err := r.configure(ctx, t.ID, o); err != nil {
+	_, err := r.configure(ctx, t.ID, o)
+	if isOutage(err) {
 		return fmt.Errorf("the limits of tenant %s, and perhaps of others, stay lifted until a restore ends: %w", t.ID, err)
 	}
-	return nil
+	return r.goOn(err, "the limits of tenant %s", t.ID)
 }

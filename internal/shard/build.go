@@ -210,7 +210,7 @@ func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) er
 		var err error
 		for _, f := range files {
 			if err == nil && f.period >= p.period && f.overlaps(t.number, math.MinInt64, math.MaxInt64) {
-				err = into.addFrom(ctx, f.Table, t.number)
+				err = p.listFile(ctx, t, f, into)
 			}
 		}
 		if !errors.Is(err, fs.ErrClosed) {
@@ -241,6 +241,10 @@ func (p *periodSource) listMemory(into *seriesList) {
 }
 
 func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error {
+	if s.Key == unknownSeries {
+		p.loseUnknown(s, minT, maxT)
+		return nil
+	}
 	r := &p.reader
 	r.deleted = s.deleted
 	for {

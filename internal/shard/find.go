@@ -225,6 +225,9 @@ func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched ma
 			continue
 		}
 		index, err := b.open()
+		if err == nil && b.LossRecord {
+			err = checkUnknownLoss(index, t.number)
+		}
 		if err == nil {
 			err = search(index, q, p.tombstones.after(b.Purged))
 		}

@@ -15,7 +15,12 @@ import (
 
 // The shard is a partition's only replica, so nothing repairs it. One bit flips in a file of the last hour.
 func TestOneDamagedPageDoesNotStopSealing(t *testing.T) {
-	sh := withADamagedPage(t, true)
+	for _, kind := range []fileKind{chunkFiles, indexFiles} {
+		t.Run(kind.String(), func(t *testing.T) { testSealingAroundDamage(t, withADamagedPage(t, kind, true)) })
+	}
+}
+
+func testSealingAroundDamage(t *testing.T, sh *Shard) {
 	var err error
 
 	for period := range int64(24) {
@@ -41,7 +46,7 @@ func TestOneDamagedPageDoesNotStopSealing(t *testing.T) {
 	require.ErrorAs(t, err, new(*Unreadable))
 	sh.Append("a", Origin{At: start + 24*hour}, []model.Series{point("a", start+24*hour, 1, "__name__", "m")})
 	later := everything("a")
-	later.MinT = start + 1
+	later.MinT = start + hour
 	got, err = query(t, sh.store, later)
 	require.NoError(t, err)
 	require.Len(t, got, 1)
@@ -54,21 +59,24 @@ func TestOneDamagedPageDoesNotStopSealing(t *testing.T) {
 }
 
 func TestNoLossIsRecordedWhileAnotherReplicaMayHaveThePoints(t *testing.T) {
-	sh := withADamagedPage(t, false)
+	sh := withADamagedPage(t, chunkFiles, false)
 	sh.Cut(1)
 	_, err := sh.Compact(t.Context(), start, publishing(t, sh))
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Zero(t, sh.served.Sealed)
 }
 
-// withADamagedPage returns a shard whose only chunk file has one point of tenant a, and a flipped bit.
-func withADamagedPage(t *testing.T, onlyReplica bool) *Shard {
+// withADamagedPage returns a shard with one point of tenant a, and a flipped bit in its only file of a kind.
+func withADamagedPage(t *testing.T, kind fileKind, onlyReplica bool) *Shard {
 	root := t.TempDir()
 	blocks, dir := newBlockStore(t, vfs.OS(root), nil)
 	sh := openShard(t, New(Config{Blocks: blocks, MayRecordLoss: func(model.Partition) bool { return onlyReplica }}), 0, dir, nil)
 	sh.Append("a", Origin{At: start}, []model.Series{point("a", start, 1, "__name__", "m")})
+	if kind == indexFiles {
+		sh.Forget(start + 2*hour)
+	}
 	_, names := snapshotNow(t, sh)
-	name := filepath.Join(root, "replica", ofKind(names, chunkFiles)[0])
+	name := filepath.Join(root, "replica", ofKind(names, kind)[0])
 	data, err := os.ReadFile(name)
 	require.NoError(t, err)
 	data[10] ^= 1

@@ -280,7 +280,7 @@ func (r *reader) readBlocks(sh *Shard, served *history, lifetime seriestable.Lif
 		t, err := b.open()
 		done := b.LossRecord
 		if err == nil && b.LossRecord {
-			err = r.checkLoss(cursor, t, minT, maxT)
+			err = checkLoss(cursor, t, r.key, minT, maxT)
 		}
 		if err == nil && !done && r.downsampled.mayUse(b) {
 			done, err = r.readDownsampled(cursor, t, minT, maxT)

@@ -163,3 +163,35 @@ func TestOnlyAnAdministratorWritesVerbatim(t *testing.T) {
 	a := post(n.URL, remoteWrite(), bearer(token.Token, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")...)
 	require.Equal(t, http.StatusForbidden, a.status, a.body)
 }
+
+// One tenant's recording rule gives a histogram that the write path calls invalid.
+func TestOneTenantsRuleCannotSpoilTheRestoreOfAll(t *testing.T) {
+	t.Parallel()
+	from, to := start(t, 1).Nodes[0], start(t, 1).Nodes[0]
+	var others []*feed
+	for _, tenant := range []string{"b", "c", "d", "e"} {
+		f := &feed{tenant: tenant}
+		f.write(t, from.URL)
+		others = append(others, f)
+		decode[any](t, call("POST", from.URL+"/prometheus/config/v1/rules/n", "{name: g, rules: [{alert: Down, expr: up == 0}]}", "X-Scope-OrgID", tenant))
+	}
+	a := []string{"X-Scope-OrgID", "a"}
+	decode[any](t, call("PUT", from.URL+"/admin/tenants/a", `{"lateness_seconds": 1}`))
+	histogramOf := func(name string, count int64) prompb.TimeSeries {
+		return prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: name}}, Histograms: []prompb.Histogram{{
+			Timestamp: time.Now().UnixMilli(), Count: &prompb.Histogram_CountInt{CountInt: uint64(count)}, Sum: 1,
+			PositiveSpans: []prompb.BucketSpan{{Length: 1}}, PositiveDeltas: []int64{count},
+		}}}
+	}
+	require.Equal(t, http.StatusNoContent, post(from.URL, remoteWrite(histogramOf("canary", 3), histogramOf("stable", 5)), a...).status)
+	decode[any](t, call("POST", from.URL+"/prometheus/config/v1/rules/n", "{name: g, interval: 1s, rules: [{record: change, expr: canary - stable}]}", a...))
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("GET", from.URL+"/api/v1/query?query=change", "", a...).body, `"histogram"`)
+	})
+	place := t.TempDir()
+	shell{node: from}.run(t, "backup "+place, 0, "5 tenants")
+	shell{node: to}.run(t, "restore "+place, 0, "5 rule groups")
+	for _, f := range others {
+		f.check(t, to)
+	}
+}
