@@ -170,6 +170,28 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Old copies of the catalog, and late calls
 
+- [S2: history was dropped, or left out, by a retention that had been raised](bug-s2-old-retention.md)
+- [L5: a late copy of a call brought deleted points back, or undid a dashboard](bug-l5-late-copies.md)
+- [P20: a save that got 503 replaced a later one that got 200](bug-p20-save-after-503.md)
+- [Z3: a late copy of a release ended a later hold](bug-z3-late-release.md)
+- [Z4: a late copy of a posted alert paged after its resolution](bug-z4-late-posted-alert.md)
+- [Z8: a deleted exemplar came back](bug-z8-late-exemplar.md)
+- [Z10: a late copy of a deletion took later writes](bug-z10-repeated-deletion.md)
+- [L6: a deleted tenant's token reached the next tenant of the name](bug-l6-later-tenant.md)
+- [P11: a request under way revived its tenant, or landed in the next](bug-p11-request-outlives-tenant.md)
+- [Z2: a revoked token changed the catalog through a node that was cut off](bug-z2-revoked-token.md)
+- [P12: a deletion that its client had given up was carried out on the name's next tenant](bug-p12-abandoned-request.md)
+- [P17: a new, empty tenant was refused for the series of the deleted one](bug-p17-account-of-deleted-tenant.md)
+- [P10: a silence or an alert was acknowledged for a deleted pager, and dropped](bug-p10-deleted-pager.md)
+- [Z1: settings were read from an old copy, and writing them back lowered the retention](bug-z1-old-settings.md)
+- [U8: the lists of tokens, tenants and usage were short, and said nothing](bug-u8-short-lists.md)
+- [P21: a tenant's settings were shown from two versions of the catalog](bug-p21-settings-from-two-versions.md)
+- [Z9: a node with old limits answered 400 to points that the settings allow](bug-z9-final-refusals.md)
+- [Z7: a pair counted three times after its label was set](bug-z7-old-replica-label.md)
+- [Z6: rules went by an old lateness, and paged for a sender that was within it](bug-z6-old-lateness.md)
+- [Z5: a page went to a receiver that had been replaced, and the new one never got it](bug-z5-replaced-receiver.md)
+- [W15: a new rule group never started if another tenant's deletion overtook it](bug-w15-overtaken-group.md)
+
 ### Late data
 
 - [F2](bug-f2-waits-ended-on-a-timer.md): every wait ended after ten minutes, though its cause went on

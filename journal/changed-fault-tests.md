@@ -672,3 +672,16 @@ The second test also reads the wider margin, and `TestAnAnswerAboutAPairDependsN
 The first case of [Q10](bug-q10-one-sender-taken-for-a-pair.md) passed on any of three outcomes, one of which was a 400. It now requires that 400, and that all the points can be read.
 
 No second reader has checked this yet.
+
+## Old copies of the catalog, and late calls
+
+| Test | Change | Why |
+|---|---|---|
+| `TestASenderWithinItsLatenessPagesNobody` (Z6) | It keeps sending until the change of lateness gets 200, and heals the split if that has not come in 20 s. Then the sender pauses, as before | It demanded a 200 during the split, which no node can honour. It still fails with the old binary |
+| `TestANodeThatComesBackGivesNoShortAnswer`, `TestAnAnswerThatLacksHistoryIsNotKept` (S2) | The same twelve rounds are played in three clusters at once | One after another they take up to four minutes |
+| `TestALeaderWithAnOldCatalogExpiresNothingThatIsRetained` (S2) | It starts another cluster if the placement does not suit, where it skipped | Stricter |
+| `TestARevokedTokenReachesNoLaterTenant` (L6) | Both tenants also have rules, dashboards, a pager and silences, which the old token must not read or change | Stricter |
+| W15's test | Its stand-in for the catalog counts the deletion. A new test in `catalog` demands that the real one does | The fix is in the catalog |
+| `TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted` | The later tenant gets its generation, and a write without that must still be refused | The test let the deleted tenant's write into the later one, which is L6 |
+
+No second reader has checked this yet.

@@ -24,6 +24,9 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
+// challenge goes with every 401.
+const challenge = `Bearer realm="tidemark"`
+
 // Handler serves the routes to callers whom the authorizer allows, and logs who changes what. Routes under /api/v1
 // are also served under /prometheus.
 func Handler(routes []rest.Route, authorizer *access.Authorizer, logger *slog.Logger) http.Handler {
@@ -68,16 +71,22 @@ func authorize(route rest.Route, authorizer *access.Authorizer, logger *slog.Log
 		caller, denial := authorizer.Authorize(r, route.Scope)
 		if denial != nil {
 			if denial.Status == http.StatusUnauthorized {
-				w.Header().Set("WWW-Authenticate", `Bearer realm="tidemark"`)
+				w.Header().Set("WWW-Authenticate", challenge)
 			}
 			rest.Fail(w, denial.Status, "%s", denial.Reason)
 			return
 		}
 		attributeConnection(w, r, route.Scope, caller.Tenant)
-		if mayChange(route, r) {
-			serveAudited(w, r, route, caller, logger)
-		} else {
+		r = authorizer.Bind(r, caller, route.Scope)
+		switch {
+		case rest.MayChange(route.Scope, r):
+			if awaited(w, r) {
+				serveAudited(w, r, route, caller, logger)
+			}
+		case route.Scope == rest.Write:
 			route.Serve(w, r, caller.Tenant)
+		default:
+			route.Serve(guardAnswer(w, r), r, caller.Tenant)
 		}
 	}
 }

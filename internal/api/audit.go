@@ -9,17 +9,12 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
-// mayChange reports whether a request may change rules, settings, tokens or anything else but by adding points.
-func mayChange(route rest.Route, r *http.Request) bool {
-	return route.Scope != rest.Read && route.Scope != rest.Write && route.Scope != rest.Public &&
-		r.Method != http.MethodGet && r.Method != http.MethodHead
-}
-
 // serveAudited serves a change, and logs who made it. One that was refused for good has changed nothing, and is not
 // logged. One that got a 503 is, since it may take effect all the same.
 func serveAudited(w http.ResponseWriter, r *http.Request, route rest.Route, caller access.Caller, logger *slog.Logger) {
 	recorder := &statusRecorder{ResponseWriter: w, status: http.StatusOK}
 	r, details := rest.WithDetails(r)
+	r.Body = watchedBody{r.Body, r.Context()}
 	route.Serve(recorder, r, caller.Tenant)
 	if recorder.status/100 == 4 {
 		return

@@ -35,7 +35,7 @@ const (
 	timeout    = 10 * time.Second
 	retryAfter = 200 * time.Millisecond
 	// settleTime lets every node hear that a tenant is deleted, and finish the writes and rule evaluations that it had
-	// begun, before the partitions are told. A write that comes later than that belongs to the next tenant of the name.
+	// begun, before the partitions are told. The partitions refuse a write that comes later than that.
 	settleTime = time.Second
 	maxTenants = 16
 	// resolveTimeout keeps an Alertmanager that is down from holding up a deletion. The alerts then lapse there.
@@ -63,6 +63,8 @@ type request struct {
 	Series         []byte          `json:"series,omitempty"`
 	Tenant         string          `json:"tenant,omitempty"`
 	CatalogVersion uint64          `json:"catalog_version,omitempty"`
+	// Generation is that of the tenant whose Series are meant. Release 0.1.0 neither sends nor reads it.
+	Generation *uint64 `json:"generation,omitempty"`
 }
 
 // A reply says whether a replica led the partition, and has committed the deletion.
@@ -99,6 +101,9 @@ func (s *Service) propose(ctx context.Context, replica *partition.Replica, r req
 	if err != nil {
 		return err
 	}
+	if r.Generation != nil {
+		ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: d.Tenant, Generation: *r.Generation})
+	}
 	return replica.DeleteSeries(ctx, *d)
 }
 
@@ -131,11 +136,11 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	t, ok := s.cfg.Catalog.Tenant(d.Tenant)
-	if !ok {
-		return nil
+	if err := tenant.CheckCaller(ctx); err != nil || !ok {
+		return err
 	}
 	d.ID = rand.Uint64()
-	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Series: d.Encode()}); err != nil {
+	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Series: d.Encode(), Generation: &t.Generation}); err != nil {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
 	}
 	return nil

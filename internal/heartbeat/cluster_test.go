@@ -404,3 +404,7 @@ func (p *partition) elect() {
 	}
 	p.waiting = nil
 }
+
+func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
+	r.ProposeWatermark(entry, done)
+}

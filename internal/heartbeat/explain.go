@@ -239,7 +239,8 @@ func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte
 		if r.Status().Leading {
 			outcome := make(chan error, 1)
 			outcomes[r.ID()] = outcome
-			r.ProposeWatermark(watermark.Release(terms.Tenant, w.cfg.Clock.Now().UnixMilli()), func(_ any, err error) { outcome <- err })
+			entry := watermark.Release(terms.Tenant, w.cfg.Clock.Now().UnixMilli())
+			go r.ProposeRelease(ctx, terms.Tenant, entry, func(_ any, err error) { outcome <- err })
 		}
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 package heartbeat
 
 import (
+	"context"
+
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -18,6 +20,8 @@ type Replica interface {
 	Status() multiraft.Status
 	Watermark() *watermark.State
 	ProposeWatermark(entry []byte, done func(result any, err error))
+	// ProposeRelease is ProposeWatermark for a release, unless the call that ctx belongs to has been given up.
+	ProposeRelease(ctx context.Context, tenant string, entry []byte, done func(result any, err error))
 }
 
 // Replicas are the copies that this node holds.

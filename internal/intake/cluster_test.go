@@ -205,6 +205,8 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, ok
 }
 
+func (c *cluster) Confirm(context.Context) bool { return true }
+
 func (c *cluster) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
 	if c.lookUp > 0 {
 		time.Sleep(c.lookUp)
@@ -335,7 +337,7 @@ func (c *cluster) holds(id string) string {
 // discardMetadata is a metadata store that nobody looks into.
 type discardMetadata struct{}
 
-func (discardMetadata) Note(_ string, all []model.Metadata) int { return len(all) }
+func (discardMetadata) Note(_ *tenant.Tenant, all []model.Metadata) int { return len(all) }
 
 type discardExemplars struct{}
 

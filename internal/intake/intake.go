@@ -72,7 +72,7 @@ type ExemplarStore interface {
 // MetadataStore takes the metric metadata (type, help and unit) that requests carry. It must copy what it keeps.
 type MetadataStore interface {
 	// Note records metadata, and returns how many of the entries were new.
-	Note(tenant string, all []model.Metadata) int
+	Note(t *tenant.Tenant, all []model.Metadata) int
 }
 
 // An Intake accepts agents' write requests. It is safe for concurrent use.
@@ -219,6 +219,9 @@ func (r *request) report(ctx context.Context, err error) error {
 // process admits, decodes and stores a request. The checks that need no body come first, so that refusing an
 // overloaded tenant costs little.
 func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
+	if err := tenant.CheckCaller(ctx); err != nil {
+		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+	}
 	if refusal := in.refuseUnread(r); refusal != nil {
 		return Written{}, refusal
 	}
@@ -242,6 +245,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		}
 	}
 	if len(b.Series) == 0 {
+		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
+			return Written{}, err
+		}
 		return Written{Exemplars: in.storeExemplars(ctx, b, r)}, b.Invalid()
 	}
 	err = in.store(ctx, j, r)
@@ -251,7 +257,26 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
 		return Written{}, err
 	}
+	if err := in.confirmSettings(ctx, r, b.BreaksSettings || err != nil); err != nil {
+		return Written{}, err
+	}
 	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, in.storeExemplars(ctx, b, r)}, cmp.Or(b.Invalid(), err)
+}
+
+// confirmSettings must precede a final refusal. A sender drops what is refused for good, so if the refusal rests on the
+// tenant's settings, and those may have changed, it returns one that asks for a retry.
+func (in *Intake) confirmSettings(ctx context.Context, r *request, restsOnSettings bool) error {
+	if !restsOnSettings {
+		return nil
+	}
+	if !in.writer.catalog.Confirm(ctx) {
+		return limits.Refuse(limits.Unavailable, 2*time.Second,
+			"some points are beyond the settings that this node has for tenant %s, and it cannot reach the catalog to see whether those still hold", r.Tenant)
+	}
+	if t, ok := in.writer.catalog.Tenant(r.Tenant); !ok || t.Revision != r.tenant.Revision {
+		return limits.Refuse(limits.Unavailable, time.Second, "the settings of tenant %s have just changed; send the request again", r.Tenant)
+	}
+	return nil
 }
 
 func (in *Intake) storeExemplars(ctx context.Context, b *decode.Builder, r *request) (stored int) {
@@ -384,7 +409,7 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 		return err
 	}
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
-		r.newMetadata = in.metadata.Note(r.Tenant, metadata)
+		r.newMetadata = in.metadata.Note(r.tenant, metadata)
 	}
 	// Sorting and encoding take about as much memory again as the decoded series. What dropped series made the buffers grow by is held too.
 	return j.resize(requestOverhead + max(2*j.builder.Size(), j.builder.Capacity()-reused))

@@ -28,6 +28,7 @@ type Catalog interface {
 	limits.Placement
 	Version() uint64
 	Tenant(id string) (*tenant.Tenant, bool)
+	Confirm(ctx context.Context) bool
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
@@ -40,6 +41,8 @@ type Writer struct {
 	forwarder *forward.Forwarder
 	limiter   *limits.Limiter
 	writes    pools[write]
+	// stamps reports whether batches may have stamps.
+	stamps func() bool
 }
 
 // Write stores series that were made inside the cluster. Their Labels must be set, and they are not changed. Such a
@@ -120,6 +123,8 @@ type write struct {
 	request forward.Request
 	tenant  *tenant.Tenant
 	sender  model.SenderTag
+	// stamp is encoded, and goes before each batch.
+	stamp []byte
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
 	stillInUse bool
@@ -166,6 +171,7 @@ func (w *Writer) write(ctx context.Context, job *write, t *tenant.Tenant, class 
 // deliver sends the batches of a sorted write, and sends again those that a leader returns, until none is left.
 // Failovers do not show here, because the forwarder retries those itself.
 func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, class forward.Class, limiter seriesLimiter) error {
+	job.stamp = w.appendStamp(job.stamp[:0], t, class)
 	job.begin(t)
 	w.forwarder.Open(&job.request, class)
 	defer func() { job.stillInUse = !job.request.Close() }()
@@ -189,6 +195,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				failure = errStale
 			case forward.Malformed:
 				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail))
+			case forward.Outdated:
+				return limits.Refuse(limits.Unavailable, time.Second, "%s", ack.Detail)
 			case forward.Throttled:
 				throttled = ack.Detail
 				job.outgoing = append(job.outgoing, item)
@@ -199,6 +207,18 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			return limits.Refuse(limits.Overload, 5*time.Second, "%s", throttled)
 		}
 	}
+}
+
+// appendStamp appends what tells a leader which tenant of the name a batch is for, if the cluster version allows that.
+func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class) []byte {
+	if !w.stamps() {
+		return dst
+	}
+	stamp := batch.Stamp{Generation: t.Generation}
+	if class != forward.Derived {
+		stamp.Revision, stamp.ReplicaLabel = t.Revision, t.Settings.ReplicaLabelSum()
+	}
+	return stamp.Append(dst)
 }
 
 // begin splits the sorted series into batches, and encodes them without labels.
@@ -267,7 +287,7 @@ func (job *write) send(item *forward.Item, series []model.Series, encode encoder
 	for i := range series {
 		size += maxEncodedSize(&series[i])
 	}
-	job.encoded = encode(codec.Double(job.encoded, size), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
+	job.encoded = encode(append(codec.Double(job.encoded, len(job.stamp)+size), job.stamp...), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]
 	job.outgoing = append(job.outgoing, item)
 }

@@ -91,6 +91,8 @@ type Service struct {
 	active       prometheus.Gauge
 	tasks        sync.WaitGroup
 	gate         gate
+	// unloggedOrder keeps late calls from the pagers that run from memory.
+	unloggedOrder *rpc.Order
 	// led is used only by Run.
 	led map[model.Partition]*leadership
 	// inMemory is the state of the pagers that run without a log.
@@ -112,8 +114,9 @@ type runnerKey struct {
 func New(cfg Config) *Service {
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
-		client: remote.Client{Catalog: cfg.Catalog, Network: cfg.Network},
-		cfg:    cfg, runners: map[runnerKey]*runner{},
+		unloggedOrder: rpc.NewOrder(func() uint64 { return 0 }),
+		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt, ClusterVersion: cfg.ClusterVersion},
+		cfg:           cfg, runners: map[runnerKey]*runner{},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
 		}, []string{"integration"}),

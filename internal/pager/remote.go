@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -15,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepb"
 	"github.com/harborlight/tidemark/internal/partition/remote"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -39,7 +41,8 @@ var (
 	// ErrUnavailable means that the pager's partition has no leader that this node can reach. A change may still take effect.
 	ErrUnavailable = errors.New("the tenant's pager cannot be reached just now; try again")
 
-	errNotLeader = errors.New("this node does not lead the pager's partition")
+	errSuperseded = errors.New("the tenant's pager has been deleted, and this node has yet to hear what followed; try again")
+	errNotLeader  = errors.New("this node does not lead the pager's partition")
 )
 
 // Read returns the state of a tenant's pager.
@@ -59,14 +62,56 @@ func (s *Service) Read(ctx context.Context, id string, withAlerts bool) (*pagers
 }
 
 // Put stores alerts and silences in a tenant's pager, and says how many it had no room for.
+// If this node's copy of the catalog has a pager that has been deleted, it goes on until it knows the next.
 func (s *Service) Put(ctx context.Context, id string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error) {
-	source := s.cfg.Catalog.Pager(id)
-	if source == nil {
-		return nil, ErrNotConfigured
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		source := s.cfg.Catalog.Pager(id)
+		if source == nil {
+			return nil, ErrNotConfigured
+		}
+		change := &pagerstate.Change{Tenant: id, Epoch: source.Created, Revision: source.Revision, Alerts: alerts, Silences: silences}
+		var result pagerstate.Result
+		if err := s.call(ctx, id, methodChange, change, &result); err != nil || !result.Superseded {
+			return &result, err
+		}
+		if s.cfg.Catalog.Sync(ctx) != nil || s.Epoch(id) == source.Created {
+			return nil, errSuperseded
+		}
 	}
-	change := &pagerstate.Change{Tenant: id, Epoch: source.Created, Revision: source.Revision, Alerts: alerts, Silences: silences}
-	var result pagerstate.Result
-	return &result, s.call(ctx, id, methodChange, change, &result)
+}
+
+// Retire must follow the deletion of a tenant's configuration. Once it has returned nil, no node acknowledges an alert
+// or a silence for the deleted pager, however old its copy of the catalog.
+func (s *Service) Retire(ctx context.Context, id string) error {
+	if !s.fences() {
+		return nil
+	}
+	// The version is read first, so a pager that is not found has a later epoch.
+	next := s.cfg.Catalog.Version() + 1
+	fence := &pagerstate.Change{Tenant: id, Epoch: cmp.Or(s.Epoch(id), next), Fence: true}
+	if err := s.call(ctx, id, methodChange, fence, new(pagerstate.Result)); !errors.Is(err, ErrNotConfigured) {
+		return err
+	}
+	return nil
+}
+
+func (s *Service) fences() bool {
+	return s.cfg.ClusterVersion == nil || s.cfg.ClusterVersion() >= release.PagerFences
+}
+
+// isSuperseded reports whether this node's catalog shows that a change is meant for a pager that has been deleted.
+func (s *Service) isSuperseded(c *pagerstate.Change) bool {
+	return !c.Fence && s.cfg.Catalog.Version() >= c.Epoch && s.Epoch(c.Tenant) != c.Epoch
+}
+
+// answerSuperseded gives an error for as long as the caller may be of a release that would take any result for success.
+func (s *Service) answerSuperseded() ([]byte, error) {
+	if !s.fences() {
+		return nil, errSuperseded
+	}
+	return proto.Marshal(&pagerstate.Result{Superseded: true})
 }
 
 // Epoch tells a tenant's pager from any that it had before. It is 0 if the tenant has none.
@@ -85,7 +130,7 @@ func (s *Service) call(ctx context.Context, id string, m rpc.Method, request, an
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err := s.client.Call(ctx, t.Layout.First(), rpc.Read, m, request, answer)
+	err := s.client.Call(ctx, t, rpc.Read, m, request, answer)
 	if errors.Is(err, remote.ErrNoAnswer) {
 		return ErrUnavailable
 	}
@@ -139,13 +184,19 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 		_ = s.cfg.Catalog.Sync(syncing)
 		cancel()
 	}
+	if s.isSuperseded(c) {
+		return s.answerSuperseded()
+	}
 	c.At = s.Now()
 	c.MaxBytes = min(s.room(t.ID), t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
 	c.Alerts = r.Pagers().News(c)
-	result, err := r.ProposePager(ctx, c)
+	result, err := r.ProposePosted(ctx, c)
 	if err != nil {
 		return nil, err
+	}
+	if result.Superseded {
+		return s.answerSuperseded()
 	}
 	if result.RefusedAlerts > 0 {
 		s.refused.Add(float64(result.RefusedAlerts))

@@ -1,6 +1,7 @@
 package pager
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -100,7 +101,9 @@ func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, t *tenant.Tenant,
 	var err error
 	switch pager {
 	case loggedPager:
-		_, err = s.client.Ask(ctx, t.Layout.First(), rpc.Read, methodChange, c)
+		var result pagerstate.Result
+		answer, err := s.client.Ask(ctx, t, rpc.Read, methodChange, c)
+		return err == nil && proto.Unmarshal(answer, &result) == nil && !result.Superseded
 	case s.cfg.Network.Self():
 		_, err = s.servePutUnlogged(ctx, proto.CloneOf(c))
 	default:
@@ -110,7 +113,9 @@ func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, t *tenant.Tenant,
 }
 
 func (s *Service) servePutUnlogged(ctx context.Context, c *pagerstate.Change) ([]byte, error) {
-	return nil, unlogged{s}.commit(ctx, c)
+	var err error
+	late := s.unloggedOrder.Change(ctx, func() { err = unlogged{s}.commit(ctx, c) })
+	return nil, cmp.Or(late, err)
 }
 
 // unlogged is the store of the pagers that run from memory.

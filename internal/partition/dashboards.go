@@ -11,8 +11,8 @@ import (
 func (r *Replica) Dashboards() *dashboard.Store { return &r.dashboards }
 
 // ProposeDashboard proposes an entry for dashboard.Store.Apply, and waits until it is applied.
-func (r *Replica) ProposeDashboard(ctx context.Context, entry []byte) (dashboardpb.Outcome, error) {
-	result, err := r.proposeAndWait(ctx, append(newEntry(kindDashboard, len(entry)), entry...))
+func (r *Replica) ProposeDashboard(ctx context.Context, tenant string, entry []byte) (dashboardpb.Outcome, error) {
+	result, err := r.proposeInOrder(ctx, r.order(tenant, kindDashboard).Change, append(newEntry(kindDashboard, len(entry)), entry...))
 	outcome, _ := result.(dashboardpb.Outcome)
 	return outcome, err
 }

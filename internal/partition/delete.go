@@ -5,23 +5,39 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
+// askTimeout bounds how long a deletion whose caller has been cut off keeps the others waiting.
+const askTimeout = 2 * time.Second
+
 // DeleteSeries proposes a deletion, and waits until it is applied. It may be called again with the same one.
 func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
-	if status := r.Status(); !status.Leading {
-		return &multiraft.NotLeader{Leader: status.Leader}
+	if err := r.leads(); err != nil {
+		return err
+	}
+	// Late writes and exemplars are shut out before the search for what is to be deleted.
+	if err := r.deletions.Change(ctx, func() {}); err != nil {
+		return err
 	}
 	select {
 	case r.deleting <- struct{}{}:
 		defer func() { <-r.deleting }()
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+	if r.recentDeletions.has(d.ID) {
+		return nil
+	}
+	// Once an empty deletion is applied, so are the calls that were admitted before, and the search finds what they brought.
+	nothing := (&shard.Deletion{Tenant: d.Tenant}).Encode()
+	if _, err := r.proposeAndWait(ctx, append(newEntry(kindDeleteSeries, len(nothing)), nothing...)); err != nil {
+		return err
 	}
 	if err := r.shard.Prepare(ctx, &d); err != nil {
 		return err
@@ -30,8 +46,14 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	body := d.Encode()
+	asking, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	done, err := r.beginInOrder(asking, r.deletions.Follow, append(newEntry(kindDeleteSeries, len(body)), body...))
+	if err != nil {
+		return err
+	}
 	// The next deletion must see this one's tombstone, so the wait outlasts the caller. The log ends it in any case.
-	_, err := r.proposeAndWait(context.WithoutCancel(ctx), append(newEntry(kindDeleteSeries, len(body)), body...))
+	_, err = done.await(context.WithoutCancel(ctx))
 	return err
 }
 
@@ -47,8 +69,31 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 	d, err := shard.DecodeDeletion(body)
 	if err == nil {
 		r.shard.Delete(d)
+		if len(d.Selectors) > 0 {
+			r.recentDeletions.add(d.ID)
+		}
 	}
 	return err
+}
+
+// recentDeletions lets a leader know a repeated deletion by its ID, also where that has left no tombstone. Copies come
+// within seconds of one another, and a partition takes one deletion at a time, so a fixed number will do.
+type recentDeletions struct {
+	mu  sync.Mutex
+	ids []uint64
+}
+
+func (d *recentDeletions) add(id uint64) {
+	const remembered = 1024
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ids = append(d.ids[max(0, len(d.ids)+1-remembered):], id)
+}
+
+func (d *recentDeletions) has(id uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Contains(d.ids, id)
 }
 
 // DeleteTenant proposes to delete what the partition has of a tenant that a version of the catalog has deleted, and
@@ -87,6 +132,15 @@ func (r *Replica) DeletedAt(id string) uint64 {
 	r.knownDeletions.mu.RLock()
 	defer r.knownDeletions.mu.RUnlock()
 	return r.knownDeletions.versions[id]
+}
+
+// DeletedAt is Replica.DeletedAt. It is false if the partition has no open replica here.
+func (s *Set) DeletedAt(p model.Partition, id string) (version uint64, open bool) {
+	r, open := s.Get(p)
+	if !open {
+		return 0, false
+	}
+	return r.DeletedAt(id), true
 }
 
 // knownDeletions has the catalog version of each name's latest deletion, whether it is applied or only proposed.

@@ -17,3 +17,12 @@ func (r *Replica) ProposePager(ctx context.Context, c *pagerstate.Change) (*page
 	}
 	return resultOf[*pagerstate.Result](r.proposeAndWait(ctx, entry))
 }
+
+// ProposePosted is ProposePager for a change that a call has brought. It does not propose one whose call has been given up.
+func (r *Replica) ProposePosted(ctx context.Context, c *pagerstate.Change) (*pagerstate.Result, error) {
+	entry, err := encodeEntry(kindPager, c)
+	if err != nil {
+		return nil, err
+	}
+	return resultOf[*pagerstate.Result](r.proposeInOrder(ctx, r.order(c.Tenant, kindPager).Change, entry))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/usage"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -63,6 +65,11 @@ type Replica struct {
 	knownDeletions knownDeletions
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
+	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
+	recentDeletions recentDeletions
+	// These keep late calls from taking effect. orders has an *rpc.Order for each orderKey.
+	deletions *rpc.Order
+	orders    sync.Map
 
 	dashboards dashboard.Store
 }
@@ -134,7 +141,7 @@ func (r *Replica) ProposeForget(before int64, done func(result any, err error)) 
 
 // ProposeMetadata proposes an entry for metadata.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
-	_, err := r.proposeAndWait(ctx, append(newEntry(kindMetadata, len(entry)), entry...))
+	_, err := r.proposeInOrder(ctx, r.deletions.Follow, append(newEntry(kindMetadata, len(entry)), entry...))
 	return err
 }
 
@@ -146,10 +153,7 @@ func (r *Replica) ProposeUsage(ctx context.Context, entry []byte) error {
 
 // ProposeExemplars proposes an entry for exemplars.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeExemplars(ctx context.Context, entry []byte) error {
-	if status := r.Status(); !status.Leading {
-		return &multiraft.NotLeader{Leader: status.Leader}
-	}
-	_, err := r.proposeAndWait(ctx, append(newEntry(kindExemplars, len(entry)), entry...))
+	_, err := r.proposeInOrder(ctx, r.deletions.Follow, append(newEntry(kindExemplars, len(entry)), entry...))
 	return err
 }
 
@@ -163,12 +167,23 @@ func encodeEntry(kind byte, body proto.Message) ([]byte, error) {
 
 // propose checks that an entry decodes before it proposes it, because one that does not would halt every replica.
 func (r *Replica) propose(entry []byte, done func(result any, err error)) {
-	if err := CheckEntry(entry); err != nil {
-		r.set.logger.Error("refused to propose a log entry that could not be applied; please report this bug",
-			"partition", r.id, "error", err)
+	if err := r.check(entry); err != nil {
 		done(nil, err)
 		return
 	}
+	r.proposeChecked(entry, done)
+}
+
+func (r *Replica) check(entry []byte) error {
+	err := CheckEntry(entry)
+	if err != nil {
+		r.set.logger.Error("refused to propose a log entry that could not be applied; please report this bug",
+			"partition", r.id, "error", err)
+	}
+	return err
+}
+
+func (r *Replica) proposeChecked(entry []byte, done func(result any, err error)) {
 	host := r.set.host.Load()
 	if host == nil {
 		done(nil, &multiraft.NotLeader{})
@@ -179,18 +194,9 @@ func (r *Replica) propose(entry []byte, done func(result any, err error)) {
 
 // proposeAndWait proposes an entry, and returns the result of applying it.
 func (r *Replica) proposeAndWait(ctx context.Context, entry []byte) (any, error) {
-	type outcome struct {
-		result any
-		err    error
-	}
-	done := make(chan outcome, 1)
-	r.propose(entry, func(result any, err error) { done <- outcome{result, err} })
-	select {
-	case o := <-done:
-		return o.result, o.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	done := newProposal()
+	r.propose(entry, done.end)
+	return done.await(ctx)
 }
 
 // Apply implements multiraft.StateMachine.
@@ -305,6 +311,7 @@ func (r *Replica) LogPerSnapshot() int64 {
 }
 
 func (r *Replica) restore(dir vfs.FS, state []byte) error {
+	r.deletions = rpc.NewOrder(r.term)
 	shardState, err := r.restoreAllButShard(state)
 	if err != nil {
 		return err

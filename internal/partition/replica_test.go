@@ -1,10 +1,12 @@
 package partition
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -218,4 +220,28 @@ func FuzzRestore(f *testing.F) {
 	f.Add(snapshot.State)
 	f.Add(compress(snapshot.State))
 	f.Fuzz(func(t *testing.T, state []byte) { _, _ = open(t, s.dir, multiraft.Snapshot{State: state}) })
+}
+
+// deletion.Service.ask sends one deletion again when a connection fails, and the first copy can arrive last. A tenant
+// with few targets has no points in most of its partitions, and nor has any in those that a resharding has just added.
+func TestALateCopyOfADeletionTakesNoLaterWrite(t *testing.T) {
+	const now = 1_800_000_000_000
+	for name, hadPoints := range map[string]bool{"the tenant had points here": true, "it had none": false} {
+		t.Run(name, func(t *testing.T) {
+			s := empty(t)
+			s.tick(now)
+			if hadPoints {
+				require.Empty(t, s.write(t, point(8, "other", true, now)))
+			}
+			d := shard.Deletion{
+				ID: 7, Tenant: "team", MinT: math.MinInt64, MaxT: math.MaxInt64,
+				Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "load")}},
+			}
+			require.NoError(t, s.DeleteSeries(t.Context(), d))
+			require.Empty(t, s.write(t, point(8, "load", true, now)))
+
+			require.NoError(t, s.DeleteSeries(t.Context(), d))
+			require.Empty(t, s.write(t, point(8, "load", false, now+1)), "the series that was written after the deletion is gone")
+		})
+	}
 }

@@ -19,6 +19,8 @@ type BatchError struct {
 	Batch int
 	// Stale says that the batch assumed an old shard size, and that none of it was stored.
 	Stale bool
+	// Deleted says that the batch is for a tenant that has been deleted, and that none of it was stored.
+	Deleted bool
 	// Unknown lists the positions of the series that came without labels and that the shard does not know. The
 	// other series were stored.
 	Unknown []int
@@ -65,6 +67,9 @@ func (r *Replica) Warm(batches [][]byte) {
 // TakesSerials reports whether every node can read a batch that names its series by their serial numbers.
 func (s *Set) TakesSerials() bool { return s.clusterVersion() >= release.SerialBatches }
 
+// TakesStamps reports whether every node can read a batch that has a stamp.
+func (s *Set) TakesStamps() bool { return s.clusterVersion() >= release.TenantGenerations }
+
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
 // encoded by hand: its batches are decoded in place, without allocating.
 func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) {
@@ -76,7 +81,9 @@ func (r *Replica) applyWrite(in *codec.Reader) (failed []BatchError, err error) 
 			return nil, fmt.Errorf("batch %d: %w", i, err)
 		}
 		from.Sender = p.Sender
-		if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
+		if p.Predates(r.deletedTenants[p.Tenant]) {
+			failed = append(failed, BatchError{Batch: i, Deleted: true})
+		} else if r.Stale(p.Tenant, p.ShardSize, p.MaxT) {
 			failed = append(failed, BatchError{Batch: i, Stale: true})
 		} else if unknown := r.shard.AppendBySerial(p.Tenant, from, p.Series, p.Serials); len(unknown) > 0 && !p.Empty() {
 			failed = append(failed, BatchError{Batch: i, Unknown: slices.Clone(unknown)})

@@ -41,6 +41,8 @@ type Catalog interface {
 	Replicas(p model.Partition) []rpc.NodeID
 	// Sync catches up with every change made before the call.
 	Sync(ctx context.Context) error
+	// Confirm is a Sync that soon gives up, and reports whether it succeeded.
+	Confirm(ctx context.Context) bool
 	// Resharded waits for the newer layout of t that a partition has reported.
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
@@ -186,7 +188,7 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 }
 
 // retry returns the read that follows a failed one, or else the final error. Any query starts again if its tenant
-// has been resharded. A rule also does so if it lacked memory that it could get by waiting for the reserve, or by
+// has been resharded, and a dashboard's does if it has been deleted. A rule also does so if it lacked memory that it could get by waiting for the reserve, or by
 // reading fewer partitions at a time.
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
@@ -194,6 +196,11 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	next.stats.Calls = r.finish().Calls
 	switch {
 	case errors.Is(err, errResharded):
+		next.options.View = nil
+	case errors.Is(err, tenant.ErrDeleted):
+		if r.options.Background || !r.learnsOfDeletion(ctx) {
+			return nil, failure{ErrUnavailable, tenant.ErrDeleted}
+		}
 		next.options.View = nil
 	case !r.options.Background:
 		return nil, err
@@ -207,4 +214,13 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 		return nil, err
 	}
 	return next, nil
+}
+
+// learnsOfDeletion reports whether this node's catalog now knows that the tenant which was read has been deleted.
+func (r *read) learnsOfDeletion(ctx context.Context) bool {
+	if r.tenant == nil || tenant.CheckCaller(ctx) != nil || !r.cfg.Catalog.Confirm(ctx) {
+		return false
+	}
+	t, ok := r.cfg.Catalog.Tenant(r.id)
+	return !ok || t.Generation != r.tenant.Generation
 }

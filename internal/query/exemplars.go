@@ -38,7 +38,8 @@ func (e *Engine) Exemplars(ctx context.Context, tenant string, s Search, o Optio
 			return err
 		}
 		defer leave()
-		oldest := e.cfg.Clock.Now().Add(-r.tenant.Settings.Retention()).UnixMilli()
+		r.confirmRetention(ctx, s.MinT)
+		oldest := e.cfg.Clock.Now().Add(-r.retentionInForce()).UnixMilli()
 		found, complete := e.cfg.Exemplars.Lookup(ctx, r.tenant, metricsOf(s.Selectors), max(s.MinT, oldest), s.MaxT)
 		if !complete {
 			r.markMissing(r.tenant.Layout.First())

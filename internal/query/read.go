@@ -58,7 +58,9 @@ type read struct {
 	leaveAdmission func()
 	returnPermit   func() // nil without one
 
-	tenant      *tenant.Tenant // nil if there is none, or the catalog can't say
+	tenant *tenant.Tenant // nil if there is none, or the catalog can't say
+	// retention is 0 until the read reaches back far enough for it to matter. See confirmRetention.
+	retention   time.Duration
 	readIndexes *probe.Result
 	coverage    Coverage
 	fetched     bool
@@ -104,6 +106,9 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 		r.readIndexes = v.readIndexes
 	} else {
 		r.tenant, r.coverage.Complete = r.lookUp(ctx, r.id, syncTimeout)
+	}
+	if err := tenant.CheckCaller(ctx); err != nil {
+		return failure{ErrUnavailable, err}
 	}
 	settings := tenant.Defaults()
 	if r.tenant != nil {
@@ -192,6 +197,9 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 	r.fetched = true
 	for i := range tasks {
 		r.selectors = append(r.selectors, tasks[i].Matchers)
+		if r.tenant != nil {
+			r.confirmRetention(ctx, tasks[i].MinT)
+		}
 	}
 	if r.tenant == nil {
 		return make([][][]byte, len(tasks)), make([][][]byte, len(tasks)), nil
@@ -387,6 +395,8 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	q := scan.Request{
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
+		Retention:     r.retentionInForce(),
+		Generation:    &r.tenant.Generation,
 		WasQuick:      r.options.wasQuick,
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,

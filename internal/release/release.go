@@ -55,6 +55,12 @@ const (
 	IrreplaceableSeries Version = 2
 	// RuleFlows has the catalog say what each rule group reads and writes, so that only its leader need parse it.
 	RuleFlows Version = 2
+	// TenantGenerations has writes, calls to a tenant's stores and changes of the catalog say which tenant of the name they are for.
+	TenantGenerations Version = 3
+	// PagerFences has a partition remember that a tenant's pager was deleted, so that it refuses changes which are meant for that one.
+	PagerFences Version = 3
+	// BindingSettings lets a node ask others to confirm that they have a change of the catalog.
+	BindingSettings Version = 3
 	// KnownSeries lets an intake ask a partition whether it has some series, so that those which resharding has moved do not count as new.
 	KnownSeries Version = 3
 	// SeriesSlices lets a scan ask for only a slice of the series that it selects.

@@ -40,11 +40,17 @@ type clientConn struct {
 
 	mu       sync.Mutex
 	lastCall uint64
-	pending  map[uint64]chan frame
+	pending  map[uint64]pendingCall
+}
+
+// A pendingCall awaits its answer, until ctx ends.
+type pendingCall struct {
+	ctx    context.Context
+	answer chan frame
 }
 
 func (n *Network) newClientConn(to NodeID) *clientConn {
-	l := &clientConn{to: to, path: &path{}, out: newSendQueue(), pending: map[uint64]chan frame{}}
+	l := &clientConn{to: to, path: &path{}, out: newSendQueue(), pending: map[uint64]pendingCall{}}
 	l.ctx, l.stop = context.WithCancelCause(n.ctx)
 	return l
 }
@@ -106,18 +112,30 @@ func (n *Network) openClientConn(r connKey) (*clientConn, error) {
 
 // run dials, and then serves the connection until it fails. It reports whether it ever connected.
 func (l *clientConn) run(n *Network, cluster uint64, address string) bool {
-	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, via: l.relay, address: n.cfg.Address})
+	conn, err := n.dial(l.ctx, address, hello{cluster: cluster, from: n.cfg.Self, to: l.to, via: l.relay, address: n.cfg.Address, confirms: true})
 	if err != nil {
 		l.stop(err)
 		return false
 	}
 	time.AfterFunc(idleAfter, l.closeIfIdle)
 	l.stop(runConn(l.ctx, watchedConn{conn, l.path}, l.out, func(_ context.Context, f frame) {
-		if answer := l.takePending(f.call); answer != nil {
+		if f.kind == kindAsk {
+			l.confirm(f)
+		} else if answer := l.takePending(f.call); answer != nil {
 			answer <- f
 		}
 	}))
 	return true
+}
+
+// confirm answers the question whether a call is still awaited. If it is not, its cancellation is ahead of the answer.
+func (l *clientConn) confirm(question frame) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p, ok := l.pending[question.call]; !ok || p.ctx.Err() != nil {
+		l.out.put(frame{kind: kindCancel, call: question.call})
+	}
+	l.out.put(frame{kind: kindConfirm, call: question.call, body: question.body})
 }
 
 func (l *clientConn) closeIfIdle() {
@@ -146,12 +164,18 @@ func (l *clientConn) call(ctx context.Context, m Method, body []byte) ([]byte, e
 	}
 	answer := make(chan frame, 1)
 	l.mu.Lock()
+	// The call is checked and queued under the lock, so one that follows a confirmation was awaited after the question.
+	if err := ctx.Err(); err != nil {
+		l.mu.Unlock()
+		return nil, err
+	}
 	l.lastCall++
 	call := l.lastCall
-	l.pending[call] = answer
+	l.pending[call] = pendingCall{ctx, answer}
+	queued := l.out.offer(frame{kind: kindCall, call: call, method: m, body: body})
 	l.mu.Unlock()
 
-	if !l.out.offer(frame{kind: kindCall, call: call, method: m, body: body}) {
+	if !queued {
 		l.takePending(call)
 		return nil, fmt.Errorf("node %s: %w", l.to, ErrBacklog)
 	}
@@ -176,7 +200,7 @@ func (l *clientConn) call(ctx context.Context, m Method, body []byte) ([]byte, e
 func (l *clientConn) takePending(call uint64) chan frame {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	answer := l.pending[call]
+	answer := l.pending[call].answer
 	delete(l.pending, call)
 	return answer
 }

@@ -19,6 +19,8 @@ const (
 	kindCancel
 	kindAnswer
 	kindError
+	kindAsk     // whether the caller still waits for a call
+	kindConfirm // that it did when it was asked
 )
 
 const headerSize = 22

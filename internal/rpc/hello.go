@@ -30,17 +30,20 @@ type hello struct {
 	address  string
 	// via is the node that relays this connection, if any. relayTo asks the node that is called to be that relay.
 	via, relayTo NodeID
+	// confirms says that the caller answers kindAsk.
+	confirms bool
 }
 
 // encode puts the protocol version in front of the protobuf message, so that any two releases can tell that they differ.
 func (h hello) encode() []byte {
 	msg := &rpcpb.Hello{
-		Cluster: h.cluster,
-		From:    uint64(h.from),
-		To:      uint64(h.to),
-		Address: []byte(h.address),
-		Via:     uint64(h.via),
-		RelayTo: uint64(h.relayTo),
+		Cluster:  h.cluster,
+		From:     uint64(h.from),
+		To:       uint64(h.to),
+		Address:  []byte(h.address),
+		Via:      uint64(h.via),
+		RelayTo:  uint64(h.relayTo),
+		Confirms: h.confirms,
 	}
 	b, _ := proto.MarshalOptions{}.MarshalAppend([]byte{protocolVersion}, msg) // Only a message with strings can fail to encode.
 	return b
@@ -59,12 +62,13 @@ func decodeHello(b []byte) (hello, error) {
 		return hello{}, fmt.Errorf("the caller's hello is malformed: %w", err)
 	}
 	return hello{
-		cluster: msg.Cluster,
-		from:    NodeID(msg.From),
-		to:      NodeID(msg.To),
-		address: string(msg.Address),
-		via:     NodeID(msg.Via),
-		relayTo: NodeID(msg.RelayTo),
+		cluster:  msg.Cluster,
+		from:     NodeID(msg.From),
+		to:       NodeID(msg.To),
+		address:  string(msg.Address),
+		via:      NodeID(msg.Via),
+		relayTo:  NodeID(msg.RelayTo),
+		confirms: msg.Confirms,
 	}, nil
 }
 

@@ -12,6 +12,7 @@
 //     identities are checked when a connection opens.
 //   - Messages sent to one peer on one connection class arrive in order, or not at all. The exception is
 //     that the last of a connection which has failed may arrive after the first of the next.
+//   - A call may arrive after its caller has given up, and after later ones. An [Order] keeps it from taking effect then.
 //   - Send never blocks, and Call blocks no longer than its context.
 //   - A body is never changed once it has been handed over, by either side.
 //

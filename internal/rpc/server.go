@@ -8,6 +8,7 @@ import (
 	"runtime/debug"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 )
@@ -53,7 +54,7 @@ func (n *Network) serve(pending *handshake) {
 		n.relay(conn, h.relayTo)
 		return
 	}
-	c := &serverConn{network: n, hello: h, out: newSendQueue(), calls: map[uint64]context.CancelFunc{}}
+	c := &serverConn{network: n, hello: h, out: newSendQueue(), opened: time.Now(), calls: map[uint64]*servedCall{}}
 	_ = runConn(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
 }
 
@@ -74,16 +75,22 @@ func (n *Network) noteAddress(id NodeID, actual string) {
 type serverConn struct {
 	network *Network
 	hello
-	out *sendQueue
+	out    *sendQueue
+	opened time.Time
 
 	mu    sync.Mutex
-	calls map[uint64]context.CancelFunc
+	calls map[uint64]*servedCall
+	// askedAt is when the latest question was asked that the caller has answered. Frames keep their order, so the
+	// calls that arrive from now on were made after that.
+	askedAt time.Time
 }
 
 func (c *serverConn) receive(ctx context.Context, f frame) {
 	switch {
 	case f.kind == kindCancel:
 		c.end(f.call)
+	case f.kind == kindConfirm:
+		c.confirmed(f)
 	case c.to == 0 && !strings.HasPrefix(string(f.method), Open):
 		c.refuse(f, fmt.Errorf("%s is only for members of the cluster", f.method))
 	case f.kind == kindMessage:
@@ -100,7 +107,12 @@ func (c *serverConn) start(ctx context.Context, f frame) {
 		c.refuse(f, fmt.Errorf("node %s is already answering %d calls from this one", c.network.cfg.Self, maxCalls))
 		return
 	}
-	ctx, c.calls[f.call] = context.WithCancel(ctx)
+	call := &servedCall{conn: c, number: f.call, arrived: time.Now(), awaitedAt: c.askedAt}
+	ctx, call.cancel = context.WithCancel(ctx)
+	if c.confirms {
+		ctx = context.WithValue(ctx, servedCallKey{}, call)
+	}
+	c.calls[f.call] = call
 	c.network.running.Go(func() {
 		defer c.end(f.call)
 		answer, err := c.network.runHandler(ctx, c.from, f.method, f.body)
@@ -121,8 +133,8 @@ func (c *serverConn) refuse(f frame, err error) {
 func (c *serverConn) end(call uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cancel := c.calls[call]; cancel != nil {
-		cancel()
+	if served := c.calls[call]; served != nil {
+		served.cancel()
 		delete(c.calls, call)
 	}
 }

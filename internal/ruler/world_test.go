@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
@@ -323,4 +325,26 @@ func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
 		return
 	}
 	done(result, nil)
+}
+
+// A group is made while its partition has no leader. Another tenant, which has no rules, is deleted meanwhile.
+// When the partition is back, the deletion gets into its log before the group's definition.
+func TestAGroupStartsOnceTheCatalogCountsADeletionThatOvertookIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1300=9`)
+		w.elect(0, 9, false)
+		w.load(`{name: g, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(10)
+		for _, n := range w.nodes {
+			n.replicas[0].state.DeleteTenant("other", w.RulesVersion()+1)
+		}
+		w.mu.Lock()
+		w.version++
+		w.mu.Unlock()
+		w.elect(0, 1, false)
+		pages := w.runTo(1200)
+		t.Log(pages, w.status())
+		assert.Contains(t, pages, `High{host="a"} fires`, "a missed page")
+	})
 }

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -26,6 +28,8 @@ type Selection struct {
 	// ReplicaLabel is the tenant's ha_replica_label, or empty. If a matcher requires that label, Select gives each half of
 	// a pair as a series of its own, with the label.
 	ReplicaLabel string
+	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
+	Retention time.Duration
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
 	// Downsampled lets Read give downsampled points where they meet this need.
@@ -75,7 +79,7 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 	f.sel = sel
 	f.shards = f.shards[:0]
 	f.matchers = regex.AppendMatchers(f.matchers[:0], sel.Matchers)
-	retention := s.cfg.Retention(sel.Tenant)
+	retention := cmp.Or(sel.Retention, s.cfg.Retention(sel.Tenant))
 	wall := s.cfg.Earliest().UnixMilli()
 	s.mu.RLock()
 	ix := s.indexes[sel.Tenant]

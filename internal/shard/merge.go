@@ -80,13 +80,14 @@ func (c *snapshot) rewrite(kind fileKind, from, to int, merge mergeFunc) error {
 		tables = append(tables, f.Table)
 	}
 	cfg := &c.sh.store.cfg
+	confirmed := cfg.ConfirmRetention(c.sh.lifetime)
 	cutoffs := make([]int64, len(c.tenants))
 	for number, t := range c.tenants {
 		cutoffs[number] = retentionCutoff(cfg.Retention(t.name), c.clock, cfg.Earliest().UnixMilli())
 	}
 	merged, err := c.create(kind, list[to-1].provenance, func(w *table.Writer) error {
 		return merge(c.sh.lifetime, w, tables, func(tenant uint32) int64 {
-			if int(tenant) >= len(cutoffs) {
+			if !confirmed || int(tenant) >= len(cutoffs) {
 				return math.MinInt64
 			}
 			return cutoffs[tenant]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -85,10 +86,17 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
+	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.
+	confirmed := sh.store.cfg.ConfirmRetention(ctx)
 	wall := sh.store.cfg.Earliest().UnixMilli()
 	for _, t := range c.tenants {
 		retention := sh.store.cfg.Retention(t.name)
 		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: retentionCutoff(retention, sh.clock.Load(), wall)})
+	}
+	if !confirmed {
+		for i := range c.retentions {
+			c.retentions[i].Cutoff = math.MinInt64
+		}
 	}
 	c.next = new(*c.served.List)
 	c.next.ID = logged.ID

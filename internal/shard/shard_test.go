@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -362,4 +363,40 @@ func TestASerialNumberNamesOneIncarnationOfOneTenantsSeries(t *testing.T) {
 	sh.Append("a", Origin{At: later}, up)
 	require.Equal(t, []int{0}, write("a", serials[0]), "evicted, and its slot used again")
 	require.Empty(t, write("a", serials[0]+1))
+}
+
+func TestNothingIsDroppedByARetentionThatIsNotConfirmed(t *testing.T) {
+	clock := &fixedClock{now: start}
+	retention, confirmed := 24*time.Hour, false
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	store := New(Config{
+		Clock: clock, Blocks: blocks,
+		Retention: func(string) time.Duration { return retention }, ConfirmRetention: func(context.Context) bool { return confirmed },
+	})
+	sh := openShard(t, store, 0, dir, nil)
+	write(sh, "b", "up", 0, 1, clock.now)
+	sh.Advance(clock.now)
+	compactNow(t, sh, clock.now)
+	// So many snapshots in one period have their files merged.
+	for i := range int64(12) {
+		write(sh, "a", "up", 0, 10, start-100*day+i*minute)
+		snapshotNow(t, sh)
+	}
+	passHours := func() {
+		for range 3 {
+			clock.now += hour
+			sh.Advance(clock.now)
+			compactNow(t, sh, clock.now)
+			snapshotNow(t, sh)
+		}
+	}
+	passHours()
+	raised := everything("a")
+	raised.Retention = 400 * 24 * time.Hour
+	require.Equal(t, 120, countPoints(t, store, raised))
+	require.Zero(t, countPoints(t, store, everything("a")))
+
+	confirmed = true
+	passHours()
+	require.Zero(t, countPoints(t, store, raised))
 }

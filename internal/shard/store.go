@@ -36,6 +36,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -78,6 +79,9 @@ type Config struct {
 	// Retention says how long a tenant's points are kept. It must return 0, which
 	// keeps them, whenever it is in doubt.
 	Retention func(tenant string) time.Duration
+	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
+	// dropped unless it does, so none expires by a retention that is older than its write.
+	ConfirmRetention func(context.Context) bool
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
 	// MayRecordLoss reports whether a partition may be sealed without pages that fail their checksums, with a
@@ -118,6 +122,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.Retention == nil {
 		cfg.Retention = func(string) time.Duration { return 0 }
+	}
+	if cfg.ConfirmRetention == nil {
+		cfg.ConfirmRetention = func(context.Context) bool { return true }
 	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(model.Partition, error) {}

@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/model"
 )
 
@@ -78,6 +80,8 @@ type Settings struct {
 	ExternalLabels map[string]string `json:"external_labels"`
 }
 
+const defaultReplicaLabel = "__replica__"
+
 // Defaults returns the settings that apply when nobody has set any.
 func Defaults() Settings {
 	return Settings{
@@ -89,7 +93,7 @@ func Defaults() Settings {
 		MaxPointsPerSecond:    500_000,
 		MaxLabelsPerSeries:    64,
 		MaxLabelBytes:         4096,
-		HAReplicaLabel:        "__replica__",
+		HAReplicaLabel:        defaultReplicaLabel,
 		LatenessSeconds:       15,
 		RetryHorizonSeconds:   90,
 		RetentionDays:         15,
@@ -224,4 +228,12 @@ func CheckAlertmanagerURL(address string) error {
 		return fmt.Errorf("%q is not like http://alertmanager:9093", address)
 	}
 	return nil
+}
+
+// ReplicaLabelSum stands for HAReplicaLabel where there is little room. It is 0 for the default.
+func (s *Settings) ReplicaLabelSum() uint32 {
+	if s.HAReplicaLabel == defaultReplicaLabel {
+		return 0
+	}
+	return uint32(xxh3.HashString(s.HAReplicaLabel)) | 1
 }

@@ -32,7 +32,7 @@ export function WatermarkStatus({ live: { value, failure, at } }: { live: Live<W
 export function TenantPicker({ current }: { current: string }) {
   const [wanted, setWanted] = useState(false);
   const [prefix, setPrefix] = useState("");
-  const path = `/admin/tenants?limit=50&prefix=${encodeURIComponent(prefix)}`;
+  const path = `/admin/tenants?allow_stale=true&limit=50&prefix=${encodeURIComponent(prefix)}`;
   const tenants = useLive(`${wanted} ${prefix}`, 0, async (signal) => (wanted ? call<Tenant[]>(path, signal) : []));
   return (
     <label class="picker" onPointerEnter={() => setWanted(true)}>

@@ -5,6 +5,7 @@
 //
 // Invariants:
 //   - A tenant's token acts for that tenant alone, whatever the headers say.
+//   - It never reaches a later tenant of the name. See [Authorizer.Bind].
 //   - Only the hash of a token is stored. It is random, so a fast hash is enough.
 //   - A token is called wrong only by a node whose catalog is current, because
 //     senders drop their data on a 401.
@@ -43,6 +44,8 @@ type Catalog interface {
 	Cluster() catalog.Cluster
 	Token(id string) (catalog.Token, bool)
 	Tokens() []catalog.Token
+	Generation(tenant string) uint64
+	tenant.Judge
 	Sync(ctx context.Context) error
 	Apply(ctx context.Context, change catalog.Change) error
 }
@@ -134,6 +137,20 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 		return Caller{}, deny(http.StatusBadRequest, "X-Scope-OrgID: %v", err)
 	}
 	return Caller{Tenant: id, token: token}, nil
+}
+
+// Bind fixes the token and the tenant's generation in a request's context, where all that acts on the request judges
+// them again. Whoever may act for any tenant reads whichever has the name by then, but changes only the one that has it now.
+func (a *Authorizer) Bind(r *http.Request, c Caller, need rest.Scope) *http.Request {
+	bound := &tenant.Caller{Token: c.token.ID, Catalog: a.catalog}
+	changes := need == rest.Write || (need != rest.Admin && rest.MayChange(need, r))
+	if c.token.Tenant != "" || changes {
+		bound.Tenant, bound.Generation = c.Tenant, a.catalog.Generation(c.Tenant)
+	}
+	if bound.Tenant == "" && bound.Token == "" {
+		return r
+	}
+	return r.WithContext(tenant.WithCaller(r.Context(), bound))
 }
 
 // reportRetry reports a write that will be sent again, unless its token is made up.

@@ -46,7 +46,11 @@ func (a *Authorizer) Routes() []rest.Route {
 }
 
 func (a *Authorizer) list(w http.ResponseWriter, r *http.Request, _ string) {
-	_ = a.sync(r.Context()) // This node's copy will do.
+	// Whoever looks for a leaked token must not be shown a list that lacks it.
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		return
+	}
 	all := a.catalog.Tokens()
 	if owner := r.URL.Query().Get("tenant"); owner != "" {
 		all = slices.DeleteFunc(slices.Clone(all), func(t catalog.Token) bool { return t.Tenant != owner })

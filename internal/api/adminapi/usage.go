@@ -26,7 +26,9 @@ type TenantUsage struct {
 
 func (s server) usage(w http.ResponseWriter, r *http.Request, _ string) {
 	if wantsText(r) {
-		_ = s.refresh(r.Context())
+		if !s.current(w, r) {
+			return
+		}
 		byID := func(a, b *tenant.Tenant) int { return strings.Compare(a.ID, b.ID) }
 		writeUsageText(w, s.usageOf(r.Context(), slices.SortedFunc(slices.Values(s.catalog.Tenants()), byID)))
 	} else if page, ok := s.pageOfTenants(w, r); ok {

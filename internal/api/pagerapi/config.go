@@ -2,6 +2,7 @@ package pagerapi
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"runtime"
 	"runtime/debug"
@@ -72,7 +73,13 @@ func (a api) postConfig(r *request) error {
 }
 
 func (a api) deleteConfig(r *request) error {
-	return a.Catalog.Apply(r.ctx, catalog.Change{DeletePager: r.tenant})
+	if err := a.Catalog.Apply(r.ctx, catalog.Change{DeletePager: r.tenant}); err != nil {
+		return err
+	}
+	if err := a.Pagers.Retire(r.ctx, r.tenant); err != nil {
+		return fmt.Errorf("the configuration is deleted, but the pager's partition has not recorded that, so repeat the request: %w", err)
+	}
+	return nil
 }
 
 // status gives the version of Alertmanager's packages, since amtool compares that with its own.

@@ -106,3 +106,8 @@ func IsBackfill(r *http.Request) bool {
 func IsVerbatim(r *http.Request) bool {
 	return IsBackfill(r) && strings.EqualFold(r.Header.Get("X-Tidemark-Verbatim"), "true")
 }
+
+// MayChange reports whether a request that needs a scope may change rules, settings, tokens or anything else but by adding points.
+func MayChange(need Scope, r *http.Request) bool {
+	return need != Read && need != Write && need != Public && r.Method != http.MethodGet && r.Method != http.MethodHead
+}

@@ -33,6 +33,8 @@ type attempt struct {
 	Fence bool `json:"fence,omitempty"`
 	// Room is how many bytes all tenants may have in the catalog, or 0 for any number. See room.go.
 	Room int `json:"room,omitempty"`
+	// By is the caller of the request that makes the change. The change is refused if its token or its tenant is gone.
+	By *tenant.Caller `json:"by,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -68,6 +70,9 @@ func (s *state) applyEntry(entry []byte) error {
 func (s *state) applyAttempt(a attempt) error {
 	if a.After < s.Fence {
 		return errVoid
+	}
+	if err := s.admit(a.By); err != nil {
+		return invalid("%v", err)
 	}
 	id, growth := s.effect(a.Change)
 	if err := s.checkRoom(id, growth, a.Room); err != nil {

@@ -30,6 +30,8 @@ type Catalog struct {
 	cluster Cluster
 	leader  atomic.Uint64
 	syncs   coalescer
+	// unconfirmedUntil is the reading of the monotonic clock before which Confirm does not try.
+	unconfirmedUntil atomic.Int64
 	// encodings keep many nodes that ask for the whole catalog from each costing a copy of it.
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.
@@ -160,9 +162,10 @@ func (c *Catalog) RuleGroupsAt(p model.Partition) []*RuleGroup {
 	return read(c, func(s *state) []*RuleGroup { return s.groupsByOwner[p] })
 }
 
-// RulesVersion is the Version at the last change of any rule group.
+// RulesVersion is the Version at the last change of any rule group, or deletion of any tenant. A partition that has
+// applied a deletion takes new groups only from a catalog that is as new as that.
 func (c *Catalog) RulesVersion() uint64 {
-	return read(c, func(s *state) uint64 { return s.RulesVersion })
+	return read(c, func(s *state) uint64 { return max(s.RulesVersion, s.lastDeletion) })
 }
 
 // Token finds a token by its ID.

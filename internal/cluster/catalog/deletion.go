@@ -52,6 +52,7 @@ func (s *state) deleteTenant(id string) {
 	if s.Deleted == nil {
 		s.Deleted = map[string]DeletedTenant{}
 	}
+	s.lastDeletion = s.Version
 	s.Deleted[id] = DeletedTenant{Spans: record.Spans, ShardSize: record.ShardSize, Version: s.Version, Pending: true, AlertmanagerURLs: urls}
 }
 

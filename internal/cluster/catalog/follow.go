@@ -26,7 +26,10 @@ const (
 	// attemptTimeout is how long a change waits on one replica before it tries another.
 	attemptTimeout = 1500 * time.Millisecond
 	// changeTimeout is how long a change or a Sync is tried in all.
-	changeTimeout   = 8 * time.Second
+	changeTimeout = 8 * time.Second
+	// Confirm waits for confirmTimeout, and does not try again for confirmPause if that was in vain.
+	confirmTimeout, confirmPause = 500 * time.Millisecond, 2 * time.Second
+
 	snapshotTimeout = 30 * time.Second
 	retryAfter      = 25 * time.Millisecond
 	// A node that has received changes pauses this long for each member before it polls again. However large the
@@ -92,9 +95,14 @@ func longPoll(members int) time.Duration {
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable or ErrBeingDeleted.
+// If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
+	by, err := c.condition(ctx)
+	if err != nil {
+		return err
+	}
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence, s.room()} })
+		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by} })
 		entry, err := json.Marshal(a)
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
@@ -132,6 +140,22 @@ func (c *Catalog) Sync(ctx context.Context) error {
 		})
 	})
 	return err
+}
+
+// Confirm is Sync for a caller that has a safe course without the catalog, and must not wait long for it. It reports
+// whether this copy has every change that was complete when it was called. Just after a failure it does not try, so
+// that an outage of the catalog does not delay each caller in turn.
+func (c *Catalog) Confirm(ctx context.Context) bool {
+	if int64(c.cfg.Clock.Mono()) < c.unconfirmedUntil.Load() {
+		return false
+	}
+	syncing, cancel := context.WithTimeout(ctx, confirmTimeout)
+	defer cancel()
+	err := c.Sync(syncing)
+	if err != nil && ctx.Err() == nil {
+		c.unconfirmedUntil.Store(int64(c.cfg.Clock.Mono() + confirmPause))
+	}
+	return err == nil
 }
 
 // JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
@@ -184,10 +208,8 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 		}
 		rep, err := ask(ctx, asked)
 		switch {
-		case err == nil && rep.Invalid == ErrBeingDeleted.Error():
-			return ErrBeingDeleted
 		case err == nil && rep.Invalid != "":
-			return &Invalid{rep.Invalid}
+			return refusal(rep.Invalid)
 		case err == nil && rep.Void:
 		case err == nil && !rep.Redirected:
 			return nil
@@ -199,6 +221,16 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 		}
 	}
 	return ErrUnavailable
+}
+
+// refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
+func refusal(reason string) error {
+	for _, err := range []error{ErrBeingDeleted, tenant.ErrDeleted, tenant.ErrRevoked} {
+		if reason == err.Error() {
+			return err
+		}
+	}
+	return &Invalid{reason}
 }
 
 func (c *Catalog) call(ctx context.Context, to rpc.NodeID, req request, timeout time.Duration) (reply, error) {

@@ -74,10 +74,13 @@ func NextSpan(ctx context.Context, t *tenant.Tenant, now time.Time, fence Fencer
 // span from the tenant's partitions, so it works even while the catalog has no majority.
 func (c *Catalog) Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error) {
 	if now, ok := c.Tenant(t.ID); ok && now.Layout.ShardSize() > t.Layout.ShardSize() {
+		if now.Generation != t.Generation {
+			return t.WithLayout(now.Layout), nil // The partitions will refuse the deleted tenant.
+		}
 		return now, nil
 	}
 	select {
-	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t) }):
+	case r := <-c.reshardings.DoChan(fmt.Sprintln(t.ID, t.Generation, t.Layout.ShardSize()), func() (any, error) { return c.reshard(t) }):
 		return r.Val.(*tenant.Tenant), r.Err
 	case <-ctx.Done():
 		return nil, fmt.Errorf("its partitions have yet to agree on the new shard size: %w", context.Cause(ctx))

@@ -112,9 +112,11 @@ type state struct {
 	Snapshot
 	// topologyVersion is the Version at, or after, the last change that the balancer must act on.
 	topologyVersion uint64
-	members         []Member
-	tenants         map[string]*tenant.Tenant
-	groupsByOwner   map[model.Partition][]*RuleGroup
+	// lastDeletion is the Version that last deleted a tenant.
+	lastDeletion  uint64
+	members       []Member
+	tenants       map[string]*tenant.Tenant
+	groupsByOwner map[model.Partition][]*RuleGroup
 	// ruleBytes is the sum of the Bytes of each partition's groups.
 	ruleBytes map[model.Partition]int
 	// pagerBytes is the size of all pagers' configurations.
@@ -158,6 +160,10 @@ func newState(from Snapshot) (*state, error) {
 			s.ruleBytes[g.Owner] += g.Bytes
 		}
 		s.measure(id)
+		s.lastDeletion = max(s.lastDeletion, s.Tenants[id].Generation)
+	}
+	for _, d := range s.Deleted {
+		s.lastDeletion = max(s.lastDeletion, d.Version)
 	}
 	return s, nil
 }
@@ -213,6 +219,6 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
-	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Layout: layout, Generation: r.Generation, Revision: s.Version, StoredBytes: r.StoredBytes}
+	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: s.Version, StoredBytes: r.StoredBytes}
 	return nil
 }

@@ -71,6 +71,8 @@ type Builder struct {
 	Metadata []model.Metadata
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
+	// BreaksSettings says that something was left out which other settings of the tenant might allow.
+	BreaksSettings bool
 
 	rules Rules
 	// The arenas that Series points into.
@@ -268,6 +270,7 @@ func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNe
 func (b *Builder) outOfBounds(t int64) {
 	b.tooOld = b.tooOld || t < b.rules.MinT
 	b.tooNew = b.tooNew || t > b.rules.MaxT
+	b.BreaksSettings = b.BreaksSettings || t < b.rules.MinT
 	switch {
 	case b.open.invalid || b.bad > 0:
 		b.open.invalid = true
@@ -363,6 +366,7 @@ func (b *Builder) encodeLabels() (ok bool) {
 	rules := &b.rules
 	if most := b.mostLabels(); b.open.labels > most {
 		b.Drop("it has %d labels, and max_labels_per_series allows %d", b.open.labels, most)
+		b.BreaksSettings = true
 		return false
 	}
 	if twice := sortPairs(pairs); twice >= 0 {
@@ -377,6 +381,7 @@ func (b *Builder) encodeLabels() (ok bool) {
 			b.Drop("it has a label without a name")
 			return false
 		case rules.MaxLabelBytes > 0 && size > rules.MaxLabelBytes:
+			b.BreaksSettings = true
 			b.Drop("its label %s is %d bytes long, and max_label_bytes is %d", quote(p.name), size, rules.MaxLabelBytes)
 			return false
 		}

@@ -8,6 +8,7 @@
 // is sent at once: policy.go decides.
 //
 // Storing a batch twice is harmless, so the Forwarder sends it again whenever it is in doubt. Invariants:
+//   - A message that the Forwarder has given up is not stored after a deletion that was sent later. See rpc.Order.
 //   - A batch is reported as Stored only when a leader has said so.
 //   - No batch waits for another partition's. The handler sends acks ahead as they become ready, and sends empty
 //     progress messages otherwise. That is also how a busy node is told from a paused one.

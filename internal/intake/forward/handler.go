@@ -242,7 +242,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 	}
 	if len(accepted) > 0 {
 		r.expect()
-		h.propose(replica, batches, accepted, r)
+		h.propose(ctx, replica, batches, accepted, r)
 	}
 }
 
@@ -257,12 +257,30 @@ func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Rep
 		r.complete([]admittedBatch{t}, *throttled(t.holder.Tenant, replica), nil)
 		return
 	}
-	h.propose(replica, [][]byte{data}, []admittedBatch{t}, r)
+	h.propose(ctx, replica, [][]byte{data}, []admittedBatch{t}, r)
 }
 
-// propose appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
+// propose has admitted batches appended, unless their message may be a late copy from before one of the partition's
+// deletions. It then first asks whether the sender still waits, which holds up no other partition.
+func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
+	if replica.Deletions().TryFollow(ctx, func() { h.appendEntry(replica, batches, accepted, r) }) {
+		return
+	}
+	kept := make([][]byte, len(batches))
+	for i, data := range batches {
+		kept[i] = slices.Clone(data) // It may lie in the message's scratch.
+	}
+	go func() {
+		if err := replica.Deletions().Follow(ctx, func() { h.appendEntry(replica, kept, accepted, r) }); err != nil {
+			h.release(accepted)
+			r.complete(accepted, ackFor(err), nil)
+		}
+	}()
+}
+
+// appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
 // fails.
-func (h *AppendHandler) propose(replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
+func (h *AppendHandler) appendEntry(replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
 	size := 0
 	for _, data := range batches {
 		size += len(data)
@@ -288,7 +306,10 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	if err := p.Decode(data); err != nil {
 		return admittedBatch{}, &Ack{Outcome: Malformed, Detail: err.Error()}
 	}
-	if h.isDeleted(replica, p.Tenant) {
+	if ack := h.checkStamp(replica, p); ack != nil {
+		return admittedBatch{}, ack
+	}
+	if !p.Stamped && h.isDeleted(replica, p.Tenant) {
 		return admittedBatch{}, &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has been deleted, and the node that took this write had not heard; send it again", p.Tenant)}
 	}
 	var unknown []int
@@ -323,7 +344,24 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	return t, nil
 }
 
-// isDeleted reports whether the partition has deleted a tenant, and no later one of the name is known to exist. An intake
+// checkStamp refuses a batch whose sender had an older copy of the catalog than this node, if that makes a difference.
+func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *Ack {
+	if p.Predates(replica.DeletedAt(p.Tenant)) {
+		return deleted()
+	}
+	if p.Stamp.Revision == 0 {
+		return nil
+	}
+	t, ok := h.cfg.Tenant(p.Tenant)
+	if ok && t.Revision > p.Stamp.Revision && t.Settings.ReplicaLabelSum() != p.Stamp.ReplicaLabel {
+		return &Ack{Outcome: Outdated, Detail: "the tenant's ha_replica_label has changed since this node read it; send the request again"}
+	}
+	return nil
+}
+
+func deleted() *Ack { return &Ack{Outcome: Outdated, Detail: tenant.ErrDeleted.Error()} }
+
+// isDeleted is for a batch without a stamp. It reports whether the partition has deleted a tenant, and no later one of the name is known to exist. An intake
 // with an old copy of the catalog still sends its points. No query would read them, until a later tenant found them.
 func (h *AppendHandler) isDeleted(replica *partition.Replica, id string) bool {
 	deletedAt := replica.DeletedAt(id)
@@ -375,7 +413,7 @@ func (r *reply) expect() {
 }
 
 // complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches in short,
-// which were committed but could not be applied in full: a series was forgotten, or the tenant resharded, after they
+// which were committed but could not be applied in full: a series was forgotten, or the tenant resharded or deleted, after they
 // were checked.
 func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.BatchError) {
 	r.mu.Lock()
@@ -387,6 +425,9 @@ func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.
 			ack = Ack{Outcome: UnknownSeries, Series: short[0].Unknown}
 			if short[0].Stale {
 				ack.Outcome = StaleLayout
+			}
+			if short[0].Deleted {
+				ack = *deleted()
 			}
 			short = short[1:]
 		}

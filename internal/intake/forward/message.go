@@ -64,6 +64,10 @@ const (
 	notLeader   // the node does not lead the partition
 	unavailable // the partition can't store anything just now
 
+	// Outdated says that the batch's tenant has been deleted, or that its labels were read by settings which have changed.
+	// It must not be sent again. Only a batch with a stamp gets this answer.
+	Outdated
+
 	numOutcomes
 )
 
@@ -72,7 +76,7 @@ type Ack struct {
 	Outcome Outcome
 	// Series are the positions, rising, of the series that Unknown or NoMemory is about.
 	Series []int
-	// Detail explains NoMemory, Throttled and Malformed.
+	// Detail explains NoMemory, Throttled, Malformed and Outdated.
 	Detail string
 
 	leader rpc.NodeID // for notLeader; 0 if unknown

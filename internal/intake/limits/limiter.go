@@ -190,7 +190,7 @@ func (l *Limiter) report(t *tenant.Tenant, state *tenantState) {
 	state.mu.Lock()
 	defer state.mu.Unlock()
 	for state.worthReporting() {
-		c := quotaRequest{tenant: t.ID, pointsRate: state.points.rate, points: state.unreported}
+		c := quotaRequest{tenant: t.ID, generation: t.Generation, pointsRate: state.points.rate, points: state.unreported}
 		state.unreported = 0
 		state.mu.Unlock()
 		g := l.ask(context.Background(), t, &c)
@@ -262,7 +262,7 @@ func idsOf(fresh []model.Series) []uint64 {
 // seriesRequest relaxes the limits just after a resharding, when the series that have moved are counted twice.
 func (l *Limiter) seriesRequest(t *tenant.Tenant) quotaRequest {
 	s := &t.Settings
-	c := quotaRequest{tenant: t.ID, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
+	c := quotaRequest{tenant: t.ID, generation: t.Generation, partitions: t.Layout.Partitions(), maxSeries: s.MaxSeries, seriesRate: s.MaxNewSeriesPerSecond, pointsRate: s.MaxPointsPerSecond}
 	for _, span := range t.Layout.Spans[1:] {
 		age := l.clock.Now().Sub(time.UnixMilli(span.From))
 		if l.overlaps(span) {

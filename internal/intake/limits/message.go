@@ -29,6 +29,7 @@ type Placement interface {
 // partitions, so that a quota owner never has to wait for the catalog.
 type quotaRequest struct {
 	tenant     string
+	generation uint64
 	partitions []model.Partition
 	maxSeries  int
 	headroom   int // added to maxSeries for the output of rules
@@ -51,6 +52,7 @@ type quotaGrant struct {
 func (c *quotaRequest) encode() ([]byte, error) {
 	return proto.Marshal(&limitspb.QuotaRequest{
 		Tenant:     c.tenant,
+		Generation: c.generation,
 		Partitions: convert[uint32](c.partitions),
 		MaxSeries:  uint64(c.maxSeries),
 		Headroom:   int64(c.headroom),
@@ -69,6 +71,7 @@ func (c *quotaRequest) decode(body []byte) error {
 	}
 	*c = quotaRequest{
 		tenant:     m.Tenant,
+		generation: m.Generation,
 		partitions: convert[model.Partition](m.Partitions),
 		maxSeries:  clampCount(m.MaxSeries),
 		headroom:   int(m.Headroom),

@@ -45,7 +45,8 @@ type QuotaOwner struct {
 }
 
 type account struct {
-	usedAt time.Duration // guarded by the QuotaOwner's lock
+	generation uint64
+	usedAt     time.Duration // guarded by the QuotaOwner's lock
 
 	// lock guards the rest. It is held while other nodes are asked for counts.
 	lock chan struct{}
@@ -81,7 +82,7 @@ func (owner *QuotaOwner) serveQuota(ctx context.Context, _ rpc.NodeID, body []by
 }
 
 func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant {
-	a := owner.accountOf(c.tenant)
+	a := owner.accountOf(c.tenant, c.generation)
 	a.lock <- struct{}{}
 	defer func() { <-a.lock }()
 	now := owner.clock.Mono()
@@ -100,12 +101,13 @@ func (owner *QuotaOwner) decide(ctx context.Context, c *quotaRequest) quotaGrant
 	return g
 }
 
-func (owner *QuotaOwner) accountOf(tenant string) *account {
+// accountOf starts afresh for a later tenant of the name, which has none of the deleted one's series.
+func (owner *QuotaOwner) accountOf(tenant string, generation uint64) *account {
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
 	a := owner.accounts[tenant]
-	if a == nil {
-		a = &account{lock: make(chan struct{}, 1)}
+	if a == nil || a.generation < generation {
+		a = &account{generation: generation, lock: make(chan struct{}, 1)}
 		owner.accounts[tenant] = a
 	}
 	a.usedAt = owner.clock.Mono()

@@ -287,6 +287,9 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 		n.Thread = nil
 	}
 	r.NotifiedAt = w.now
+	if !w.planner.OldRecords {
+		r.ConfiguredAt = w.planner.configuredAt
+	}
 	for _, a := range n.Firing {
 		r.Firing = append(r.Firing, a.id)
 	}
@@ -298,7 +301,7 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 
 func (w *planning) reason(n *Notification, told map[uint64]bool) notify.NotifyReason {
 	switch {
-	case len(n.Firing) > 0 && len(told) == 0:
+	case len(n.Firing) > 0 && (len(told) == 0 || w.wasMisdirected(n.before)):
 		return notify.ReasonFirstNotification
 	case slices.ContainsFunc(n.Firing, func(a *Alert) bool { return !told[a.id] }):
 		return notify.ReasonNewAlertsInGroup
@@ -310,6 +313,12 @@ func (w *planning) reason(n *Notification, told map[uint64]bool) notify.NotifyRe
 		return notify.ReasonRepeatIntervalElapsed
 	}
 	return notify.ReasonDoNotNotify
+}
+
+// wasMisdirected reports whether the last notification went by a configuration that had been replaced by then, because
+// its node had not heard of that. It may have gone to another address.
+func (w *planning) wasMisdirected(r *pagerstate.Record) bool {
+	return r.ConfiguredAt != 0 && r.ConfiguredAt < w.planner.configuredAt && w.planner.configuredAt <= r.NotifiedAt
 }
 
 // retryAt is when to try again after a failure. A new configuration may have cured it, and is tried at once.

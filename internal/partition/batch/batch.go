@@ -100,6 +100,7 @@ func versionOf(data []byte) byte {
 
 // First returns the ID of a batch's first series, if it has one.
 func First(data []byte) (id model.SeriesID, ok bool) {
+	_, data, _ = cutStamp(data)
 	r := codec.NewReader(data)
 	r.Version(byID)
 	r.Bytes()   // the tenant
@@ -112,6 +113,7 @@ func First(data []byte) (id model.SeriesID, ok bool) {
 
 // CheckVersion returns an error unless a batch is in one of this build's formats.
 func CheckVersion(data []byte) error {
+	_, data, _ = cutStamp(data)
 	r := codec.NewReader(data)
 	r.Version(versionOf(data))
 	return r.Err()
@@ -120,6 +122,9 @@ func CheckVersion(data []byte) error {
 // A Batch is the decoded form. It can be reused for many calls of Decode, and then keeps its memory. Its labels and
 // histograms point into the encoded bytes, and are valid only as long as those are.
 type Batch struct {
+	// Stamp is zero unless Stamped.
+	Stamp     Stamp
+	Stamped   bool
 	Tenant    string
 	ShardSize int
 	Sender    model.SenderTag
@@ -142,6 +147,7 @@ func (p *Batch) Empty() bool { return p.MinT == math.MaxInt64 }
 
 // Decode replaces the contents of p by the batch in data.
 func (p *Batch) Decode(data []byte) error {
+	p.Stamp, data, p.Stamped = cutStamp(data)
 	r := codec.NewReader(data)
 	p.readSeries(r, versionOf(data))
 	p.encodedPoints = data[len(data)-r.Len():]

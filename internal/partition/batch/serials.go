@@ -13,6 +13,9 @@ import (
 // An ID is four fifths of what an agent's point takes. The series of one target were created together, so their serial
 // numbers are consecutive, and a few bytes name them all.
 func (p *Batch) AppendBySerial(dst []byte, serials []uint64) []byte {
+	if p.Stamped {
+		dst = Stamp{Generation: p.Stamp.Generation}.Append(dst) // The rest is only for the leader.
+	}
 	dst = appendHeader(dst, bySerial, p.Tenant, p.ShardSize, p.Sender, len(serials))
 	var next uint64
 	for len(serials) > 0 {

@@ -34,7 +34,7 @@ var (
 type Replica interface {
 	Dashboards() *Store
 	// ProposeDashboard proposes an entry, and waits until it is applied.
-	ProposeDashboard(ctx context.Context, entry []byte) (dashboardpb.Outcome, error)
+	ProposeDashboard(ctx context.Context, tenant string, entry []byte) (dashboardpb.Outcome, error)
 }
 
 // Config connects a Service to its node.
@@ -73,11 +73,11 @@ func (s *Service) Read(ctx context.Context, tenantID, id string) (found []*Dashb
 	request := &dashboardpb.ReadRequest{Partition: uint32(t.Layout.First()), Tenant: t.ID, Id: id}
 	firstAttempt, cancel := context.WithTimeout(ctx, remote.AttemptTimeout)
 	defer cancel()
-	if s.cfg.Client.Call(firstAttempt, t.Layout.First(), rpc.Bulk, methodRead, request, &response) == nil {
+	if s.cfg.Client.Call(firstAttempt, t, rpc.Bulk, methodRead, request, &response) == nil {
 		return response.Dashboards, true, nil
 	}
 	request.Stale = true
-	err = s.cfg.Client.Call(ctx, t.Layout.First(), rpc.Bulk, methodRead, request, &response)
+	err = s.cfg.Client.Call(ctx, t, rpc.Bulk, methodRead, request, &response)
 	return response.Dashboards, false, err
 }
 
@@ -109,7 +109,7 @@ func (s *Service) change(ctx context.Context, t *tenant.Tenant, d *Dashboard, if
 		Tenant: t.ID, Generation: t.Generation, Dashboard: d, IfMatch: ifMatch, MaxBytes: t.Settings.MaxDashboardBytes,
 	}}
 	var response dashboardpb.ChangeResponse
-	if err := s.cfg.Client.Call(ctx, t.Layout.First(), rpc.Bulk, methodChange, request, &response); err != nil {
+	if err := s.cfg.Client.Call(ctx, t, rpc.Bulk, methodChange, request, &response); err != nil {
 		return fmt.Errorf("%w; the change may or may not have been made, and it is safe to send it again", err)
 	}
 	switch response.Outcome {
@@ -118,7 +118,7 @@ func (s *Service) change(ctx context.Context, t *tenant.Tenant, d *Dashboard, if
 	case dashboardpb.Outcome_OUTCOME_OVER_LIMIT:
 		return ErrOverLimit
 	case dashboardpb.Outcome_OUTCOME_TENANT_DELETED:
-		return errors.New("the tenant has just been deleted")
+		return tenant.ErrDeleted
 	}
 	return nil
 }
@@ -136,7 +136,7 @@ func (s *Service) serveChange(ctx context.Context, request *dashboardpb.ChangeRe
 	if err != nil {
 		return nil, err
 	}
-	outcome, err := r.ProposeDashboard(ctx, entry)
+	outcome, err := r.ProposeDashboard(ctx, request.Change.GetTenant(), entry)
 	if err != nil {
 		return nil, err
 	}

@@ -70,7 +70,7 @@ func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemp
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry)}
-	if _, err := s.cfg.Client.Ask(ctx, t.Layout.First(), rpc.Write, methodStore, request); err != nil {
+	if _, err := s.cfg.Client.Ask(ctx, t, rpc.Write, methodStore, request); err != nil {
 		return 0
 	}
 	return len(entry.Exemplars)
@@ -98,7 +98,7 @@ func (s *Service) Lookup(ctx context.Context, t *tenant.Tenant, metrics []string
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	answer, err := s.cfg.Client.Ask(ctx, t.Layout.First(), rpc.Read, methodLookup, request)
+	answer, err := s.cfg.Client.Ask(ctx, t, rpc.Read, methodLookup, request)
 	entry, malformed := decode(answer)
 	if err != nil || malformed != nil {
 		return nil, false

@@ -75,6 +75,8 @@ type world struct {
 
 var anyTenant = &tenant.Tenant{Layout: tenant.NewLayout("any", 1, 1, tenant.FirstSpan(1))}
 
+func named(id string) *tenant.Tenant { return &tenant.Tenant{ID: id, Layout: anyTenant.Layout} }
+
 func (w *world) Tenant(id string) (*tenant.Tenant, bool) {
 	return anyTenant, id != "unknown"
 }
@@ -124,7 +126,7 @@ func TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain(t *testing.T) {
 		go func() { _ = c.Run(t.Context()) }()
 		note := func(all []model.Metadata, calls, entries int) {
 			t.Helper()
-			c.Note("a", all)
+			c.Note(named("a"), all)
 			time.Sleep(time.Minute)
 			w.with(func() { require.Equal(t, []int{calls, entries}, []int{w.calls, w.entries}) })
 		}
@@ -147,8 +149,8 @@ func TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain(t *testing.T) {
 
 func TestAFloodLeavesRoomForOthers(t *testing.T) {
 	c := new(world).service()
-	c.Note("flood", gauges(0, 20_000, strings.Repeat("x", 1000)))
-	c.Note("quiet", gauges(0, 1, "Kept."))
+	c.Note(named("flood"), gauges(0, 20_000, strings.Repeat("x", 1000)))
+	c.Note(named("quiet"), gauges(0, 1, "Kept."))
 	c.flush(t.Context())
 	require.Len(t, c.Lookup(t.Context(), "quiet", "").Descriptions, 1)
 	require.InDelta(t, 1000, len(c.Lookup(t.Context(), "flood", "").Descriptions), 100)
@@ -156,13 +158,14 @@ func TestAFloodLeavesRoomForOthers(t *testing.T) {
 
 func TestWhatIsKnownAllocatesNothing(t *testing.T) {
 	c, all := new(world).service(), gauges(0, 100, "Known.")
-	require.Zero(t, testing.AllocsPerRun(10, func() { c.Note("a", all) }))
+	a := named("a")
+	require.Zero(t, testing.AllocsPerRun(10, func() { c.Note(a, all) }))
 }
 
 func BenchmarkNoteKnown(b *testing.B) {
 	c, all := new(world).service(), gauges(0, 500, "Seconds that the processors have spent in each mode since the machine started.")
 	for b.Loop() {
-		c.Note("a", all)
+		c.Note(named("a"), all)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(all)), "ns/description")
 }

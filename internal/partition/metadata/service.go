@@ -58,12 +58,13 @@ type Service struct {
 	wake wakeup.Signal
 
 	mu           sync.RWMutex
-	seen         map[uint64]struct{} // fingerprints of the descriptions that are stored or waiting to be
-	waiting      map[string]*pendingMetadata
+	seen         map[uint64]struct{}         // fingerprints of the descriptions that are stored or waiting to be
+	waiting      map[uint64]*pendingMetadata // by hashTenant
 	waitingBytes int
 }
 
 type pendingMetadata struct {
+	tenant       *tenant.Tenant
 	descriptions []model.Metadata
 	bytes        int
 }
@@ -76,7 +77,7 @@ func NewService(cfg Config) *Service {
 		seed:    maphash.MakeSeed(),
 		wake:    wakeup.New(),
 		seen:    map[uint64]struct{}{},
-		waiting: map[string]*pendingMetadata{},
+		waiting: map[uint64]*pendingMetadata{},
 	}
 	remote.Handle(cfg.Client, methodStore, s.serveStore)
 	remote.Handle(cfg.Client, methodLookup, s.serveLookup)
@@ -84,12 +85,8 @@ func NewService(cfg Config) *Service {
 }
 
 // hashTenant tells a tenant from a deleted one of the same name, whose descriptions are gone.
-func (s *Service) hashTenant(id string) uint64 {
-	hash := maphash.String(s.seed, id)
-	if t, ok := s.cfg.Client.Catalog.Tenant(id); ok {
-		hash += t.Generation << 8 // The low bits are for the metric's type.
-	}
-	return hash
+func (s *Service) hashTenant(t *tenant.Tenant) uint64 {
+	return maphash.String(s.seed, t.ID) + t.Generation<<8 // The low bits are for the metric's type.
 }
 
 func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
@@ -102,8 +99,8 @@ func (s *Service) fingerprint(tenant uint64, d model.Metadata) uint64 {
 
 // Note queues a copy of each description that this node has not seen before, and returns how many it queued. It is
 // on the write path, so it never waits for the network, and allocates nothing if all are known.
-func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
-	owner := s.hashTenant(tenant)
+func (s *Service) Note(t *tenant.Tenant, all []model.Metadata) (added int) {
+	owner := s.hashTenant(t)
 	s.mu.RLock()
 	first := slices.IndexFunc(all, func(d model.Metadata) bool {
 		_, known := s.seen[s.fingerprint(owner, d)]
@@ -117,7 +114,7 @@ func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
 	defer s.mu.Unlock()
 	for _, d := range all[first:] {
 		key := s.fingerprint(owner, d)
-		p := s.waiting[tenant]
+		p := s.waiting[owner]
 		if _, known := s.seen[key]; known {
 			continue
 		}
@@ -125,8 +122,8 @@ func (s *Service) Note(tenant string, all []model.Metadata) (added int) {
 			break
 		}
 		if p == nil {
-			p = &pendingMetadata{}
-			s.waiting[tenant] = p
+			p = &pendingMetadata{tenant: t}
+			s.waiting[owner] = p
 		}
 		if len(s.seen) >= maxRemembered {
 			clear(s.seen)
@@ -163,14 +160,14 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) flush(ctx context.Context) {
 	s.mu.Lock()
 	pending := s.waiting
-	s.waiting = map[string]*pendingMetadata{}
+	s.waiting = map[uint64]*pendingMetadata{}
 	s.waitingBytes = 0
 	s.mu.Unlock()
 	var all errgroup.Group
 	all.SetLimit(maxConcurrentTenants)
-	for tenant, p := range pending {
+	for _, p := range pending {
 		all.Go(func() error {
-			s.store(ctx, tenant, p.descriptions)
+			s.store(ctx, p.tenant, p.descriptions)
 			return nil
 		})
 	}
@@ -179,28 +176,28 @@ func (s *Service) flush(ctx context.Context) {
 
 // store sends descriptions to the replicas of the tenant's first partition. If none accepts them, it forgets that
 // it has seen them, so that they are queued again when their sender repeats them.
-func (s *Service) store(ctx context.Context, tenant string, all []model.Metadata) {
-	entry := encode(tenant, all)
+func (s *Service) store(ctx context.Context, t *tenant.Tenant, all []model.Metadata) {
+	request := &metadatapb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: encode(t.ID, all)}
 	for range maxAttempts {
-		if t, ok := s.cfg.Client.Catalog.Tenant(tenant); ok {
-			request := &metadatapb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: entry}
-			if _, err := s.ask(ctx, t, methodStore, request); err == nil {
-				return
-			}
+		if now, ok := s.cfg.Client.Catalog.Tenant(t.ID); !ok || now.Generation != t.Generation {
+			break
+		}
+		if _, err := s.ask(ctx, t, methodStore, request); err == nil {
+			return
 		}
 		clock.Sleep(ctx, flushInterval)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range all {
-		delete(s.seen, s.fingerprint(s.hashTenant(tenant), d))
+		delete(s.seen, s.fingerprint(s.hashTenant(t), d))
 	}
 }
 
 func (s *Service) ask(ctx context.Context, t *tenant.Tenant, m rpc.Method, request proto.Message) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return s.cfg.Client.Ask(ctx, t.Layout.First(), rpc.Read, m, request)
+	return s.cfg.Client.Ask(ctx, t, rpc.Read, m, request)
 }
 
 // serveStore proposes only the descriptions that the store lacks. A node that has restarted sends all of them

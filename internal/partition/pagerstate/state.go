@@ -8,7 +8,7 @@
 //   - A State is a pure function of the partition's log.
 //   - Applying a change again, or late, does no harm. So whoever is unsure of a change may send it again.
 //   - Alerts, silences and records are immutable once they are stored; a change replaces them.
-//   - A tenant without alerts, silences or records takes no memory.
+//   - A tenant without alerts, silences or records takes no memory, but for the epoch of its last deleted pager.
 //
 // docs/formats/pager.md describes the entries and the snapshot.
 package pagerstate
@@ -41,6 +41,8 @@ type State struct {
 	mu      sync.RWMutex
 	tenants map[string]*tenantState
 	bytes   int64
+	// fences has, for each tenant that has deleted a pager, the epoch below which changes are refused.
+	fences map[string]uint64
 }
 
 // CheckEntry returns the error for which Apply would refuse an entry.
@@ -55,8 +57,12 @@ func (s *State) Apply(entry []byte) (*Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tenants[c.Tenant]
-	if t != nil && c.Epoch < t.epoch {
+	switch {
+	case c.Fence:
+		s.fence(c.Tenant, c.Epoch)
 		return &Result{}, nil
+	case t != nil && c.Epoch < t.epoch, c.Epoch < s.fences[c.Tenant] && !c.ForgetAll:
+		return &Result{Superseded: true}, nil
 	}
 	s.remove(c.Tenant)
 	if t == nil || c.Epoch > t.epoch || c.ForgetAll {
@@ -72,6 +78,14 @@ func (s *State) DeleteTenant(id string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.remove(id)
+	delete(s.fences, id)
+}
+
+func (s *State) fence(id string, epoch uint64) {
+	if s.fences == nil {
+		s.fences = map[string]uint64{}
+	}
+	s.fences[id] = max(s.fences[id], epoch)
 }
 
 func (s *State) add(id string, t *tenantState) {
@@ -155,7 +169,8 @@ func (s *State) News(c *Change) []*Alert {
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return codec.AppendProto(nil, &pb.Snapshot{Tenants: codec.ConvertMap(s.tenants, func(id string, t *tenantState) *Tenant {
+	fences := codec.ConvertMap(s.fences, func(id string, epoch uint64) *Tenant { return &Tenant{Id: id, Epoch: epoch} })
+	return codec.AppendProto(nil, &pb.Snapshot{Fences: fences, Tenants: codec.ConvertMap(s.tenants, func(id string, t *tenantState) *Tenant {
 		return &Tenant{Id: id, Epoch: t.epoch, Alerts: t.alerts.sorted(), Silences: t.silences.sorted(), Records: t.records.sorted()}
 	})})
 }
@@ -168,6 +183,9 @@ func (s *State) Restore(snapshot []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, f := range m.Fences {
+		s.fence(f.Id, f.Epoch)
+	}
 	for _, saved := range m.Tenants {
 		t := newTenantState(saved.Epoch)
 		for _, a := range saved.Alerts {

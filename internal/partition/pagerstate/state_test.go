@@ -83,3 +83,15 @@ func FuzzApply(f *testing.F) {
 		require.Equal(t, s.Snapshot(), restored.Snapshot())
 	})
 }
+
+func TestAChangeForADeletedPagerIsRefusedAloud(t *testing.T) {
+	var s, restored State
+	apply(t, &s, &Change{Epoch: 5, Fence: true})
+	require.NoError(t, restored.Restore(s.Snapshot()))
+	for _, s := range []*State{&s, &restored} {
+		require.True(t, apply(t, s, &Change{Epoch: 2, At: 10, Alerts: alert("A", 5, 1000, false)}).Superseded)
+		require.False(t, apply(t, s, &Change{Epoch: 7, At: 10, Alerts: alert("B", 5, 1000, false)}).Superseded)
+		require.True(t, apply(t, s, &Change{Epoch: 6, At: 10, Alerts: alert("C", 5, 1000, false)}).Superseded)
+		require.Len(t, s.Tenant("t").Alerts, 1)
+	}
+}

@@ -5,7 +5,9 @@
 // Any replica can serve a read once it has caught up, and only the leader can propose a change.
 //
 // Invariants:
-//   - A request may be served more than once, so serving it again must be harmless.
+//   - A request may be served more than once, so serving it again at once must be harmless. A change is proposed through an
+//     rpc.Order, so that a late copy does not follow a later change.
+//   - A request for a tenant that has been deleted reaches no later one of the name.
 //   - A call blocks no longer than its context.
 package remote
 
@@ -18,6 +20,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -49,6 +52,10 @@ type Catalog interface {
 type Client struct {
 	Catalog Catalog
 	Network rpc.Caller
+	// ClusterVersion says whether requests may name their tenant's generation. Without it they do not.
+	ClusterVersion func() release.Version
+	// DeletedAt is partition.Set.DeletedAt. It is needed to serve such requests.
+	DeletedAt func(p model.Partition, tenant string) (version uint64, open bool)
 }
 
 // Find returns a tenant, even one that was created a moment ago. It returns nil and no error if there is none.
@@ -63,12 +70,16 @@ func (c Client) Find(ctx context.Context, id string) (*tenant.Tenant, error) {
 	return nil, err
 }
 
-// Ask asks each of a partition's replicas once at most, and returns the first answer.
-func (c Client) Ask(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, request proto.Message) ([]byte, error) {
+// AskPartition is Ask for a request that is not one tenant's.
+func (c Client) AskPartition(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, request proto.Message) ([]byte, error) {
 	body, err := proto.Marshal(request)
 	if err != nil {
 		return nil, err
 	}
+	return c.send(ctx, p, class, m, body)
+}
+
+func (c Client) send(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	answer, ok := scatter.First(ctx, c.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
@@ -81,9 +92,9 @@ func (c Client) Ask(ctx context.Context, p model.Partition, class rpc.Class, m r
 }
 
 // Call asks again and again until a replica answers or ctx ends, so that it can outlast an election.
-func (c Client) Call(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, request, answer proto.Message) error {
+func (c Client) Call(ctx context.Context, t *tenant.Tenant, class rpc.Class, m rpc.Method, request, answer proto.Message) error {
 	for {
-		encoded, err := c.Ask(ctx, p, class, m, request)
+		encoded, err := c.Ask(ctx, t, class, m, request)
 		if err == nil {
 			return proto.Unmarshal(encoded, answer)
 		}
@@ -98,13 +109,15 @@ func Handle[M any, Request interface {
 	*M
 	proto.Message
 }](c Client, m rpc.Method, serve func(context.Context, Request) ([]byte, error)) {
-	c.Network.Handle(m, func(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	handler := func(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
 		request := Request(new(M))
 		if err := proto.Unmarshal(body, request); err != nil {
 			return nil, err
 		}
 		return serve(ctx, request)
-	})
+	}
+	c.Network.Handle(m, handler)
+	c.Network.Handle(m+ofTenant, c.forTenant(handler))
 }
 
 // Local gives the serving side this node's replicas, as the interface R that a store needs of them.

@@ -208,7 +208,7 @@ func (m *Meter) flushAllNodes(ctx context.Context) {
 }
 
 func (m *Meter) ask(ctx context.Context, request *usagepb.Request) (answer []byte, ok bool) {
-	answer, err := m.cfg.Client.Ask(ctx, model.Partition(request.Partition), rpc.Bulk, methodPartition, request)
+	answer, err := m.cfg.Client.AskPartition(ctx, model.Partition(request.Partition), rpc.Bulk, methodPartition, request)
 	return answer, err == nil
 }
 

@@ -102,7 +102,11 @@ type ScanRequest struct {
 	SliceFrom uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
 	SliceTo   uint32 `protobuf:"varint,31,opt,name=slice_to,json=sliceTo,proto3" json:"slice_to,omitempty"`
 	// The tenant's ha_replica_label, if matchers that require it are to select halves of pairs. It may be set from cluster version 3 on.
-	ReplicaLabel  string `protobuf:"bytes,32,opt,name=replica_label,json=replicaLabel,proto3" json:"replica_label,omitempty"`
+	ReplicaLabel string `protobuf:"bytes,32,opt,name=replica_label,json=replicaLabel,proto3" json:"replica_label,omitempty"`
+	// The retention by which to hide points. With 0, the node goes by its own copy of the catalog, as release 0.1.0 always does.
+	Retention int64 `protobuf:"varint,40,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Which tenant of the name is meant. Release 0.1.0 neither sends nor reads it.
+	Generation    *uint64 `protobuf:"varint,41,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +274,20 @@ func (x *ScanRequest) GetReplicaLabel() string {
 	return ""
 }
 
+func (x *ScanRequest) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetGeneration() uint64 {
+	if x != nil && x.Generation != nil {
+		return *x.Generation
+	}
+	return 0
+}
+
 // A ScanReply is the header of a node's answer. The results follow it.
 type ScanReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -298,6 +316,8 @@ type ScanReply struct {
 	ChangesUntil int64 `protobuf:"varint,14,opt,name=changes_until,json=changesUntil,proto3" json:"changes_until,omitempty"`
 	// Whether some series were read at the resolution of an hour.
 	Downsampled bool `protobuf:"varint,15,opt,name=downsampled,proto3" json:"downsampled,omitempty"`
+	// Whether a replica has deleted the tenant of the request's generation. There are no results then.
+	Deleted bool `protobuf:"varint,40,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// How many of the series were found in another partition than the one that has them at the end of their task's range.
 	Moved int64 `protobuf:"varint,30,opt,name=moved,proto3" json:"moved,omitempty"`
 	// Whether some of the series were written by a pair of senders.
@@ -441,6 +461,13 @@ func (x *ScanReply) GetDownsampled() bool {
 	return false
 }
 
+func (x *ScanReply) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 func (x *ScanReply) GetMoved() int64 {
 	if x != nil {
 		return x.Moved
@@ -461,7 +488,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xdb\x04\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xad\x05\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -490,7 +517,12 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"slice_from\x18\x1e \x01(\rR\tsliceFrom\x12\x19\n" +
 	"\bslice_to\x18\x1f \x01(\rR\asliceTo\x12#\n" +
-	"\rreplica_label\x18  \x01(\tR\freplicaLabel\"\xe1\x03\n" +
+	"\rreplica_label\x18  \x01(\tR\freplicaLabel\x12\x1c\n" +
+	"\tretention\x18( \x01(\x03R\tretention\x12#\n" +
+	"\n" +
+	"generation\x18) \x01(\x04H\x00R\n" +
+	"generation\x88\x01\x01B\r\n" +
+	"\v_generation\"\xfb\x03\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
@@ -507,7 +539,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\x04busy\x18\f \x01(\x03R\x04busy\x12!\n" +
 	"\fchanges_from\x18\r \x01(\x12R\vchangesFrom\x12#\n" +
 	"\rchanges_until\x18\x0e \x01(\x03R\fchangesUntil\x12 \n" +
-	"\vdownsampled\x18\x0f \x01(\bR\vdownsampled\x12\x14\n" +
+	"\vdownsampled\x18\x0f \x01(\bR\vdownsampled\x12\x18\n" +
+	"\adeleted\x18( \x01(\bR\adeleted\x12\x14\n" +
 	"\x05moved\x18\x1e \x01(\x03R\x05moved\x12\x14\n" +
 	"\x05pairs\x18\x1f \x01(\bR\x05pairsB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
@@ -542,6 +575,7 @@ func file_internal_query_querypb_query_proto_init() {
 	if File_internal_query_querypb_query_proto != nil {
 		return
 	}
+	file_internal_query_querypb_query_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

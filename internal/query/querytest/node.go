@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -193,4 +194,19 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 		}
 		return h(ctx, from, body)
 	})
+}
+
+func (c cache) Confirm(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	return c.Sync(ctx) == nil
+}
+
+func (r *replica) DeletedAt(id string) uint64 {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	if t := r.cluster.tenants[id]; t != nil {
+		return t.Generation
+	}
+	return 0
 }

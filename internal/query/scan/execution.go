@@ -100,6 +100,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
 		Downsampled: need,
+		Retention:   x.Retention,
 	}
 }
 

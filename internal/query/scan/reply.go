@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
@@ -27,7 +28,7 @@ type Reply struct {
 	Changes shard.Changes
 	// Resharded says that the tenant may have more partitions than the request assumed.
 	Resharded bool
-	// Err is what ended the work, and would at any node: a *budget.Excess, or
+	// Err is what ended the work, and would at any node: a *budget.Excess, tenant.ErrDeleted or
 	// kernel.ErrNeedsEngine. There are no results then.
 	Err  error
 	Work Work
@@ -61,6 +62,8 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
 		m.LimitDetail = []byte(excess.Detail)
+	} else if errors.Is(p.Err, tenant.ErrDeleted) {
+		m.Deleted = true
 	} else {
 		m.NeedsEngine = p.Err != nil
 	}
@@ -108,6 +111,8 @@ func DecodeReply(body []byte) (*Reply, error) {
 	switch {
 	case m.Limit != "":
 		p.Err = &budget.Excess{Limit: m.Limit, Detail: string(m.LimitDetail)}
+	case m.Deleted:
+		p.Err = tenant.ErrDeleted
 	case m.NeedsEngine:
 		p.Err = kernel.ErrNeedsEngine
 	}

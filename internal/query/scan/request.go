@@ -34,8 +34,12 @@ const Method rpc.Method = "query.scan"
 // Request asks a node to run some tasks on some of a tenant's partitions.
 type Request struct {
 	Tenant string
+	// Generation says which tenant of the name is meant. It is nil if the coordinator is of release 0.1.0.
+	Generation *uint64
 	// ShardSize is the number of partitions that the coordinator believes the tenant to have.
-	ShardSize  int
+	ShardSize int
+	// Retention hides the tenant's older points. It is the coordinator's, since the node's own may be out of date.
+	Retention  time.Duration
 	Background bool
 	// WasQuick says that the rule's last evaluation took less than FastLaneLimit.
 	WasQuick bool
@@ -121,6 +125,7 @@ func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
+		Retention: int64(q.Retention), Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
@@ -148,6 +153,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
+		Retention: time.Duration(m.Retention), Generation: m.Generation,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

@@ -186,3 +186,5 @@ func TestABugFailsItsQueryAndIsLogged(t *testing.T) {
 		})
 	}
 }
+
+func (r *replica) DeletedAt(string) uint64 { return 0 }

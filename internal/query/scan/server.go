@@ -27,6 +27,8 @@ type Replica interface {
 	Mark(t *tenant.Tenant) int64
 	// ChangesSince says which of the tenant's points have stayed as they were.
 	ChangesSince(tenant string, since int64) shard.Changes
+	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
+	DeletedAt(tenant string) uint64
 	// Stale reports whether points up to maxT may lie outside the assumed shard size.
 	Stale(tenant string, assumedShardSize int, maxT int64) bool
 }
@@ -131,6 +133,10 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 	for i, r := range replicas {
 		if now, ok := s.cfg.Replica(partitions[i]); !ok || now != r {
 			return nil, errReplaced
+		}
+		// This comes after the reading, because the replica may have applied the deletion meanwhile.
+		if q.Generation != nil && r.DeletedAt(q.Tenant) > *q.Generation {
+			return (&Reply{Err: tenant.ErrDeleted}).encode(nil)
 		}
 		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.ShardSize, maxT)
 	}

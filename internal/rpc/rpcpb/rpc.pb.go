@@ -35,7 +35,9 @@ type Hello struct {
 	// The node that relays this connection, or 0 if it is direct.
 	Via uint64 `protobuf:"fixed64,5,opt,name=via,proto3" json:"via,omitempty"`
 	// If not 0, the called node is asked to relay the connection to this node.
-	RelayTo       uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	RelayTo uint64 `protobuf:"fixed64,6,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// Whether the caller answers frames that ask if it still waits for a call. Release 0.1.0 does not, and ignores this.
+	Confirms      bool `protobuf:"varint,20,opt,name=confirms,proto3" json:"confirms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,18 +114,26 @@ func (x *Hello) GetRelayTo() uint64 {
 	return 0
 }
 
+func (x *Hello) GetConfirms() bool {
+	if x != nil {
+		return x.Confirms
+	}
+	return false
+}
+
 var File_internal_rpc_rpcpb_rpc_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_rpcpb_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/rpc/rpcpb/rpc.proto\x12\ftidemark.rpc\"\x8c\x01\n" +
+	"\x1cinternal/rpc/rpcpb/rpc.proto\x12\ftidemark.rpc\"\xa8\x01\n" +
 	"\x05Hello\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\fR\aaddress\x12\x10\n" +
 	"\x03via\x18\x05 \x01(\x06R\x03via\x12\x19\n" +
-	"\brelay_to\x18\x06 \x01(\x06R\arelayToB4Z2github.com/harborlight/tidemark/internal/rpc/rpcpbb\x06proto3"
+	"\brelay_to\x18\x06 \x01(\x06R\arelayTo\x12\x1a\n" +
+	"\bconfirms\x18\x14 \x01(\bR\bconfirmsB4Z2github.com/harborlight/tidemark/internal/rpc/rpcpbb\x06proto3"
 
 var (
 	file_internal_rpc_rpcpb_rpc_proto_rawDescOnce sync.Once

@@ -57,7 +57,7 @@ export function Cluster({ tenant }: { tenant?: Tenant }) {
     Promise.all([
       call<Node[]>("/admin/nodes", signal),
       call<Partition[]>("/admin/partitions", signal),
-      call<Tenant>("/admin/tenants/_default", signal),
+      call<Tenant>("/admin/tenants/_default?allow_stale=true", signal),
     ]),
   );
   if (live.failure?.status === 403) {

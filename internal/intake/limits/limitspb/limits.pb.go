@@ -40,7 +40,9 @@ type QuotaRequest struct {
 	// The points that the intake has admitted since its last request.
 	Points uint64 `protobuf:"varint,7,opt,name=points,proto3" json:"points,omitempty"`
 	// The low 64 bits of the ID of each series that the intake wants to create.
-	NewSeries     []uint64 `protobuf:"fixed64,8,rep,packed,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	NewSeries []uint64 `protobuf:"fixed64,8,rep,packed,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
+	// Which tenant of the name this is. Release 0.1.0 neither sends nor reads it.
+	Generation    uint64 `protobuf:"varint,30,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *QuotaRequest) GetNewSeries() []uint64 {
 		return x.NewSeries
 	}
 	return nil
+}
+
+func (x *QuotaRequest) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 // QuotaGrant answers a QuotaRequest.
@@ -453,7 +462,7 @@ var File_internal_intake_limits_limitspb_limits_proto protoreflect.FileDescripto
 
 const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"\n" +
-	",internal/intake/limits/limitspb/limits.proto\x12\x0ftidemark.limits\"\xfa\x01\n" +
+	",internal/intake/limits/limitspb/limits.proto\x12\x0ftidemark.limits\"\x9a\x02\n" +
 	"\fQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1e\n" +
 	"\n" +
@@ -468,7 +477,10 @@ const file_internal_intake_limits_limitspb_limits_proto_rawDesc = "" +
 	"pointsRate\x12\x16\n" +
 	"\x06points\x18\a \x01(\x04R\x06points\x12\x1d\n" +
 	"\n" +
-	"new_series\x18\b \x03(\x06R\tnewSeries\"\xdc\x01\n" +
+	"new_series\x18\b \x03(\x06R\tnewSeries\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x1e \x01(\x04R\n" +
+	"generation\"\xdc\x01\n" +
 	"\n" +
 	"QuotaGrant\x12!\n" +
 	"\fpoints_level\x18\x01 \x01(\x01R\vpointsLevel\x12!\n" +

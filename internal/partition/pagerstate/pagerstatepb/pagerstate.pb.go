@@ -328,7 +328,9 @@ type Record struct {
 	// When the alert arrived from which group_wait runs, or 0 if the group is not in that wait. It needs cluster version 3.
 	BegunAt int64 `protobuf:"varint,12,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
 	// The alerts that were in this group at its last flush only because their own had no room. It needs cluster version 3.
-	Guests        []uint64 `protobuf:"fixed64,13,rep,packed,name=guests,proto3" json:"guests,omitempty"`
+	Guests []uint64 `protobuf:"fixed64,13,rep,packed,name=guests,proto3" json:"guests,omitempty"`
+	// When the configuration was made by which the last notification was sent, or 0. It needs cluster version 3.
+	ConfiguredAt  int64 `protobuf:"varint,30,opt,name=configured_at,json=configuredAt,proto3" json:"configured_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -452,6 +454,13 @@ func (x *Record) GetGuests() []uint64 {
 		return x.Guests
 	}
 	return nil
+}
+
+func (x *Record) GetConfiguredAt() int64 {
+	if x != nil {
+		return x.ConfiguredAt
+	}
+	return 0
 }
 
 type Thread struct {
@@ -595,7 +604,9 @@ type Change struct {
 	// Forgets all of the tenant's state.
 	ForgetAll bool `protobuf:"varint,11,opt,name=forget_all,json=forgetAll,proto3" json:"forget_all,omitempty"`
 	// The catalog version of the sender's copy of the configuration. A leader that is behind tries to catch up first.
-	Revision      uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Says that the tenant's pagers before epoch have been deleted, and changes nothing else. From cluster version 3 on.
+	Fence         bool `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,13 +725,22 @@ func (x *Change) GetRevision() uint64 {
 	return 0
 }
 
+func (x *Change) GetFence() bool {
+	if x != nil {
+		return x.Fence
+	}
+	return false
+}
+
 // A Result counts what a Change had no room for.
 type Result struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	RefusedAlerts   uint32                 `protobuf:"varint,1,opt,name=refused_alerts,json=refusedAlerts,proto3" json:"refused_alerts,omitempty"`
 	RefusedSilences uint32                 `protobuf:"varint,2,opt,name=refused_silences,json=refusedSilences,proto3" json:"refused_silences,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The change was meant for a pager that has been deleted, and none of it was made.
+	Superseded    bool `protobuf:"varint,30,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -765,6 +785,13 @@ func (x *Result) GetRefusedSilences() uint32 {
 		return x.RefusedSilences
 	}
 	return 0
+}
+
+func (x *Result) GetSuperseded() bool {
+	if x != nil {
+		return x.Superseded
+	}
+	return false
 }
 
 // A Tenant is one tenant's whole state.
@@ -846,8 +873,10 @@ func (x *Tenant) GetRecords() []*Record {
 
 // A Snapshot has its tenants, and their alerts, silences and records, in order of their IDs and keys.
 type Snapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenants       []*Tenant              `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenants []*Tenant              `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// The latest fence of each tenant that has one, as its id and epoch, sorted by id. From cluster version 3 on.
+	Fences        []*Tenant `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +914,13 @@ func (*Snapshot) Descriptor() ([]byte, []int) {
 func (x *Snapshot) GetTenants() []*Tenant {
 	if x != nil {
 		return x.Tenants
+	}
+	return nil
+}
+
+func (x *Snapshot) GetFences() []*Tenant {
+	if x != nil {
+		return x.Fences
 	}
 	return nil
 }
@@ -974,7 +1010,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
 	"\x05regex\x18\x03 \x01(\bR\x05regex\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xa7\x03\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xcc\x03\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -991,7 +1027,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	" \x01(\v2\x1c.tidemark.pagerstate.FailureR\afailure\x12%\n" +
 	"\x0etemplate_error\x18\v \x01(\tR\rtemplateError\x12\x19\n" +
 	"\bbegun_at\x18\f \x01(\x03R\abegunAt\x12\x16\n" +
-	"\x06guests\x18\r \x03(\x06R\x06guests\"@\n" +
+	"\x06guests\x18\r \x03(\x06R\x06guests\x12#\n" +
+	"\rconfigured_at\x18\x1e \x01(\x03R\fconfiguredAt\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"t\n" +
@@ -999,7 +1036,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xb8\x03\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xce\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1014,18 +1051,23 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	" \x03(\x06R\rforgetRecords\x12\x1d\n" +
 	"\n" +
 	"forget_all\x18\v \x01(\bR\tforgetAll\x12\x1a\n" +
-	"\brevision\x18\f \x01(\x04R\brevision\"Z\n" +
+	"\brevision\x18\f \x01(\x04R\brevision\x12\x14\n" +
+	"\x05fence\x18\x1e \x01(\bR\x05fence\"z\n" +
 	"\x06Result\x12%\n" +
 	"\x0erefused_alerts\x18\x01 \x01(\rR\rrefusedAlerts\x12)\n" +
-	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\"\xd3\x01\n" +
+	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\x12\x1e\n" +
+	"\n" +
+	"superseded\x18\x1e \x01(\bR\n" +
+	"superseded\"\xd3\x01\n" +
 	"\x06Tenant\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
 	"\x06alerts\x18\x03 \x03(\v2\x1a.tidemark.pagerstate.AlertR\x06alerts\x128\n" +
 	"\bsilences\x18\x04 \x03(\v2\x1c.tidemark.pagerstate.SilenceR\bsilences\x125\n" +
-	"\arecords\x18\x05 \x03(\v2\x1b.tidemark.pagerstate.RecordR\arecords\"A\n" +
+	"\arecords\x18\x05 \x03(\v2\x1b.tidemark.pagerstate.RecordR\arecords\"v\n" +
 	"\bSnapshot\x125\n" +
-	"\atenants\x18\x01 \x03(\v2\x1b.tidemark.pagerstate.TenantR\atenants\"L\n" +
+	"\atenants\x18\x01 \x03(\v2\x1b.tidemark.pagerstate.TenantR\atenants\x123\n" +
+	"\x06fences\x18\x1e \x03(\v2\x1b.tidemark.pagerstate.TenantR\x06fences\"L\n" +
 	"\vReadRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12%\n" +
 	"\x0ewithout_alerts\x18\x02 \x01(\bR\rwithoutAlertsBLZJgithub.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepbb\x06proto3"
@@ -1067,11 +1109,12 @@ var file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_depIdxs = [
 	1,  // 7: tidemark.pagerstate.Tenant.silences:type_name -> tidemark.pagerstate.Silence
 	3,  // 8: tidemark.pagerstate.Tenant.records:type_name -> tidemark.pagerstate.Record
 	8,  // 9: tidemark.pagerstate.Snapshot.tenants:type_name -> tidemark.pagerstate.Tenant
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 10: tidemark.pagerstate.Snapshot.fences:type_name -> tidemark.pagerstate.Tenant
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_init() }

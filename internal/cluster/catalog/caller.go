@@ -1,0 +1,47 @@
+package catalog
+
+import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// Generation returns that of a name's tenant or, if there is none, of the next that will have the name.
+func (c *Catalog) Generation(id string) uint64 {
+	return read(c, func(s *state) uint64 { return s.generation(id) })
+}
+
+func (s *state) generation(id string) uint64 {
+	return max(s.Tenants[id].Generation, s.Deleted[id].Version)
+}
+
+// Admit implements tenant.Judge.
+func (c *Catalog) Admit(caller *tenant.Caller) error {
+	return read(c, func(s *state) error { return s.admit(caller) })
+}
+
+func (s *state) admit(caller *tenant.Caller) error {
+	switch {
+	case caller == nil:
+		return nil
+	case caller.Token != "" && s.Tokens[caller.Token].ID == "":
+		return tenant.ErrRevoked
+	case caller.Tenant != "" && s.generation(caller.Tenant) != caller.Generation:
+		return tenant.ErrDeleted
+	}
+	return nil
+}
+
+// condition returns what a change that is made under ctx has as attempt.By. While the cluster version forbids that, it
+// judges the caller here, by a current copy.
+func (c *Catalog) condition(ctx context.Context) (*tenant.Caller, error) {
+	caller := tenant.CallerOf(ctx)
+	if caller == nil || c.Versions().Current >= release.TenantGenerations {
+		return caller, nil
+	}
+	if err := c.Sync(ctx); err != nil {
+		return nil, err
+	}
+	return nil, c.Admit(caller)
+}

@@ -1,0 +1,152 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/codec"
+)
+
+// turnTimeout is how long a change lets an earlier one of its Order go first. That one's caller may be cut off.
+const turnTimeout = 100 * time.Millisecond
+
+// An Order keeps a call that its caller has given up from taking effect after a change that was sent later.
+//
+// A call can wait for seconds in a cut link, or in the socket of a paused node, while its caller succeeds by another
+// way and goes on to the next change. Nothing in the late call shows that. So the Order notes when its last change
+// arrived, and admits a call only if the caller is known to have still been waiting after that moment. When in doubt, it
+// asks the caller. All times are this node's monotonic ones, so no clocks are compared and nothing is assumed of delays.
+//
+// A call from the node itself needs no asking, since its context ends as the caller gives up. A caller of release 0.1.0
+// cannot be asked, and is treated likewise.
+type Order struct {
+	term func() uint64
+	// turn is held by a change while it asks, so that a stream of others cannot overtake it again and again.
+	turn chan struct{}
+
+	mu       sync.Mutex
+	lastTerm uint64
+	changed  time.Time
+}
+
+// NewOrder returns an Order for the changes that this node proposes to a log. term gives the log's term. When that
+// changes, other leaders may have admitted changes that the Order has not seen.
+func NewOrder(term func() uint64) *Order {
+	return &Order{term: term, turn: make(chan struct{}, 1), changed: time.Now()}
+}
+
+// Change runs propose, unless the call that ctx belongs to has been given up. From then on, the Order admits no call that
+// was given up before this one arrived. propose must not block.
+func (o *Order) Change(ctx context.Context, propose func()) error {
+	arrived := time.Now()
+	if call := servedCallOf(ctx); call != nil {
+		arrived = call.arrived
+	}
+	select {
+	case o.turn <- struct{}{}:
+		defer func() { <-o.turn }()
+	case <-time.After(turnTimeout):
+	}
+	return o.admit(ctx, arrived, func() {
+		o.changed = later(o.changed, arrived)
+		propose()
+	})
+}
+
+// Follow is Change for a call that must not come late after a change, but that others may come after, as writes do after
+// one another. It asks nothing if the caller's connection has answered since the last change.
+func (o *Order) Follow(ctx context.Context, propose func()) error {
+	return o.admit(ctx, time.Time{}, propose)
+}
+
+// TryFollow is Follow if that need not ask, and reports whether it ran propose.
+func (o *Order) TryFollow(ctx context.Context, propose func()) bool {
+	return o.try(ctx, time.Time{}, propose)
+}
+
+func (o *Order) admit(ctx context.Context, notBefore time.Time, propose func()) error {
+	for !o.try(ctx, notBefore, propose) {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		servedCallOf(ctx).ask(ctx)
+	}
+	return nil
+}
+
+func (o *Order) try(ctx context.Context, notBefore time.Time, propose func()) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if term := o.term(); term != o.lastTerm {
+		o.lastTerm, o.changed = term, time.Now()
+	}
+	// The context comes second. A call that was given up is cancelled before its confirmation is read.
+	if call := servedCallOf(ctx); (call != nil && !call.awaitedSince(later(o.changed, notBefore))) || ctx.Err() != nil {
+		return false
+	}
+	propose()
+	return true
+}
+
+func later(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
+
+// A servedCall is another node's call that is being answered.
+type servedCall struct {
+	conn    *serverConn
+	number  uint64
+	arrived time.Time
+	cancel  context.CancelFunc
+
+	// These are guarded by the connection's lock. The caller was still waiting at awaitedAt, or later.
+	awaitedAt time.Time
+	// answered is closed by the answer to the question that is open, and is nil if none is.
+	answered chan struct{}
+}
+
+type servedCallKey struct{}
+
+func servedCallOf(ctx context.Context) *servedCall {
+	call, _ := ctx.Value(servedCallKey{}).(*servedCall)
+	return call
+}
+
+func (s *servedCall) awaitedSince(t time.Time) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return !s.awaitedAt.Before(t)
+}
+
+// ask returns once the caller has answered a question, or ctx has ended. The question carries its own time.
+func (s *servedCall) ask(ctx context.Context) {
+	c := s.conn
+	c.mu.Lock()
+	if s.answered == nil {
+		s.answered = make(chan struct{})
+		c.out.put(frame{kind: kindAsk, call: s.number, body: binary.AppendUvarint(nil, uint64(time.Since(c.opened)))})
+	}
+	answered := s.answered
+	c.mu.Unlock()
+	select {
+	case <-answered:
+	case <-ctx.Done():
+	}
+}
+
+func (c *serverConn) confirmed(f frame) {
+	askedAt := c.opened.Add(time.Duration(codec.NewReader(f.body).Uvarint()))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.askedAt = later(c.askedAt, askedAt)
+	if call := c.calls[f.call]; call != nil && call.answered != nil {
+		call.awaitedAt = askedAt
+		close(call.answered)
+		call.answered = nil
+	}
+}

@@ -1,0 +1,140 @@
+package rpc_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+)
+
+// An orderedLog is a node that records the bodies of the calls that its Order admits.
+type orderedLog struct {
+	order *rpc.Order
+	term  atomic.Uint64
+	// far's link to the node can be held up, and near's cannot.
+	far, near *rpc.Network
+	// passing is how many more reads get through from far. One more is then held up, for as long as it stays negative.
+	passing atomic.Int64
+
+	mu      sync.Mutex
+	entries []string
+}
+
+type heldConn struct {
+	net.Conn
+	log *orderedLog
+}
+
+// Read is also slow, so that no two events fall on the same instant of the bubble's clock.
+func (c heldConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.log.passing.Add(-1)
+	for time.Sleep(time.Millisecond); c.log.passing.Load() < 0; {
+		time.Sleep(time.Millisecond)
+	}
+	return n, err
+}
+
+const freely = 1 << 40
+
+func newOrderedLog(t *testing.T) *orderedLog {
+	l := &orderedLog{}
+	l.order = rpc.NewOrder(l.term.Load)
+	l.passing.Store(freely)
+	var wires rpctest.Network
+	server := wires.Start(t, rpc.Config{Self: 1, Wrap: func(conn net.Conn, from rpc.NodeID) net.Conn {
+		if from == 2 {
+			return heldConn{conn, l}
+		}
+		return conn
+	}})
+	l.far, l.near = wires.Start(t, rpc.Config{Self: 2}), wires.Start(t, rpc.Config{Self: 3})
+	for _, n := range []*rpc.Network{server, l.far, l.near} {
+		n.Join(1)
+	}
+	for m, admit := range map[rpc.Method]func(context.Context, func()) error{"change": l.order.Change, "follow": l.order.Follow} {
+		server.Handle(m, func(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+			return nil, admit(ctx, func() {
+				l.mu.Lock()
+				defer l.mu.Unlock()
+				l.entries = append(l.entries, string(body))
+			})
+		})
+	}
+	t.Cleanup(func() { l.passing.Store(freely) })
+	require.NoError(t, send(t, l.far, "follow", "first"))
+	return l
+}
+
+func send(t *testing.T, from *rpc.Network, m rpc.Method, body string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := from.Call(ctx, 1, rpc.Write, m, []byte(body))
+	return err
+}
+
+func (l *orderedLog) heal() []string {
+	l.passing.Store(freely)
+	time.Sleep(100 * time.Millisecond)
+	synctest.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.entries
+}
+
+func TestACallThatWasGivenUpFollowsNoLaterChange(t *testing.T) {
+	for name, c := range map[string]struct {
+		method  rpc.Method
+		passing int64
+	}{
+		"a change is held up":         {"change", 0},
+		"its confirmation is held up": {"change", 1},
+		"a write is held up":          {"follow", 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				l := newOrderedLog(t)
+				l.passing.Store(c.passing)
+				require.Error(t, send(t, l.far, c.method, "late"))
+				require.NoError(t, send(t, l.near, "change", "later"))
+				require.Equal(t, []string{"first", "later"}, l.heal())
+			})
+		})
+	}
+}
+
+func TestACallThatWasGivenUpFollowsNoOtherLeadersChange(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newOrderedLog(t)
+		l.passing.Store(0)
+		require.Error(t, send(t, l.far, "follow", "late"))
+		l.term.Add(2)
+		require.Equal(t, []string{"first"}, l.heal())
+	})
+}
+
+func TestASlowCallThatIsStillAwaitedIsAdmitted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newOrderedLog(t)
+		l.passing.Store(0)
+		slow := make(chan error)
+		go func() { slow <- send(t, l.far, "follow", "slow") }()
+		time.Sleep(10 * time.Millisecond)
+		require.NoError(t, send(t, l.near, "change", "quick"))
+		require.Equal(t, []string{"first", "quick", "slow"}, l.heal())
+		require.NoError(t, <-slow)
+
+		// The connection has answered since the change, so one read is all that the next call takes.
+		l.passing.Store(1)
+		require.NoError(t, send(t, l.far, "follow", "next"))
+	})
+}

@@ -1,0 +1,55 @@
+package tenant
+
+import (
+	"context"
+	"errors"
+)
+
+var (
+	// ErrDeleted ends a request whose tenant has been deleted, whether or not there is a later one of the name.
+	ErrDeleted = errors.New("the tenant has been deleted since this request began, or this node had not heard of it; send the request again")
+	// ErrRevoked ends a request whose token has been revoked since it was checked.
+	ErrRevoked = errors.New("the token has been revoked")
+)
+
+// A Caller is whom a request acts for, as that was fixed when its token was checked.
+//
+// A name can be used again, and a request can outlast its tenant, or be let in by a node that has not heard of the
+// deletion. So the Caller travels in the request's context, and every log that the request reaches judges it again.
+type Caller struct {
+	// Tenant is empty if the request is not bound to one generation of a tenant.
+	Tenant     string `json:"tenant,omitempty"`
+	Generation uint64 `json:"generation,omitempty"`
+	// Token is the ID of its token, and is empty if that is not one of the catalog's.
+	Token string `json:"token,omitempty"`
+	// Catalog is the copy that let the request in. It is nil on the other nodes.
+	Catalog Judge `json:"-"`
+}
+
+// A Judge knows which tokens and tenants there are.
+type Judge interface {
+	// Admit returns ErrRevoked, ErrDeleted or nil.
+	Admit(*Caller) error
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context for the work that is done for a caller.
+func WithCaller(ctx context.Context, c *Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// CallerOf returns nil if the work is done for no caller, or for one that nothing can revoke.
+func CallerOf(ctx context.Context) *Caller {
+	c, _ := ctx.Value(callerKey{}).(*Caller)
+	return c
+}
+
+// CheckCaller judges a context's caller by this node's copy of the catalog. Changes reach a copy in order. So if it
+// returns nil, whatever was read from the copy before the call was the caller's own, and not a later tenant's.
+func CheckCaller(ctx context.Context) error {
+	if c := CallerOf(ctx); c != nil && c.Catalog != nil {
+		return c.Catalog.Admit(c)
+	}
+	return nil
+}

@@ -1,0 +1,241 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// lateCopySeconds is long enough for the link to be routed round, and less than the 5 s for which the kernel goes on retransmitting.
+const lateCopySeconds = 4
+
+// holdUpLink cuts the link between two nodes, and returns when it will heal.
+func holdUpLink(t *testing.T, from, to *localcluster.Node, seconds int) (healed time.Time) {
+	order := fmt.Sprintf(`{"cut_peers": [%q], "seconds": %d}`, from.ID(), seconds)
+	require.Equal(t, 2, call("POST", to.URL+"/admin/faults", order).status/100)
+	return time.Now().Add(time.Duration(seconds) * time.Second)
+}
+
+// startOnePartition starts three nodes with one partition.
+func startOnePartition(t *testing.T, args ...string) (leader, follower, other *localcluster.Node) {
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return args }})
+	time.Sleep(6 * time.Second) // The preferred leader takes over.
+	id := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Leader
+	i := slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return n.ID() == id })
+	return c.Nodes[i], c.Nodes[(i+1)%3], c.Nodes[(i+2)%3]
+}
+
+func loadOfTargets(from, to int, at int64) (series []prompb.TimeSeries) {
+	for i := from; i < to; i++ {
+		series = append(series, prompb.TimeSeries{
+			Labels:  []prompb.Label{{Name: "__name__", Value: "load"}, {Name: "instance", Value: strconv.Itoa(i)}},
+			Samples: []prompb.Sample{{Timestamp: at, Value: 1}},
+		})
+	}
+	return series
+}
+
+func postAlertOnce(t *testing.T, m team, name string, lasts time.Duration) {
+	a := m.call("POST", "/alertmanager/api/v2/alerts",
+		fmt.Sprintf(`[{"labels": {"alertname": %q}, "endsAt": %q}]`, name, time.Now().Add(lasts).Format(time.RFC3339Nano)))
+	require.Equal(t, http.StatusOK, a.status, a.body)
+}
+
+// pagerBehindACut gives a team whose requests reach the pager's leader over a link that cut holds up.
+// The pager's API first asks the catalog's leader, for a second at most, so the two may be one node.
+func pagerBehindACut(t *testing.T) (m, direct team, hook *webhook, cut func() time.Time) {
+	leader, follower, _ := startOnePartition(t)
+	hook = startWebhook(t)
+	m = team{t, follower.URL, "a"}
+	m.configure(hook.URL, true)
+	postAlertOnce(t, m, "Down", time.Hour)
+	hook.await(t, "firing Down")
+	return m, team{t, leader.URL, "a"}, hook, func() time.Time { return holdUpLink(t, follower, leader, lateCopySeconds) }
+}
+
+// followerBehindACut starts three nodes with one partition. It returns a follower, and a function that holds up all that this
+// follower sends to the leader for 4 s. That is less than the 5 s for which the kernel goes on retransmitting.
+func followerBehindACut(t *testing.T) (follower *localcluster.Node, cut func() (healed time.Time)) {
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+	time.Sleep(6 * time.Second) // The preferred leader takes over.
+	leader := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Leader
+	i := slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return n.ID() == leader })
+	follower = c.Nodes[(i+1)%3]
+	return follower, func() time.Time {
+		order := fmt.Sprintf(`{"cut_peers": [%q], "direction": "in", "seconds": 4}`, follower.ID())
+		require.Equal(t, 2, call("POST", c.Nodes[i].URL+"/admin/faults", order).status/100)
+		return time.Now().Add(4 * time.Second)
+	}
+}
+
+// The client sends each request once, and waits for its answer before the next.
+func TestALateCopyOfAWriteBringsNoDeletedPointBack(t *testing.T) {
+	t.Parallel()
+	n, cut := followerBehindACut(t)
+	f, m := &feed{tenant: "a"}, team{t: t, id: "a", url: n.URL}
+	now := time.Now().Unix()
+	require.Equal(t, 2, f.send(n.URL, (now-600)*1000).status/100)
+
+	healed := cut()
+	require.Equal(t, 2, f.send(n.URL, now*1000).status/100)
+	require.Equal(t, http.StatusNoContent, m.call("POST", fmt.Sprint("/api/v1/admin/tsdb/delete_series?match[]=cpu.load&start=", now-1), "").status)
+	require.Equal(t, feedSeries, countPoints(t, n, "a", "cpu.load"))
+	t.Logf("deleted %v before the link healed", time.Until(healed))
+
+	time.Sleep(time.Until(healed) + time.Second)
+	assert.Equal(t, feedSeries, countPoints(t, n, "a", "cpu.load"), "the deleted points are back")
+}
+
+func TestALateCopyOfADashboardUndoesNoLaterChange(t *testing.T) {
+	t.Parallel()
+	n, cut := followerBehindACut(t)
+	m, path := team{t: t, id: "a", url: n.URL}, "/api/v1/dashboards/shop"
+	m.must("PUT", path, `{"title": "first"}`)
+
+	healed := cut()
+	require.Equal(t, 2, m.call("PUT", path, `{"title": "second"}`).status/100)
+	t.Logf("the second was saved %v before the link healed", time.Until(healed))
+	require.Equal(t, 2, m.call("PUT", path, `{"title": "third"}`).status/100)
+	require.Contains(t, m.must("GET", path, "").body, "third")
+	t.Logf("saved %v before the link healed", time.Until(healed))
+
+	time.Sleep(time.Until(healed) + time.Second)
+	assert.Contains(t, m.must("GET", path, "").body, "third")
+}
+
+// A client repeats a firing alert, as Prometheus does each minute, and then resolves it.
+func TestALateCopyOfAPostedAlertDoesNotPageAgain(t *testing.T) {
+	t.Parallel()
+	m, direct, hook, cut := pagerBehindACut(t)
+	healed := cut()
+	postAlertOnce(t, m, "Down", time.Hour)
+	postAlertOnce(t, direct, "Down", -time.Second)
+	require.NotContains(t, direct.must("GET", "/alertmanager/api/v2/alerts", "").body, "Down")
+	t.Logf("resolved %v before the link heals", time.Until(healed))
+
+	time.Sleep(time.Until(healed) + 33*time.Second) // A late copy need not wake the pager, which sleeps for up to 30 s.
+	assert.NotContains(t, direct.must("GET", "/alertmanager/api/v2/alerts", "").body, "Down", "the resolved alert fires again")
+	assert.Equal(t, []string{"firing Down", "resolved Down"}, hook.history())
+}
+
+// A client resolves an alert, which then fires again.
+func TestALateCopyOfAResolutionEndsNoLaterAlert(t *testing.T) {
+	t.Parallel()
+	m, direct, hook, cut := pagerBehindACut(t)
+	healed := cut()
+	postAlertOnce(t, m, "Down", -time.Second)
+	postAlertOnce(t, direct, "Down", time.Hour)
+	require.Contains(t, direct.must("GET", "/alertmanager/api/v2/alerts", "").body, "Down")
+	t.Logf("fired again %v before the link heals", time.Until(healed))
+
+	time.Sleep(time.Until(healed) + 4*time.Second)
+	assert.Contains(t, direct.must("GET", "/alertmanager/api/v2/alerts", "").body, "Down", "the alert was resolved by nobody")
+	heard := hook.history()
+	assert.Equal(t, "firing Down", heard[len(heard)-1], heard)
+}
+
+// An operator releases a tenant. After the 200, a sender is refused, and will be back in 30 s, well within its horizon.
+func TestALateCopyOfAReleaseEndsNoLaterHold(t *testing.T) {
+	t.Parallel()
+	for _, withCut := range []bool{false, true} {
+		t.Run(fmt.Sprint("cut=", withCut), func(t *testing.T) {
+			leader, follower, _ := startOnePartition(t)
+			hook := startWebhook(t)
+			m := team{t, leader.URL, "a"}
+			m.configure(hook.URL, true)
+			m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "max_series": 1}`)
+			send := func(hosts int) answer {
+				return post(leader.URL, remoteWrite(loadOfTargets(0, hosts, time.Now().UnixMilli())...), "X-Scope-OrgID", "a")
+			}
+			require.Equal(t, 2, send(1).status/100)
+			m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: Silent, expr: "absent_over_time(load[8s])"}]}`)
+			time.Sleep(time.Second)
+			require.Equal(t, 2, send(1).status/100)
+
+			healed := time.Now().Add(lateCopySeconds * time.Second)
+			if withCut {
+				healed = holdUpLink(t, follower, leader, lateCopySeconds)
+			}
+			released := call("POST", follower.URL+"/admin/tenants/a/release", "")
+			require.Equal(t, http.StatusOK, released.status, released.body)
+			require.Equal(t, http.StatusServiceUnavailable, send(2).status)
+			t.Logf("refused %v before the link heals", time.Until(healed))
+
+			time.Sleep(time.Until(healed) + 15*time.Second)
+			assert.NotEmpty(t, markOf(t, leader, "a").HeldBy, "nothing holds the tenant for the refused sender")
+			assert.False(t, slices.Contains(hook.history(), "firing Silent"), "a false page")
+		})
+	}
+}
+
+// The link is cut for so short a time that no connection is given up, and the call is never sent a second time.
+func TestALateExemplarStaysDeleted(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	time.Sleep(6 * time.Second)
+	m := team{t, c.Nodes[0].URL, "a"}
+	first := decode[struct {
+		IDs []int `json:"partition_ids"`
+	}](t, m.must("PUT", "/admin/tenants/a", "{}")).IDs[0]
+	id := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[first].Leader
+	i := slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return n.ID() == id })
+	leader, follower := c.Nodes[i], c.Nodes[(i+1)%3]
+	m.url = c.Nodes[(i+2)%3].URL
+
+	const hosts = 16
+	at := time.Now().UnixMilli()
+	require.Equal(t, 2, post(follower.URL, remoteWrite(loadOfTargets(0, hosts, at-1000)...), "X-Scope-OrgID", "a").status/100)
+	healed := holdUpLink(t, follower, leader, 2)
+	acknowledged := make(chan int, hosts)
+	for host, series := range loadOfTargets(0, hosts, at) {
+		series.Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "secret"}}, Value: 1, Timestamp: at}}
+		go func() {
+			if post(follower.URL, remoteWrite(series), "X-Scope-OrgID", "a").status/100 == 2 {
+				acknowledged <- host
+			}
+		}()
+	}
+	// The first is of a series in a partition that another node leads, so only its exemplar crosses the cut link.
+	selector := fmt.Sprintf("load{instance=%%22%d%%22}", <-acknowledged)
+	require.Equal(t, http.StatusNoContent, m.call("POST", "/api/v1/admin/tsdb/delete_series?match[]="+selector, "").status)
+	t.Logf("deleted %v before the link heals", time.Until(healed))
+
+	time.Sleep(time.Until(healed) + time.Second)
+	assert.NotContains(t, m.must("GET", "/api/v1/query_exemplars?query="+selector, "").body, "secret")
+}
+
+// Both saves go through one node, and their calls wait side by side in the sockets of a majority that is paused.
+func TestASaveThatGot503ReplacesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	leader, follower, other := startOnePartition(t)
+	m, path := team{t, follower.URL, "a"}, "/api/v1/dashboards/shop"
+	m.must("PUT", path, `{"title": "zero"}`)
+	for round := range 3 {
+		leader.Pause()
+		other.Pause()
+		require.Equal(t, http.StatusServiceUnavailable, m.call("PUT", path, `{"title": "first"}`).status)
+		second := fmt.Sprintf(`{"title": "second of round %d"}`, round)
+		saved := make(chan answer)
+		go func() { saved <- m.call("PUT", path, second) }()
+		time.Sleep(time.Second)
+		leader.Resume()
+		other.Resume()
+		if a := <-saved; a.status/100 != 2 {
+			m.must("PUT", path, second)
+		}
+		time.Sleep(5 * time.Second)
+		require.Contains(t, m.must("GET", path, "").body, fmt.Sprint("second of round ", round))
+	}
+}
