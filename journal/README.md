@@ -329,5 +329,6 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
 - [Q9](bug-q9-slow-pair-counts-twice.md): a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md): one sender was taken for a pair if its own series had the replica label.
+- [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
 
 ### Checking the fixes

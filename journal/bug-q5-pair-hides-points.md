@@ -20,7 +20,7 @@ No merge can always tell one scrape from two. So a selector that requires the re
 
 ## What it cost
 
-A new series counts twice until one half has sent its second point. Reading halves apart takes a field in a scan's request, and so cluster version 3. Rules cannot do it, because what holds them back for late data knows only whole pairs. Backups still hold the merged points.
+A new series counts twice until one half has sent its second point. Reading halves apart takes a field in a scan's request, and so cluster version 3. Rules cannot do it, because what holds them back for late data knows only whole pairs. A restore still loads only the merged points, unless [the tenant was resharded](bug-q12-restore-resets-a-pair.md).
 
 ## What failed first
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"math"
 	"os"
 	"slices"
@@ -104,17 +105,40 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		defer set.Close()
 		var samples shard.Samples
 		var damage error
-		for i := range set.Len() {
-			if err := set.Read(ctx, i, &samples); ctx.Err() != nil {
+		for from, i := range seriesToCopy(set, t) {
+			if err := from.Read(ctx, i, &samples); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
 				damage = cmp.Or(damage, err)
 				continue
 			}
-			if err := visit(set.Labels(i, nil), &samples); err != nil {
+			labels := from.Labels
+			if !t.Layout.Fixed() {
+				labels = from.StoredLabels
+			}
+			if err := visit(labels(i, nil), &samples); err != nil {
 				return err
 			}
 		}
 		return damage
+	}
+}
+
+// seriesToCopy yields each series as a set and a place in that. A pair is one series, so that it reads the same after a
+// restore, whichever half the new cluster prefers. But one partition of a resharded tenant has too little of the halves
+// to merge them, so those are copied as they are.
+func seriesToCopy(set *shard.Set, t *tenant.Tenant) iter.Seq2[*shard.Set, int] {
+	return func(yield func(*shard.Set, int) bool) {
+		for i := range set.Len() {
+			halves, from, to := set, i, i+1
+			if !t.Layout.Fixed() {
+				halves, from, to = set.Halves(i)
+			}
+			for half := from; half < to; half++ {
+				if !yield(halves, half) {
+					return
+				}
+			}
+		}
 	}
 }

@@ -283,6 +283,11 @@ func (set *Set) Labels(i int, buf []byte) model.Labels {
 	return set.storedLabels(l, buf)
 }
 
+// StoredLabels is Labels, except that a half of a pair keeps its model.HalfLabel.
+func (set *Set) StoredLabels(i int, buf []byte) model.Labels {
+	return set.storedLabels(set.latest(i), buf)
+}
+
 func (set *Set) storedLabels(l *incarnation, buf []byte) model.Labels {
 	if l.size > 0 {
 		return append(buf[:0], set.f.labels[l.at:][:l.size]...)
