@@ -167,6 +167,24 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L19](bug-l19-volume-saved-as-a-node-left.md), open: a volume that was saved just as another node left can be rolled back unnoticed.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
+- [L1](bug-l1-a-second-cluster-is-founded.md): a zone that returned with empty disks founded a second cluster.
+- [L20](bug-l20-founders-return-empty.md), open: founders that all return empty while the rest are down serve as a new cluster for a time.
+- [K8](bug-k8-a-new-cluster-is-swallowed.md): a new cluster was swallowed by one that had once had one of its addresses.
+- [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
+- [L12](bug-l12-a-node-that-began-alone.md), open: a node that began alone serves an empty or old disk as complete.
+- [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
+- [L2](bug-l2-ready-before-it-counts.md): a node that was still being filled said that it was ready after 10 s.
+- [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
+- [L7](bug-l7-a-copy-of-a-cluster-takes-writes.md): starting a copy of a cluster made the original lose acknowledged writes.
+- [L8](bug-l8-intact-disks-are-discarded.md): one start without the volumes made intact disks be thrown away.
+- [L3](bug-l3-a-half-full-disk-never-refills.md): a damaged or old disk that was over half full never refilled.
+- [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
+- [L4](bug-l4-recover-splits-a-partition.md): `recover` split a partition in two if one survivor had been down for long.
+- [L9](bug-l9-recover-keeps-the-worse-replica.md): `recover` kept the survivor with the lowest ID, and deleted the better replica.
+- [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
+- [L15](bug-l15-a-catalog-without-replicas.md): `recover` said "Done", but could not revive a catalog whose replicas were all lost.
+- [L16](bug-l16-a-halted-partition-cannot-be-reset.md): the runbook's last resort for a halted partition was refused.
+- [L11](bug-l11-recover-brings-back-deletions.md), open: `recover` brings back what was deleted while the surviving replica was down.
 
 ### Old copies of the catalog, and late calls
 

@@ -683,5 +683,11 @@ No second reader has checked this yet.
 | `TestARevokedTokenReachesNoLaterTenant` (L6) | Both tenants also have rules, dashboards, a pager and silences, which the old token must not read or change | Stricter |
 | W15's test | Its stand-in for the catalog counts the deletion. A new test in `catalog` demands that the real one does | The fix is in the catalog |
 | `TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted` | The later tenant gets its generation, and a write without that must still be refused | The test let the deleted tenant's write into the later one, which is L6 |
+## Recovery with reports
+
+`tidemark recover` now [needs every survivor's report](bug-l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
+`TestForceRevivesAGroupThatLostItsMajority` no longer asks the log which groups have lost their majority. That question, with "two of three are a majority", has moved to `internal/cluster/recovery`.
+
+The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. The test of L14 injects its read errors in the process, and no longer with strace.
 
 No second reader has checked this yet.

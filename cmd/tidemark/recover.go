@@ -5,79 +5,144 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server"
 )
 
+const recoverHelp = `Revive the partitions that have lost their majority for good, each from the newest replica that is left.
+
+Stop every surviving node. If there are several, run this on each with --report,
+and copy all the files to all of them. Then run it on each with the same --lost,
+--reset and --reports, and start them again. It only says what is at stake until
+--accept-loss is given. The lost nodes must never be started with their disks
+again. Without --lost it lists the nodes that empty ones have replaced, whose ids
+tidemark node list no longer shows.
+
+A partition that has no replica left, or none that works, can start again empty
+with --reset. If no survivor has a replica of it, that needs no reports, and must
+then be given on one node only.`
+
+type recoverFlags struct {
+	data, report   string
+	lost, reports  []string
+	reset          []uint
+	accept, asJSON bool
+}
+
 func recoverCommand() *cobra.Command {
-	var data string
-	var ids []string
-	var numbers []uint
-	var accept, asJSON bool
+	var o recoverFlags
 	cmd := &cobra.Command{
-		Use:   "recover --data FOLDER [--lost ID,ID] [--reset PARTITION,PARTITION]",
+		Use:   "recover --data FOLDER [--report FILE] [--reports FILE,FILE] [--lost ID,ID] [--reset PARTITION,PARTITION]",
 		Short: "Go on without nodes that took a majority with them",
-		Long: `Revive the partitions that have lost their majority for good, from the replica that is left.
-
-Stop every surviving node, run this on each with the same --lost, and start them
-again. It only says what is at stake until --accept-loss is given. The lost nodes
-must never be started with their disks again. Without --lost it lists the nodes
-that empty ones have replaced, whose ids tidemark node list no longer shows.
-
-A partition that has no replica left, or whose only replica is damaged, can start
-again empty. Give --reset for it on one node only.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if accept && len(ids)+len(numbers) == 0 {
-				return misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
-			}
-			lost := make([]rpc.NodeID, len(ids))
-			for i, id := range ids {
-				lost[i], err = rpc.ParseID(id)
-				if err != nil {
-					return misuse(err)
-				}
-			}
-			reset := make([]model.Partition, len(numbers))
-			for i, n := range numbers {
-				reset[i] = model.Partition(n)
-				if uint(reset[i]) != n {
-					return misuse(fmt.Errorf("--reset: there is no partition %d", n))
-				}
-			}
-			r, err := server.Recover(data, lost, reset, !accept)
-			switch {
-			case err != nil:
-				return err
-			case asJSON:
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(r)
-			}
-			printRecovery(cmd.OutOrStdout(), r, accept)
-			return nil
-		},
+		Long:  recoverHelp,
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd.OutOrStdout()) },
 	}
 	f := cmd.Flags()
-	f.StringVar(&data, "data", "./data", "the `folder` of a surviving node, which must be stopped")
-	f.StringSliceVar(&ids, "lost", nil, "the `ids` of the nodes that are gone for good")
-	f.UintSliceVar(&numbers, "reset", nil, "the `partitions` to start again empty, on this node")
-	f.BoolVar(&accept, "accept-loss", false, "do it")
-	f.BoolVar(&asJSON, "json", false, "print JSON")
+	f.StringVar(&o.data, "data", "./data", "the `folder` of a surviving node, which must be stopped")
+	f.StringVar(&o.report, "report", "", "only describe the folder, in this `file`")
+	f.StringSliceVar(&o.reports, "reports", nil, "the `files` that --report has written on all survivors")
+	f.StringSliceVar(&o.lost, "lost", nil, "the `ids` of the nodes that are gone for good")
+	f.UintSliceVar(&o.reset, "reset", nil, "the `partitions` to start again empty")
+	f.BoolVar(&o.accept, "accept-loss", false, "do it")
+	f.BoolVar(&o.asJSON, "json", false, "print JSON")
 	return cmd
 }
 
+func (o recoverFlags) run(out io.Writer) error {
+	if o.report != "" {
+		return o.writeReport(out)
+	}
+	request, err := o.request()
+	if err != nil {
+		return err
+	}
+	r, err := server.Recover(o.data, request)
+	switch {
+	case err != nil:
+		return err
+	case o.asJSON:
+		return json.NewEncoder(out).Encode(r)
+	}
+	printRecovery(out, r, o.accept)
+	return nil
+}
+
+func (o recoverFlags) writeReport(out io.Writer) error {
+	if o.accept {
+		return misuse(errors.New("--report changes nothing, so it takes no --accept-loss"))
+	}
+	report, err := server.ReportForRecovery(o.data)
+	if err != nil {
+		return err
+	}
+	data, err := report.Encode()
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(o.report, data, 0o644); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "Node %s has %d replicas. Give %s to --reports on every survivor.\n", report.Node, len(report.Replicas), o.report)
+	return nil
+}
+
+func (o recoverFlags) request() (server.RecoveryRequest, error) {
+	q := server.RecoveryRequest{Accept: o.accept}
+	if o.accept && len(o.lost)+len(o.reset) == 0 {
+		return q, misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
+	}
+	for _, text := range o.lost {
+		id, err := rpc.ParseID(text)
+		if err != nil {
+			return q, misuse(err)
+		}
+		q.Lost = append(q.Lost, id)
+	}
+	for _, n := range o.reset {
+		if uint(model.Partition(n)) != n {
+			return q, misuse(fmt.Errorf("--reset: there is no partition %d", n))
+		}
+		q.Reset = append(q.Reset, model.Partition(n))
+	}
+	for _, name := range o.reports {
+		data, err := os.ReadFile(name)
+		if err != nil {
+			return q, err
+		}
+		report, err := recovery.DecodeReport(data)
+		if err != nil {
+			return q, fmt.Errorf("%s: %w", name, err)
+		}
+		q.Reports = append(q.Reports, report)
+	}
+	return q, nil
+}
+
 func printRecovery(out io.Writer, r server.Recovery, done bool) {
-	fmt.Fprintf(out, "%d partitions on this node have no majority: %v\n", len(r.Partitions), r.Partitions)
+	fmt.Fprintf(out, "%d partitions have no majority.\n", len(r.Partitions))
+	for _, id := range slices.Sorted(maps.Keys(r.Kept)) {
+		fmt.Fprintf(out, "These go on from node %s: %v\n", id, r.Kept[id])
+	}
 	if len(r.Partitions) > 0 {
 		fmt.Fprintln(out,
-			"What may be gone: the points and alert state that they acknowledged without this node. That is the last")
-		fmt.Fprintln(out, "moments before the loss if this node was healthy then, and everything since it failed if it was not.")
+			"What may be gone: the points and alert state that they acknowledged without that node. That is the last")
+		fmt.Fprintln(out, "moments before the loss if it was healthy then, and everything since it failed if it was not.")
+	}
+	if len(r.Outdated) > 0 {
+		fmt.Fprintf(out, "These had already been moved off that node, so all that they have taken since is gone: %v\n", r.Outdated)
 	}
 	if r.Catalog {
-		fmt.Fprintln(out, "The catalog has no majority either, so the latest changes to tenants, rules and tokens may be gone.")
+		fmt.Fprintf(out, "The catalog has no majority. It goes on from node %s, and the changes to tenants, rules and tokens that it missed are gone.\n",
+			r.CatalogFrom)
 	}
 	if len(r.Reset) > 0 {
 		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n",
@@ -91,9 +156,12 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 	if len(r.Replaced) > 0 {
 		fmt.Fprintf(out, "Empty nodes have replaced these, which count as lost only if --lost names them: %v\n", r.Replaced)
 	}
-	if done {
+	switch {
+	case done:
 		fmt.Fprintln(out, "Done. Start the nodes once this has been run on all of them.")
-	} else {
+	case len(r.Unreported) > 0:
+		fmt.Fprintf(out, "Nothing has been changed. This is only a guess until --reports also has those of %v.\n", r.Unreported)
+	default:
 		fmt.Fprintln(out, "Nothing has been changed. Add --accept-loss to go on.")
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -57,7 +58,7 @@ type Config struct {
 // A Service sends deletions to the partitions, and serves those that are sent to this node's replicas.
 type Service struct{ cfg Config }
 
-// A request is for one partition. It has either Series, which is an encoded shard.Deletion, or a Tenant.
+// A request is for one partition. It deletes Series, which is an encoded shard.Deletion, or without that the whole Tenant.
 type request struct {
 	Partition      model.Partition `json:"partition"`
 	Series         []byte          `json:"series,omitempty"`
@@ -70,6 +71,8 @@ type request struct {
 // A reply says whether a replica led the partition, and has committed the deletion.
 type reply struct {
 	Committed bool `json:"committed"`
+	// ShardSize is the largest for which the partition has a fence of the tenant, or 0.
+	ShardSize int `json:"shard_size,omitempty"`
 }
 
 // New returns a Service, which answers other nodes at once.
@@ -90,7 +93,7 @@ func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, er
 	if _, follows := errors.AsType[*multiraft.NotLeader](err); follows {
 		return reply{}, nil
 	}
-	return reply{Committed: err == nil}, err
+	return reply{Committed: err == nil, ShardSize: replica.FencedShardSize(r.Tenant)}, err
 }
 
 func (s *Service) propose(ctx context.Context, replica *partition.Replica, r request) error {
@@ -140,7 +143,7 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	d.ID = rand.Uint64()
-	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Series: d.Encode(), Generation: &t.Generation}); err != nil {
+	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: d.Encode(), Generation: &t.Generation}); err != nil {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
 	}
 	return nil
@@ -176,56 +179,76 @@ func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant
 
 // send has each of a tenant's partitions commit a request. The shard size is the one that the tenant should have, and
 // not its layout's: during a resharding, points reach the new partitions before the catalog has the new span.
+// The partitions may know of a still larger one, which the catalog has lost in a recovery.
 func (s *Service) send(ctx context.Context, id string, shardSize int, r request) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	cluster := s.cfg.Catalog.Cluster()
-	var all errgroup.Group
-	for _, p := range tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(shardSize)).Partitions() {
-		own := r
-		own.Partition = p
-		all.Go(func() error { return s.commit(ctx, own) })
+	for done := 0; done < shardSize; {
+		partitions := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(shardSize)).Partitions()[done:]
+		fenced := make([]int, len(partitions))
+		var all errgroup.Group
+		for i, p := range partitions {
+			own := r
+			own.Partition = p
+			all.Go(func() error {
+				answer, err := s.commit(ctx, own)
+				fenced[i] = answer.ShardSize
+				return err
+			})
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+		done, shardSize = shardSize, slices.Max(append(fenced, shardSize))
 	}
-	return all.Wait()
+	return nil
 }
 
 // commit asks all of a partition's replicas at once, so that a silent one delays nothing. Only the leader acts.
-func (s *Service) commit(ctx context.Context, r request) error {
+func (s *Service) commit(ctx context.Context, r request) (reply, error) {
+	type outcome struct {
+		reply
+		err error
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replicas := s.cfg.Catalog.Holders(multiraft.Group(r.Partition))
-	outcomes := make(chan error, len(replicas))
+	outcomes := make(chan outcome, len(replicas))
 	for _, node := range replicas {
-		go func() { outcomes <- s.ask(ctx, node, r) }()
+		go func() {
+			answer, err := s.ask(ctx, node, r)
+			outcomes <- outcome{answer, err}
+		}()
 	}
 	failure := errNotLeader
 	for range replicas {
-		err := <-outcomes
-		if err == nil {
-			return nil
+		o := <-outcomes
+		if o.err == nil {
+			return o.reply, nil
 		}
-		if err != errNotLeader {
-			failure = err
+		if o.err != errNotLeader {
+			failure = o.err
 		}
 	}
-	return fmt.Errorf("partition %d: %w", r.Partition, failure)
+	return reply{}, fmt.Errorf("partition %d: %w", r.Partition, failure)
 }
 
 var errNotLeader = errors.New("it has no leader that answers")
 
 // ask repeats a request to one replica until that commits it, or ctx ends.
-func (s *Service) ask(ctx context.Context, node rpc.NodeID, r request) error {
+func (s *Service) ask(ctx context.Context, node rpc.NodeID, r request) (reply, error) {
 	failure := errNotLeader
 	for {
 		answer, err := rpc.CallJSON[reply](ctx, s.cfg.Network, node, rpc.Bulk, method, r)
 		if answer.Committed {
-			return nil
+			return answer, nil
 		}
 		if err != nil && ctx.Err() == nil {
 			failure = err
 		}
 		if !clock.Sleep(ctx, retryAfter) {
-			return failure
+			return reply{}, failure
 		}
 	}
 }

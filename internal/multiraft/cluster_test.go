@@ -112,6 +112,8 @@ type cluster struct {
 	lag    map[rpc.NodeID]time.Duration // of all that a node sends
 	// lacks names a call to the file system, and the start of a path for which it finds no descriptor.
 	lacks atomic.Pointer[string]
+	// unreadable is the start of a path whose files give EIO when they are read.
+	unreadable atomic.Pointer[string]
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
 }
@@ -130,8 +132,16 @@ func (s fileLimitFS) Open(name string) (vfs.File, error) {
 	if s.fails("open", name) {
 		return nil, syscall.EMFILE
 	}
-	return s.FS.Open(name)
+	f, err := s.FS.Open(name)
+	if bad := s.c.unreadable.Load(); err == nil && bad != nil && strings.HasPrefix(name, *bad) {
+		f = unreadableFile{f}
+	}
+	return f, err
 }
+
+type unreadableFile struct{ vfs.File }
+
+func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO }
 
 func (s fileLimitFS) Create(name string) (vfs.File, error) {
 	if s.fails("create", name) {

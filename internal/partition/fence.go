@@ -50,6 +50,16 @@ func (r *Replica) Stale(id string, assumedShardSize int, maxT int64) bool {
 	return false
 }
 
+// FencedShardSize returns the largest shard size for which a tenant has a fence here, or 0.
+func (r *Replica) FencedShardSize(id string) (largest int) {
+	r.fences.mu.RLock()
+	defer r.fences.mu.RUnlock()
+	for _, f := range r.fences.byTenant[id] {
+		largest = max(largest, f.ShardSize)
+	}
+	return largest
+}
+
 func (r *Replica) applyFence(body []byte) (tenant.Span, error) {
 	var e partitionpb.FenceEntry
 	if err := codec.UnmarshalStrict(body, &e); err != nil {

@@ -147,6 +147,10 @@ func (n *Network) checkHello(h hello) error {
 	case h.to != 0 && !known && n.cfg.Alone != nil && n.cfg.Alone():
 		return fmt.Errorf("node %s is alone in its catalog, so its disk may be old", n.cfg.Self)
 	}
+	was, found := n.addressOf(h.from)
+	if found && was != h.address && n.cfg.RunsAt != nil && n.cfg.RunsAt(n.ctx, n, h.from, was) {
+		return fmt.Errorf("node %s runs at %s, so the caller's --data is a copy of its folder", h.from, was)
+	}
 	return nil
 }
 

@@ -20,6 +20,9 @@ type Config struct {
 	Resolve func(NodeID) (address string, ok bool)
 	// Alone, if set, reports whether this node is its cluster's only member. It then turns away callers that Resolve does not know.
 	Alone func() bool
+	// RunsAt, if set, reports whether a member still runs at an address. A caller that claims to be that member
+	// at another address is then turned away.
+	RunsAt func(ctx context.Context, n *Network, id NodeID, address string) bool
 	// Keyring, if set, authenticates and encrypts every connection.
 	Keyring *Keyring
 	Logger  *slog.Logger

@@ -126,6 +126,13 @@ func (c Config) initialMembers() int {
 	return c.Expect
 }
 
+// staysAlone reports whether nodes on other machines must not join this one while it is alone. Only its flags outlive its
+// disk, so unless they name a peer, it would serve an empty or old disk as the whole cluster's while the others are down.
+func (c Config) staysAlone(peer string) bool {
+	namesPeer := slices.ContainsFunc(c.Join, func(seed string) bool { return seed != peer })
+	return !loopback(peer) && (c.initialMembers() == 1 || !namesPeer)
+}
+
 // listenForClients returns the port, and the listener to serve, which is the same unless there is TLS.
 func (c Config) listenForClients(limits conntrack.Limits, secure *tls.Config) (*conntrack.Listener, net.Listener, error) {
 	port, err := conntrack.Listen(c.Listen, limits)

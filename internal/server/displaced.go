@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,7 @@ func (n *node) recordLoneWrites() {
 	for i, route := range n.routes {
 		method, path, _ := strings.Cut(route.Pattern, " ")
 		settings := strings.HasPrefix(path, "/admin/tenants") || strings.HasPrefix(path, "/admin/tokens")
-		holdsData := route.Scope == rest.Write || route.Scope == rest.Rules || route.Scope == rest.Delete || settings
+		holdsData := settings || slices.Contains([]rest.Scope{rest.Write, rest.Rules, rest.Delete, rest.Dashboards}, route.Scope)
 		if !holdsData || method == http.MethodGet {
 			continue
 		}
@@ -82,7 +83,10 @@ func (n *node) peersInBucket(ctx context.Context, saved *catalog.Snapshot) (peer
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
-		if founders := m.Catalog.InitialCluster.Members; len(founders) != 1 || founders[0].Peer != n.self.Peer {
+		// The founder may have moved since, and its place may have gone to another disk.
+		founders := m.Catalog.InitialCluster.Members
+		_, listed := m.Catalog.MemberAt(n.self.Peer)
+		if !listed && (len(founders) != 1 || founders[0].Peer != n.self.Peer) {
 			return
 		}
 		for id, member := range m.Catalog.Members {

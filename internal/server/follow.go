@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -133,8 +134,8 @@ func (n *node) pauseAfterSave(ctx context.Context, took time.Duration, topologyV
 	}
 }
 
-// applyPlacements tells the host about the placements that differ between two versions of the catalog. Once no
-// group is moving, it also deletes the logs that an earlier identity left behind.
+// applyPlacements tells the host about the placements that differ between two versions of the catalog. It also
+// deletes each replica of an earlier identity whose group has moved on without it, and the rest once no group is moving.
 func (n *node) applyPlacements(before, s catalog.Snapshot) {
 	settled := true
 	for g, p := range s.Placements {
@@ -148,20 +149,18 @@ func (n *node) applyPlacements(before, s catalog.Snapshot) {
 		}
 	}
 	n.placementVersion.Store(s.Version)
-	if settled && !s.Members[n.self.ID].State.Gone() {
-		if err := n.dir.Purge(func(id rpc.NodeID) bool { return holdsReplica(s, id) }); err != nil {
-			n.cfg.Logger.Warn("cannot delete the discarded logs", "error", err)
-		}
+	if s.Members[n.self.ID].State.Gone() {
+		return
 	}
-}
-
-func holdsReplica(s catalog.Snapshot, id rpc.NodeID) bool {
-	for _, p := range s.Placements {
-		if slices.Contains(p.Holders(), id) {
-			return true
-		}
+	err := n.dir.PurgeReplicas(func(id rpc.NodeID, g multiraft.Group) bool {
+		return !s.Members[id].State.Gone() || slices.Contains(s.Placements[g].Holders(), id)
+	})
+	if settled {
+		err = errors.Join(err, n.dir.Purge(s.HoldsReplica))
 	}
-	return false
+	if err != nil {
+		n.cfg.Logger.Warn("cannot delete the discarded logs", "error", err)
+	}
 }
 
 // appliedGenerations returns the tenants' generations, once this node's replica of a partition has applied the
@@ -183,6 +182,12 @@ func (n *node) announce(ctx context.Context) error {
 	for ctx.Err() == nil {
 		changed := n.catalog.Changed()
 		listed, _ := n.catalog.Member(n.self.ID)
+		if listed.State == catalog.Replaced && !n.replacedForGood(n.catalog.Snapshot()) {
+			n.cfg.Logger.Warn("another disk took this node's place, but some partitions may still need this one, so it takes its place back")
+			_ = n.catalog.Apply(ctx, catalog.Change{Reinstate: n.self.ID}) // The next turn tries again.
+			clock.Sleep(ctx, time.Second)
+			continue
+		}
 		self := n.self
 		self.State = listed.State
 		self.Joined = listed.Joined
@@ -201,4 +206,12 @@ func (n *node) announce(ctx context.Context) error {
 		clock.Sleep(ctx, time.Second)
 	}
 	return nil
+}
+
+// replacedForGood reports whether another disk has taken this node's place, and is to keep it. It is not if a group may still need this
+// one, and this node has the address, so that its successor cannot be running. Peers find out as at any start whether this disk is old.
+func (n *node) replacedForGood(s catalog.Snapshot) bool {
+	listed := s.Members[n.self.ID]
+	returns := listed.Peer == n.self.Peer && s.Versions.Current >= release.Reinstatement && s.HoldsReplica(n.self.ID)
+	return listed.State == catalog.Replaced && !returns
 }

@@ -78,6 +78,8 @@ type node struct {
 	// placementVersion is the version of the catalog whose placements the host has been given.
 	placementVersion          atomic.Uint64
 	opened, started, stopping atomic.Bool
+	// lastCatchingUp is when, by Clock.Mono, a replica that did not count yet last had a source.
+	lastCatchingUp atomic.Int64
 }
 
 // run runs the tasks until one fails, ctx ends or the node is removed. The tasks have a context of their own,
@@ -124,7 +126,7 @@ func (n *node) awaitEnd(ctx, working context.Context) error {
 			return fmt.Errorf("%w; run the same release as the other nodes", err)
 		}
 		switch m, _ := n.catalog.Member(n.self.ID); {
-		case m.State == catalog.Replaced:
+		case m.State == catalog.Replaced && n.replacedForGood(n.catalog.Snapshot()):
 			return errReplaced
 		case m.State == catalog.Removed && n.started.Load():
 			n.cfg.Logger.Info("this node has been removed from its cluster, and stops")
@@ -193,7 +195,7 @@ func (n *node) ready() error {
 		return fmt.Errorf("this disk may be an old one, and only the silent nodes %v can tell", n.host.DiskCheck().Awaited)
 	case n.sender != nil && !n.sender.Ready():
 		return errors.New("the partitions do not hear this intake, or its clock is off")
-	case n.sender == nil && n.self.Has(catalog.Query) && !n.reachesAnyMajority():
+	case n.sender == nil && !n.reachesAnyMajority():
 		// An intake in that state is not heard by any partition, which the case above has covered.
 		return errors.New("this node cannot reach a majority of any partition's replicas")
 	case n.started.Load():
@@ -207,29 +209,37 @@ func (n *node) ready() error {
 }
 
 // caughtUp reports whether this node's replicas count towards their majorities again, so that a rolling restart may
-// go on to the next node. On a new disk, they count once they have replaced the old disk's as voters. After
-// catchUpTimeout half are enough, so that a partition which is down does not keep the node unready.
+// go on to the next node. On a new disk, they count once they have replaced the old disk's as voters. A partition that is
+// down must not keep the node unready, so half are enough once none of the rest has had a source for catchUpTimeout.
 func (n *node) caughtUp() bool {
-	voting := 0
-	serving := 0
-	overdue := n.env.clock.Mono()-n.startedAt > catchUpTimeout
+	var voting, serving, inheriting int
+	now := n.env.clock.Mono()
 	for g, p := range n.catalog.Placements() {
 		s, _ := n.host.Status(g)
+		votes := slices.Contains(s.Voters, n.self.ID)
 		switch {
 		case !slices.Contains(p.Voters, n.self.ID):
-		case !p.Moving:
+			continue
+		case slices.ContainsFunc(p.Leaving, n.replaced):
+			if s.Serving && votes && !slices.ContainsFunc(s.Voters, n.replaced) {
+				continue
+			}
+			inheriting++
+		case p.Moving && !votes:
+			continue
+		case s.Serving:
 			voting++
-			if s.Serving {
-				serving++
-			}
-		case slices.ContainsFunc(p.Leaving, n.replaced) && (s.Leader != 0 || !overdue):
-			inherited := s.Serving && slices.Contains(s.Voters, n.self.ID) && !slices.ContainsFunc(s.Voters, n.replaced)
-			if !inherited {
-				return false
-			}
+			serving++
+			continue
+		default:
+			voting++
+		}
+		if n.host.HasSource(g) {
+			n.lastCatchingUp.Store(int64(now))
 		}
 	}
-	return serving == voting || (2*serving >= voting && overdue)
+	stuck := now-max(n.startedAt, time.Duration(n.lastCatchingUp.Load())) > catchUpTimeout
+	return (serving == voting && inheriting == 0) || (2*serving >= voting && stuck)
 }
 
 // replaced reports whether id is an earlier disk at this node's address.

@@ -2,12 +2,17 @@ package server
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -16,12 +21,27 @@ import (
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
+// A RecoveryRequest is what the operator gives each surviving node alike.
+type RecoveryRequest struct {
+	Lost []rpc.NodeID
+	// Reset are partitions to start again empty.
+	Reset []model.Partition
+	// Reports are those of the survivors, with or without this node's own.
+	Reports []recovery.Report
+	// Accept is false for a dry run, which changes nothing.
+	Accept bool
+}
+
 // Recovery says what is at stake when a cluster goes on without some nodes.
 type Recovery struct {
-	// Partitions go on from one replica, and lose whatever was acknowledged without it.
-	Partitions []model.Partition `json:"partitions"`
-	// Catalog says the same of the catalog.
-	Catalog bool `json:"catalog"`
+	// Partitions go on from one replica, and lose whatever was acknowledged without it. Kept has them by that replica's node.
+	Partitions []model.Partition                `json:"partitions"`
+	Kept       map[rpc.NodeID][]model.Partition `json:"kept"`
+	// Outdated are those among them that had already been moved off that node.
+	Outdated []model.Partition `json:"outdated"`
+	// Catalog says that the catalog goes on from one node too, which is CatalogFrom.
+	Catalog     bool       `json:"catalog"`
+	CatalogFrom rpc.NodeID `json:"catalog_from,omitempty"`
 	// Reset start again, empty.
 	Reset []model.Partition `json:"reset"`
 	// Beyond had all their replicas on the lost nodes, and stay down.
@@ -29,113 +49,194 @@ type Recovery struct {
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
 	// Replaced are nodes whose addresses empty nodes have taken, but that were not named as lost. They are reported
-	// because no other command lists them any more. They are not treated as lost automatically, since all survivors
-	// must use the same list, and their catalogs may differ.
+	// because no other command lists them any more. They are not treated as lost automatically, since their disks may be intact.
 	Replaced []rpc.NodeID `json:"replaced"`
+	// Unreported are the survivors whose reports are needed before anything can be done.
+	Unreported []rpc.NodeID `json:"unreported"`
 }
 
-// Recover revives the groups on a stopped node that have no majority without the lost nodes.
-// It empties the partitions in reset, of which no other surviving node may hold a replica. A dry run changes nothing.
-func Recover(data string, lost []rpc.NodeID, reset []model.Partition, dryRun bool) (r Recovery, err error) {
-	dir := datadir.Dir{FS: vfs.OS(data)}
-	if !dir.HasLogs() {
-		return r, fmt.Errorf("%s is not the data folder of a node", data)
+// A survivor is the data folder of a stopped node.
+type survivor struct {
+	dir    datadir.Dir
+	logs   vfs.FS
+	report recovery.Report
+	// saved is its copy of the catalog, and logged what its replica of the catalog's log comes to, if it has one.
+	saved, logged catalog.Snapshot
+}
+
+// withSurvivor locks a data folder, and reads it.
+func withSurvivor(data string, use func(*survivor) error) error {
+	s := &survivor{dir: datadir.Dir{FS: vfs.OS(data)}}
+	if !s.dir.HasLogs() {
+		return fmt.Errorf("%s is not the data folder of a node", data)
 	}
 	if err := checkFormats(data); err != nil {
-		return r, err
+		return err
 	}
 	unlock, err := datadir.Lock(data)
 	if err != nil {
-		return r, fmt.Errorf("stop the node first: %w", err)
+		return fmt.Errorf("stop the node first: %w", err)
 	}
 	defer unlock()
-	self, err := dir.Identity()
-	if err != nil {
-		return r, err
+	if err := s.read(); err != nil {
+		return err
 	}
-	saved, err := dir.Catalog()
-	if err != nil {
-		return r, err
-	}
-	if saved == nil {
-		return r, fmt.Errorf("%s has no catalog", data)
-	}
-	if err := checkRecovery(*saved, self, lost, reset); err != nil {
-		return r, err
-	}
-	logs, err := dir.Logs()
-	if err == nil && !dryRun && len(lost) > 0 {
-		err = dir.SaveLost(lost)
-	}
-	if err != nil {
-		return r, err
-	}
-	survivors, err := multiraft.Force(self, logs, lost, dryRun)
-	if err == nil && !dryRun {
-		groups := make([]multiraft.Group, len(reset))
-		for i, p := range reset {
-			groups[i] = multiraft.Group(p)
-		}
-		err = multiraft.Reset(self, logs, groups)
-	}
-	return assess(*saved, lost, reset, survivors), err
+	return use(s)
 }
 
-func checkRecovery(s catalog.Snapshot, self rpc.NodeID, lost []rpc.NodeID, reset []model.Partition) error {
-	for _, id := range lost {
-		if _, member := s.Members[id]; !member || id == self {
-			return fmt.Errorf("%s is not another node of this cluster; this one is %s", id, self)
+func (s *survivor) read() error {
+	self, err := s.dir.Identity()
+	if err != nil {
+		return err
+	}
+	saved, err := s.dir.Catalog() // It is never nil beside logs.
+	if err != nil {
+		return err
+	}
+	s.saved = *saved
+	if s.logs, err = s.dir.Logs(); err != nil {
+		return err
+	}
+	replicas, err := multiraft.Survey(self, s.logs)
+	if err != nil {
+		return err
+	}
+	// Without a replica that can be read, the copy is all that this node has to offer.
+	state, err := multiraft.Replay(self, s.logs, catalog.Group, catalog.NewReplica(saved.InitialCluster).Open)
+	if err == nil {
+		if err := json.Unmarshal(state, &s.logged); err != nil {
+			return err
 		}
 	}
-	for _, p := range reset {
-		if int(p) >= s.InitialCluster.Cluster.Partitions {
-			return fmt.Errorf("there is no partition %d; the cluster has %d", p, s.InitialCluster.Cluster.Partitions)
-		}
-		for _, id := range s.Placements[multiraft.Group(p)].Holders() {
-			if id != self && !slices.Contains(lost, id) {
-				return fmt.Errorf("partition %d cannot be reset here, as node %s has a replica of it; "+
-					"if that node is gone for good, name it in --lost", p, id)
-			}
-		}
+	s.report = recovery.Report{
+		Cluster: saved.InitialCluster.Cluster.ID, Node: self, CopyVersion: saved.Version, LogVersion: s.logged.Version,
+		Members: saved.Members, Placements: saved.Placements, Replicas: replicas,
 	}
 	return nil
 }
 
-func assess(s catalog.Snapshot, lost []rpc.NodeID, reset []model.Partition, survivors []multiraft.Survivor) (r Recovery) {
+// ReportForRecovery describes the disk of a stopped node, for Recover on the other survivors.
+func ReportForRecovery(data string) (report recovery.Report, err error) {
+	err = withSurvivor(data, func(s *survivor) error {
+		report = s.report
+		return nil
+	})
+	return report, err
+}
+
+// Recover does a stopped node's part in reviving the groups that have no majority without the lost nodes.
+func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
+	err = withSurvivor(data, func(s *survivor) error {
+		plan, err := s.plan(q)
+		if err != nil {
+			return err
+		}
+		r = assess(s.saved, plan)
+		switch {
+		case !q.Accept:
+			return nil
+		case !plan.Settled():
+			return fmt.Errorf("nothing has been changed, as the nodes %v survive too and may have newer replicas; "+
+				"run tidemark recover --report on each survivor, and give all the files to --reports", plan.Unreported)
+		}
+		return s.carryOut(plan, q.Lost)
+	})
+	return r, err
+}
+
+func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
+	var reset []multiraft.Group
+	for _, p := range q.Reset {
+		if partitions := s.saved.InitialCluster.Cluster.Partitions; int(p) >= partitions {
+			return recovery.Plan{}, fmt.Errorf("there is no partition %d; the cluster has %d", p, partitions)
+		}
+		reset = append(reset, multiraft.Group(p))
+	}
+	reports := []recovery.Report{s.report}
+	for _, r := range q.Reports {
+		if r.Node != s.report.Node {
+			reports = append(reports, r)
+		} else if r.CopyVersion != s.report.CopyVersion || !reflect.DeepEqual(r.Replicas, s.report.Replicas) {
+			return recovery.Plan{}, errors.New("this folder has changed since its report was made; unless that is because it has been recovered, " +
+				"stop all survivors, make all reports again, and run this on each")
+		}
+	}
+	return recovery.Decide(reports, q.Lost, reset)
+}
+
+func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
+	self := s.report.Node
+	if len(lost) > 0 {
+		if err := s.dir.SaveLost(lost); err != nil {
+			return err
+		}
+	}
+	revival := multiraft.Revival{Restart: map[multiraft.Group][]byte{}, LastLife: plan.LastLife}
+	for _, g := range slices.Sorted(maps.Keys(plan.Choices)) {
+		switch c := plan.Choices[g]; {
+		case c.Node != self:
+			revival.Discard = append(revival.Discard, g)
+		case c.Reset:
+			revival.Restart[g] = nil
+		case g == catalog.Group:
+			state, err := s.restartCatalog(c)
+			if err != nil {
+				return err
+			}
+			revival.Restart[g] = state
+		default:
+			revival.Keep = append(revival.Keep, g)
+		}
+	}
+	return multiraft.Revive(self, s.logs, revival)
+}
+
+// restartCatalog returns the state with which the catalog's log begins again. That becomes this node's copy first, from which
+// the other nodes learn where the log now is.
+func (s *survivor) restartCatalog(c recovery.Choice) ([]byte, error) {
+	from := s.logged
+	if c.FromCopy {
+		from = s.saved
+	}
+	restarted := from.Restarted(s.report.Node)
+	if err := s.dir.SaveCatalog(restarted); err != nil {
+		return nil, err
+	}
+	return json.Marshal(restarted)
+}
+
+func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
+	r := Recovery{Kept: map[rpc.NodeID][]model.Partition{}, Replaced: plan.Replaced, CatalogFrom: plan.Choices[catalog.Group].Node}
+	r.Catalog = r.CatalogFrom != 0
+	if !plan.Settled() {
+		r.Unreported = plan.Unreported
+	}
 	cluster := s.InitialCluster.Cluster
 	hit := map[model.Partition]bool{}
 	for p := range model.Partition(cluster.Partitions) {
-		switch g := multiraft.Group(p); {
-		case slices.Contains(reset, p):
+		c, chosen := plan.Choices[multiraft.Group(p)]
+		switch {
+		case c.Reset:
 			r.Reset = append(r.Reset, p)
-			hit[p] = true
-		case slices.ContainsFunc(survivors, func(x multiraft.Survivor) bool { return x.Group == g }):
-			r.Partitions = append(r.Partitions, p)
-			hit[p] = true
-		case allLost(s.Placements[g], lost):
+		case chosen:
+			r.Partitions, r.Kept[c.Node] = append(r.Partitions, p), append(r.Kept[c.Node], p)
+		case slices.Contains(plan.Beyond, multiraft.Group(p)):
 			r.Beyond = append(r.Beyond, p)
-			hit[p] = true
+		default:
+			continue
+		}
+		hit[p] = true
+		if c.Outdated {
+			r.Outdated = append(r.Outdated, p)
 		}
 	}
-	r.Catalog = slices.ContainsFunc(survivors, func(x multiraft.Survivor) bool { return x.Group == catalog.Group })
-	for id, t := range s.Tenants {
-		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, t.Spans...).Partitions()
+	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
+		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
 		if slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
 			r.Tenants = append(r.Tenants, id)
 		}
 	}
-	for id, m := range s.Members {
-		if m.State == catalog.Replaced && !slices.Contains(lost, id) {
-			r.Replaced = append(r.Replaced, id)
-		}
-	}
-	slices.Sort(r.Tenants)
-	slices.Sort(r.Replaced)
 	return r
-}
-
-func allLost(p catalog.Placement, lost []rpc.NodeID) bool {
-	return !slices.ContainsFunc(p.Holders(), func(id rpc.NodeID) bool { return !slices.Contains(lost, id) })
 }
 
 // announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
@@ -143,7 +244,7 @@ func (n *node) announceLost(ctx context.Context) error {
 	if len(n.lost) == 0 {
 		return nil
 	}
-	for n.claimReset(ctx) != nil || n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil {
+	for n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil || n.claimRevived(ctx) != nil {
 		if !clock.Sleep(ctx, time.Second) {
 			return nil
 		}
@@ -151,14 +252,13 @@ func (n *node) announceLost(ctx context.Context) error {
 	return n.dir.SaveLost(nil)
 }
 
-// claimReset moves to this node, in the catalog, the partitions that were reset here and that the catalog still
-// places only on lost nodes.
-func (n *node) claimReset(ctx context.Context) error {
+// claimRevived moves to this node, in the catalog, the partitions that were revived here and that the catalog places elsewhere.
+func (n *node) claimRevived(ctx context.Context) error {
 	for {
 		var moves []catalog.Move
 		for g, p := range n.catalog.Placements() {
 			status, _ := n.host.Status(g)
-			if allLost(p, n.lost) && slices.Equal(status.Voters, []rpc.NodeID{n.self.ID}) {
+			if !slices.Contains(p.Holders(), n.self.ID) && slices.Equal(status.Voters, []rpc.NodeID{n.self.ID}) {
 				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
 			}
 		}

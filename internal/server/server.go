@@ -226,7 +226,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 		return m.Peer, ok
 	}
 	n.network, err = rpc.Start(rpc.Config{
-		Self: n.self.ID, Address: n.self.Peer, Listener: listener, Resolve: resolve, Alone: n.alone,
+		Self: n.self.ID, Address: n.self.Peer, Listener: listener, Resolve: resolve, Alone: n.alone, RunsAt: bootstrap.RunsAt,
 		Keyring: n.credentials.Keyring, Wrap: n.env.wrap, Logger: n.cfg.Logger,
 	})
 	if err != nil {
@@ -269,7 +269,7 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 	cfg := bootstrap.Config{
 		Network: n.network, Self: n.self, Seeds: slices.Clip(n.cfg.Join), Logger: n.cfg.Logger,
 		Expect: n.cfg.initialMembers(), Partitions: n.cfg.Partitions, Replicas: n.cfg.Replicas,
-		Saved: saved, Lost: n.lost, Save: n.saveCatalog,
+		Saved: saved, Lost: n.lost, Save: n.saveCatalog, StaysAlone: n.cfg.staysAlone(n.self.Peer),
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
@@ -287,7 +287,11 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 		cfg.Expect = 0
 	}
 	if saved != nil {
-		if _, member := saved.Members[n.self.ID]; member {
+		if was, member := saved.Members[n.self.ID]; member {
+			if was.Peer != n.self.Peer && bootstrap.RunsAt(ctx, n.network, was.ID, was.Peer) {
+				return catalog.Snapshot{}, fmt.Errorf("%s is a copy of the folder of node %s, which runs at %s; "+
+					"to run a copy of a cluster, give all its nodes another --cluster-secret", n.cfg.Data, was.ID, was.Peer)
+			}
 			n.saved.next = saved.Version + 1
 			n.bootstrapper = bootstrap.New(cfg)
 			snapshot, err := n.bootstrapper.Verify(ctx, *saved)

@@ -175,6 +175,17 @@ func TestABackupKeepsWhatWasWrittenUnderAShardSizeThatItsCatalogLacks(t *testing
 	f.check(t, fresh)
 }
 
+// reportsOf has stopped nodes report for a recovery, and returns the flag that names the files.
+func reportsOf(t *testing.T, nodes []*localcluster.Node) string {
+	var files []string
+	for _, n := range nodes {
+		file := filepath.Join(t.TempDir(), "report.json")
+		shell{node: n}.run(t, "recover --data "+n.Data+" --report "+file, 0, "--reports")
+		files = append(files, file)
+	}
+	return " --reports " + strings.Join(files, ",")
+}
+
 func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 	t.Parallel()
 	for _, size := range []struct{ nodes, replicas, lost int }{{3, 3, 2}, {5, 5, 3}} {
@@ -193,9 +204,13 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 			shell{node: left[0]}.run(t, recoverFrom(left[0]), 1, "stop the node first")
 			c.Stop()
 
+			if len(left) > 1 {
+				shell{node: left[0]}.run(t, recoverFrom(left[0])+" --accept-loss", 1, left[1].ID(), "--reports")
+			}
+			reports := reportsOf(t, left)
 			for _, n := range left {
-				shell{node: n}.run(t, recoverFrom(n), 0, "16 partitions", "may be gone", "catalog", "[a]", "Nothing has been changed")
-				shell{node: n}.run(t, recoverFrom(n)+" --accept-loss", 0, "16 partitions", "Done")
+				shell{node: n}.run(t, recoverFrom(n)+reports, 0, "16 partitions", "may be gone", "catalog", "[a]", "Nothing has been changed")
+				shell{node: n}.run(t, recoverFrom(n)+reports+" --accept-loss", 0, "16 partitions", "Done")
 			}
 			for _, n := range left {
 				require.NoError(t, n.Start())
@@ -227,8 +242,9 @@ func TestRecoverNamesALostNodeThatWasAlreadyReplaced(t *testing.T) {
 
 	shell{node: lost}.run(t, "recover --data "+lost.Data, 0, "replaced", id, "Nothing has been changed")
 	shell{node: lost}.run(t, "recover --accept-loss --data "+lost.Data, 2, "--lost must")
+	reports := reportsOf(t, c.Nodes)
 	for _, n := range c.Nodes {
-		shell{node: n}.run(t, "recover --accept-loss --data "+n.Data+" --lost "+id, 0, "Done")
+		shell{node: n}.run(t, "recover --accept-loss --data "+n.Data+" --lost "+id+reports, 0, "Done")
 	}
 	for _, n := range c.Nodes {
 		require.NoError(t, n.Start())

@@ -67,7 +67,7 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 		report, err := helm(values, "lint", "--strict")
 		require.NoError(t, err, report)
 		objects := render(t, values)
-		require.Len(t, objects, 4)
+		require.Len(t, objects, 5)
 		set := objects[len(objects)-1].(*apps.StatefulSet).Spec
 		require.True(t, labels.SelectorFromSet(set.Selector.MatchLabels).Matches(labels.Set(set.Template.Labels)))
 		volumes := []string{set.VolumeClaimTemplates[0].Name}
@@ -81,8 +81,16 @@ func TestTheChartRendersValidObjects(t *testing.T) {
 }
 
 func TestGrowingRestartsNoPod(t *testing.T) {
-	pod := func(values string) any { return render(t, values)[3].(*apps.StatefulSet).Spec.Template }
+	pod := func(values string) any { return render(t, values)[4].(*apps.StatefulSet).Spec.Template }
 	require.Equal(t, pod("nodes: 3"), pod("nodes: 9"))
+}
+
+func TestFoundingTakesEveryNode(t *testing.T) {
+	text, err := helm("nodes: 9", "template", "metrics")
+	require.NoError(t, err, text)
+	require.NotContains(t, text, "--expect")
+	require.Contains(t, text, "configMapKeyRef: {name: metrics-size, key: nodes}")
+	require.Contains(t, text, `nodes: "9"`)
 }
 
 func TestMistakesInValuesAreNamed(t *testing.T) {

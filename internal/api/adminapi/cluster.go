@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/usage"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -212,12 +213,25 @@ func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Reque
 				others++
 			}
 		}
-		if replicas := s.catalog.Cluster().Replicas; to != catalog.Active && m.Has(catalog.Storage) && others < replicas {
+		change := catalog.SetState{ID: id, To: to}
+		if to != catalog.Active && m.Has(catalog.Storage) {
+			change.Keep = s.catalog.Cluster().Replicas
+		}
+		if others < change.Keep {
 			rest.Fail(w, http.StatusConflict, "each partition needs %d nodes, and only %d would be left; add a node first",
-				replicas, others)
+				change.Keep, others)
 			return
 		}
-		if s.change(w, r, catalog.Change{SetState: &catalog.SetState{ID: id, To: to}}) {
+		// Another node may be changing another member's state just now, which only the catalog's log can tell.
+		if s.catalog.Versions().Current < release.CheckedDrains {
+			change.Keep = 0
+		}
+		err := s.catalog.Apply(r.Context(), catalog.Change{SetState: &change})
+		if _, refused := errors.AsType[*catalog.Invalid](err); refused {
+			rest.Fail(w, http.StatusConflict, "%v", err)
+		} else if err != nil {
+			rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+		} else {
 			m.State = to
 			rest.JSON(w, http.StatusOK, m)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net"
 	"slices"
 	"syscall"
@@ -20,6 +21,8 @@ const (
 	listenFor = time.Second
 	// maxAsked bounds how many members are asked besides the seeds, and how many callers.
 	maxAsked = 16
+	// anyTime is an inquiry's JoinedBefore for a node that has joined nothing.
+	anyTime = math.MaxInt64
 )
 
 // An inquiry asks another node for its catalog, but only if that could show the caller's own to be out of date.
@@ -31,6 +34,8 @@ type inquiry struct {
 	// A cluster that began to list the address later cannot be one that the caller has forgotten.
 	Address      string `json:"address,omitempty"`
 	JoinedBefore int64  `json:"joined_before,omitempty"`
+	// Working wants no catalog from a node that reaches no majority of its own.
+	Working bool `json:"working,omitempty"`
 }
 
 // inquiryFor returns what a node with the given catalog needs to know.
@@ -66,7 +71,7 @@ type inquiryResponse struct {
 
 // serveInquiry uses the saved catalog until the node is running, so that a member that is still starting is not
 // mistaken for an empty node.
-func (b *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
+func (b *Bootstrapper) serveInquiry(ctx context.Context, _ rpc.NodeID, q inquiry) (inquiryResponse, error) {
 	f := inquiryResponse{Address: b.cfg.Self.Peer}
 	s := b.cfg.Saved
 	if c := b.served(); c != nil {
@@ -76,10 +81,18 @@ func (b *Bootstrapper) serveInquiry(_ context.Context, _ rpc.NodeID, q inquiry) 
 		return f, nil
 	}
 	f.Cluster = s.InitialCluster.Cluster.ID
-	if q.wants(*s) {
+	if q.wants(*s) && (!q.Working || b.synced(ctx)) {
 		f.Catalog = s
 	}
 	return f, nil
+}
+
+// synced reports whether the node has heard from its catalog's leader just now.
+func (b *Bootstrapper) synced(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, discoverTimeout)
+	defer cancel()
+	c := b.served()
+	return c != nil && c.Sync(ctx) == nil
 }
 
 // inquire lets one node at a time send its catalog, since a dozen at once may not fit into memory. So that a silent
@@ -162,10 +175,12 @@ func nobodyThere(err error) bool {
 }
 
 // knownAddresses returns the addresses of some other members, and the seeds but for those of members that have gone.
+// A node that is alone keeps those too, since new members may have taken their addresses after its disk was saved.
 func (b *Bootstrapper) knownAddresses(s catalog.Snapshot) (addresses []string) {
-	seeds := slices.Clone(b.cfg.Seeds)
+	seeds, alone := slices.Clone(b.cfg.Seeds), s.Alone(b.cfg.Self.ID)
 	for _, id := range slices.Sorted(maps.Keys(s.Members)) {
 		switch member := s.Members[id]; {
+		case alone && member.State.Gone() && !slices.Contains(b.cfg.Lost, id):
 		case id == b.cfg.Self.ID, member.State.Gone(), slices.Contains(b.cfg.Lost, id):
 			seeds = slices.DeleteFunc(seeds, func(seed string) bool { return seed == member.Peer })
 		case len(addresses) < maxAsked:

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -20,7 +22,8 @@ const (
 
 // Displaced is the error of a node that took itself for the only member of its cluster, and has found the
 // cluster that it really belongs to. Either its disk was emptied and it created another, or its disk is a
-// copy from before the cluster grew.
+// copy from before the cluster grew. It is also the error of the members of a cluster that was created while its
+// founders' real one was down.
 type Displaced struct {
 	// Mine is the catalog that the node went by, and Theirs that of its real cluster.
 	Mine, Theirs catalog.Snapshot
@@ -59,6 +62,9 @@ func (b *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) er
 // MayLack reports whether the real cluster may lack data that is on this node's disk. wroteAlone is
 // the last time that the node began to take writes while it was alone, or 0 if it never has.
 func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
+	if !d.Mine.Alone(self) {
+		return true // Any member may have taken a write.
+	}
 	if d.Mine.InitialCluster.Cluster.ID != d.Theirs.InitialCluster.Cluster.ID {
 		return wroteAlone != 0
 	}
@@ -73,7 +79,7 @@ func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 // Verify returns the catalog that a node should go by, given the one that it has saved or has just created.
 // A node must not serve before Verify has returned. The error may be a *Displaced.
 //
-// It returns at once unless the node is some group's only voter. Such a node needs nobody's vote, so it
+// It returns at once unless the node is alone, or some group's only voter. Such a node needs nobody's vote, so it
 // would serve an empty or old disk as the whole truth. It therefore asks its seeds, the members that it
 // knows and whoever calls. If it has other members and one has a newer catalog, that one is returned, and
 // the voters named there find out whether its log is old.
@@ -82,10 +88,10 @@ func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 // expect other nodes, it also waits for addresses at which nothing runs.
 func (b *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catalog.Snapshot, error) {
 	self := b.cfg.Self
-	if !onlyVoter(mine, self.ID) {
+	alone := mine.Alone(self.ID)
+	if !alone && !onlyVoter(mine, self.ID) {
 		return mine, nil
 	}
-	alone := mine.Alone(self.ID)
 	decisive := func(f inquiryResponse) bool {
 		if alone {
 			return b.displacement(mine, f) != nil
@@ -116,8 +122,8 @@ func (b *Bootstrapper) Verify(ctx context.Context, mine catalog.Snapshot) (catal
 
 // expectsOthers reports whether an only voter's flags or catalog say that its cluster was about to grow, or has grown.
 func (b *Bootstrapper) expectsOthers(s catalog.Snapshot) bool {
-	if len(s.Members) == 1 {
-		return b.cfg.Expect != 1
+	if s.Alone(b.cfg.Self.ID) {
+		return b.cfg.Expect != 1 && len(b.cfg.Lost) == 0
 	}
 	for id, other := range s.Members {
 		// Even a member that takes no replicas shows that others may have joined since. With one replica, none has a copy of this disk.
@@ -162,6 +168,9 @@ func (b *Bootstrapper) Watch(ctx context.Context) error {
 func (b *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller string) error {
 	if len(c.Members()) > 1 {
 		b.lastCaller = caller
+		if err := b.checkFounding(ctx, c.Snapshot(), caller); err != nil {
+			return err
+		}
 		clock.Sleep(ctx, listenFor)
 		return nil
 	}
@@ -176,6 +185,25 @@ func (b *Bootstrapper) callBack(ctx context.Context, c *catalog.Catalog, caller 
 			"as it has not shown that this node was that member", "caller", caller, "error", err)
 	}
 	return nil
+}
+
+// checkFounding returns a *Displaced if the caller belongs to a working cluster that had this node's address, and those of all
+// the founders of this node's cluster, before. Those lost their disks together, and returned while the rest were down.
+// A cluster without a majority displaces nobody, as this one may have been created to take its place.
+func (b *Bootstrapper) checkFounding(ctx context.Context, mine catalog.Snapshot, caller string) error {
+	founders, cluster := mine.InitialCluster.Members, mine.InitialCluster.Cluster.ID
+	q := inquiry{Cluster: cluster, After: math.MaxUint64, Address: b.cfg.Self.Peer, JoinedBefore: founders[0].Joined, Working: true}
+	f, _ := b.inquire(ctx, caller, q) // It will call again.
+	if f.Catalog == nil {
+		return nil
+	}
+	theirs := slices.Collect(maps.Values(f.Catalog.Members))
+	for _, founder := range founders {
+		if !slices.ContainsFunc(theirs, func(m catalog.Member) bool { return m.Peer == founder.Peer && m.Joined < founder.Joined }) {
+			return nil
+		}
+	}
+	return &Displaced{Mine: mine, Theirs: *f.Catalog, Witness: f.Address}
 }
 
 // catchUp returns once the node's copy of the catalog has been synchronized with the catalog's leader. A copy so

@@ -112,6 +112,8 @@ type Change struct {
 	Revoke string `json:"revoke,omitempty"`
 	// Lost are nodes without which the cluster has been recovered by force.
 	Lost []rpc.NodeID `json:"lost,omitempty"`
+	// Reinstate is a Replaced member that takes its place back, as after a start without its volume. Some placement must still list it.
+	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -121,6 +123,8 @@ type SetState struct {
 	ID   rpc.NodeID `json:"id"`
 	From State      `json:"from,omitempty"`
 	To   State      `json:"to"`
+	// Keep is how many other active nodes with the storage role there must be.
+	Keep int `json:"keep,omitempty"`
 }
 
 // Move gives a group other voters or, with none, says that it has reached the ones it has.
@@ -172,6 +176,8 @@ func (s *state) apply(c Change) (err error) {
 	switch {
 	case c.Join != nil:
 		err = s.join(*c.Join)
+	case c.Reinstate != 0:
+		err = s.reinstate(c.Reinstate)
 	case c.SetState != nil:
 		err = s.setState(*c.SetState)
 	case c.Moves != nil:
@@ -220,97 +226,6 @@ func (s *state) revoke(id string) {
 		delete(s.Tokens, id)
 		s.Revoked = append(slices.Clip(s.Revoked), id)
 	}
-}
-
-func (s *state) join(m Member) error {
-	known, returning := s.Members[m.ID]
-	if m.ID == 0 || known.State.Gone() {
-		return invalid("node %s was %s; start it with an empty --data to join as a new node", m.ID, known.State)
-	}
-	if err := s.Versions.Admit(m.Supports); err != nil {
-		return invalid("%v", err)
-	}
-	m.State = cmp.Or(known.State, Active)
-	if returning {
-		m.Joined = known.Joined
-		m.Confirmed = max(m.Confirmed, known.Confirmed)
-	} else {
-		// A newcomer saves the catalog that admits it before it does anything else.
-		m.Confirmed = s.Versions.Target
-	}
-	for _, old := range s.members {
-		if !returning && old.Peer == m.Peer {
-			old.State = Replaced
-			s.Members[old.ID] = old
-			s.replaceVoter(old.ID, m.ID)
-		}
-	}
-	s.Members[m.ID] = m
-	s.indexMembers()
-	s.advanceVersion()
-	return nil
-}
-
-// replaceVoter gives one node's place among the voters of each group to another.
-func (s *state) replaceVoter(from, to rpc.NodeID) {
-	for g, p := range s.Placements {
-		if i := slices.Index(p.Voters, from); i >= 0 && !slices.Contains(p.Voters, to) {
-			s.place(g, slices.Replace(slices.Clone(p.Voters), i, i+1, to))
-		}
-	}
-}
-
-func (s *state) setState(c SetState) error {
-	m, ok := s.Members[c.ID]
-	switch {
-	case !ok || (m.State.Gone() && m.State != c.To):
-		return invalid("node %s is not a member of this cluster", c.ID)
-	case c.From == "" || c.From == m.State:
-		m.State = c.To
-		s.Members[c.ID] = m
-		s.indexMembers()
-		s.advanceVersion()
-	}
-	return nil
-}
-
-const recoveryLeap = 64 * keptChanges
-
-// MayHaveLost reports whether the versions show a forced recovery since an earlier snapshot of the same
-// catalog, so that s may lack some of that one's changes.
-func (s Snapshot) MayHaveLost(earlier Snapshot) bool {
-	return s.Version < earlier.Version || s.Version-earlier.Version > recoveryLeap/2
-}
-
-// removeLost removes the members that a forced recovery has given up. Some nodes' copies may hold changes that were
-// lost from the log with those members. The version therefore jumps by more than the number of changes that a
-// replica keeps, which makes every copy fetch a whole snapshot.
-func (s *state) removeLost(ids []rpc.NodeID) {
-	for _, id := range ids {
-		_ = s.setState(SetState{ID: id, To: Removed}) // It may have gone already.
-	}
-	s.Version += recoveryLeap
-	s.RulesVersion = s.Version
-}
-
-func (s *state) move(moves []Move) {
-	s.topologyVersion = s.Version
-	for _, m := range moves {
-		switch p, ok := s.Placements[m.Group]; {
-		case !ok || p.Version != m.Version:
-		case len(m.Voters) == 0:
-			s.Placements[m.Group] = Placement{Voters: p.Voters, Version: p.Version}
-		default:
-			s.place(m.Group, m.Voters)
-		}
-	}
-}
-
-func (s *state) place(g multiraft.Group, voters []rpc.NodeID) {
-	old := s.Placements[g]
-	leaving := slices.DeleteFunc(slices.Clone(old.Holders()), func(id rpc.NodeID) bool { return slices.Contains(voters, id) })
-	moving := old.Moving || len(leaving) > 0 || len(voters) != len(old.Voters)
-	s.Placements[g] = Placement{Voters: voters, Leaving: leaving, Moving: moving, Version: s.Version}
 }
 
 func (s *state) configureTemplate(changes tenant.Overrides) error {

@@ -1,9 +1,13 @@
 package core
 
 import (
+	"errors"
+	"io/fs"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -41,11 +45,79 @@ func (n *Node) Discard(g Group) {
 	}
 }
 
-// Rebootstrap starts a group anew in the given life, empty and with this node as its only voter. Its replica
-// must have been discarded before the node was opened. Like Force, it must come first.
-func (n *Node) Rebootstrap(g Group, life uint32) {
-	if r := n.replica(g); r.raft == nil {
-		r.term = uint64(life) * termsPerLife
-		r.bootstrap([]rpc.NodeID{n.cfg.Self})
+// Rebootstrap starts a group anew in the given life, with this node as its only voter, and a machine that is opened
+// from state. Its replica must have been discarded before the node was opened. Like Force, it must come first.
+func (n *Node) Rebootstrap(g Group, life uint64, state []byte) error {
+	r := n.replica(g)
+	if r.raft != nil {
+		return nil
 	}
+	r.term = life * termsPerLife
+	voters := []rpc.NodeID{n.cfg.Self}
+	if state == nil {
+		r.bootstrap(voters, emptyIndex)
+		return nil
+	}
+	// A log that began at emptyIndex would make an empty machine if its snapshot were damaged.
+	manifest := snapshot.Manifest{Index: emptyIndex + 1, Term: r.term, Members: initialMembers(voters), State: state}
+	if err := r.folder.Prepare(manifest); err != nil {
+		return err
+	}
+	if err := r.folder.Commit(manifest); err != nil {
+		return err
+	}
+	r.bootstrap(voters, manifest.Index)
+	return nil
+}
+
+// Remains describes a replica on the disk of a node that is not running.
+type Remains struct {
+	Life uint64 `json:"life"`
+	// The term and the index of its last entry. Of two replicas, the one that is ahead in those has all that the
+	// other has committed.
+	LastTerm uint64 `json:"last_term"`
+	Last     uint64 `json:"last"`
+	// Members are those that it knows of.
+	Members quorum.Members `json:"members"`
+}
+
+// Survey describes the replicas of a node that has just been opened.
+func (n *Node) Survey() map[Group]Remains {
+	all := map[Group]Remains{}
+	for _, r := range n.replicaList {
+		if r.raft != nil {
+			all[r.group] = Remains{Life: r.term / termsPerLife, LastTerm: r.log.termAt(r.log.last), Last: r.log.last, Members: r.members}
+		}
+	}
+	return all
+}
+
+// Replay returns a group's machine as Force would leave it, with all of the log applied. It is for a node that has just been opened.
+func (n *Node) Replay(g Group, open opener) (StateMachine, error) {
+	r := n.replicas[g]
+	if r == nil || r.raft == nil {
+		return nil, ErrNoReplica
+	}
+	manifest, err := r.folder.Read()
+	if errors.Is(err, fs.ErrNotExist) {
+		manifest, err = snapshot.Manifest{Index: emptyIndex}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	if manifest.Index < r.log.base {
+		return nil, errors.New("the snapshot is older than the start of the log")
+	}
+	m, err := open(g, r.folder.Dir(manifest.Generation), Snapshot{State: manifest.State, Files: manifest.Names()})
+	for next := manifest.Index + 1; err == nil && next <= r.log.last; {
+		job := applyJob{machine: m, view: r.view, from: next}
+		if next >= r.log.tailStart() {
+			job.entries = r.log.from(next)
+		} else if job.entries, err = readBack(n.wal.log, r.log.marksFrom(next), next, n.cfg.Limits.MessageBytes); err != nil {
+			break
+		}
+		job.run()
+		next, err = next+uint64(len(job.entries)), job.applyErr
+	}
+	return m, err
 }

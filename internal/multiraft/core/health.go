@@ -38,8 +38,7 @@ func (n *Node) updateHealth() {
 	if w.writing != nil && n.now-w.writeBegan >= stallTicks {
 		c |= diskStalled
 	}
-	// The headroom grows with the log, as the snapshots that replace it do.
-	if w.outOfSpace || (w.free >= 0 && w.free < limits.Headroom+min(w.bytes(), n.walLimit()/2)/4) {
+	if w.outOfSpace || (w.free >= 0 && w.free < n.headroom()) {
 		c |= diskFull
 	}
 	if w.bytes() >= n.walLimit() {
@@ -60,3 +59,6 @@ func (n *Node) updateHealth() {
 	}
 	n.health = c
 }
+
+// headroom is the free space below which the disk counts as full. It grows with the log, as the snapshots that replace that do.
+func (n *Node) headroom() int64 { return n.cfg.Limits.Headroom + min(n.wal.bytes(), n.walLimit()/2)/4 }

@@ -140,7 +140,10 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 			trusted = r.machine.files
 		}
 		var download *snapshot.Download
+		var free int64
+		var freeErr error
 		rx.startJob(func() error {
+			free, freeErr = folder.FS.Free()
 			manifest, err := snapshot.Decode(msg.Data)
 			if err == nil {
 				download, err = folder.Download(manifest, generation, trusted...)
@@ -148,6 +151,7 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 			return err
 		}, func() {
 			rx.download = download
+			rx.aborted = rx.aborted || (download != nil && freeErr == nil && !rx.hasRoom(free))
 			if download != nil && download.Reused > 0 {
 				r.n.observe(FilesReused)
 			}
@@ -158,6 +162,19 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 			rx.startJob(func() error { return rx.download.Write(msg.Data) }, func() {})
 		}
 	}
+}
+
+// hasRoom reports whether the snapshot fits into some free space beside the others on their way. On a full disk no new replica
+// can catch up, and so no old copy is ever deleted. A replica that may reuse its own files has room if it is the only one.
+func (rx *snapshotReceiver) hasRoom(free int64) bool {
+	n := rx.r.n
+	var others int64
+	for _, r := range n.replicaList {
+		if other := r.receiver; other != nil && other != rx && other.download != nil && !other.aborted {
+			others += other.download.Manifest.Bytes()
+		}
+	}
+	return (others == 0 && rx.r.raft != nil) || others+rx.download.Manifest.Bytes() <= free-n.headroom()
 }
 
 // startJob runs a job on the download, and then requests what is still missing.

@@ -38,6 +38,7 @@ type view struct {
 	present       bool   // has a log
 	positionValid bool   // its position may be given out
 	readable      bool   // its machine is open, or being opened
+	hasSource     bool   // see Views.HasSource
 	termStart     uint64 // the first index of this node's term as leader
 	changed       chan struct{}
 }
@@ -70,6 +71,18 @@ func (vs *Views) Status(g Group) (Status, bool) {
 	s := v.status
 	s.Leading = v.readable && v.termStart != 0 && s.Applied >= v.termStart
 	return s, true
+}
+
+// HasSource reports whether this node's replica of a group, which may still wait for its first snapshot, can get what it
+// lacks: it has a leader, and if it is damaged, another replica is sending it a sound snapshot.
+func (vs *Views) HasSource(g Group) bool {
+	v := vs.get(g)
+	if v == nil {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.hasSource
 }
 
 // Groups lists the groups of which this node has a replica, in order.
@@ -162,6 +175,8 @@ func (r *replica) publish() {
 		Voters: r.members.Voters, Learners: r.members.Learners, ConfigIndex: r.members.Index,
 		Bytes: r.machine.bytes, HaltedAt: r.machine.haltedAt,
 	}
+	repairing := r.receiver != nil && r.receiver.download != nil
+	v.hasSource = r.leader != 0 && !r.suspended && (r.machine.state != machineDamaged || repairing)
 	v.termStart = 0
 	if active {
 		v.status.Leader = r.leader

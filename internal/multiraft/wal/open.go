@@ -219,7 +219,7 @@ func (s *scanner) anyBatch(seg segment, from, size int64) (bool, error) {
 func (s *scanner) read(seg segment, at, length int64) ([]byte, error) {
 	s.buf = slices.Grow(s.buf[:0], int(length))[:length]
 	if n, err := seg.file.ReadAt(s.buf, at); n < len(s.buf) {
-		return nil, fmt.Errorf("reading %s: %w", segmentName(seg.start), err)
+		return nil, seg.readError(err)
 	}
 	return s.buf, nil
 }

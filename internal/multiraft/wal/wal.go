@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -116,7 +117,7 @@ func (l *Log) Read(ref Ref) ([]byte, error) {
 		}
 		framed := make([]byte, ref.Size)
 		if n, err := s.file.ReadAt(framed, int64(ref.At-s.start)); n < len(framed) {
-			return nil, fmt.Errorf("reading %s: %w", segmentName(s.start), err)
+			return nil, s.readError(err)
 		}
 		record, rest, ok := cutRecord(framed, ref.At)
 		if !ok || len(rest) > 0 {
@@ -188,4 +189,12 @@ func (l *Log) Close() (err error) {
 	}
 	l.segments = nil
 	return err
+}
+
+// readError counts a sector that cannot be read as damage. That is also how ZFS and Btrfs report a wrong checksum.
+func (s segment) readError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return fmt.Errorf("reading %s: %w", segmentName(s.start), err)
 }

@@ -48,7 +48,7 @@ const (
 // file neither hides the version nor passes for another.
 const FormatVersion = 18
 
-// ErrDamaged says that one of this package's files has failed its checksum, or is missing.
+// ErrDamaged says that one of this package's files has failed its checksum, cannot be read, or is missing.
 var ErrDamaged = errors.New("damaged")
 
 // Lock makes the folder if need be, and keeps other processes out of it until unlock is called.
@@ -226,6 +226,19 @@ func (d Dir) Purge(needed func(rpc.NodeID) bool) error {
 	return d.FS.RemoveAll(discardedDir)
 }
 
+// PurgeReplicas deletes single replicas of the former identities, to make room for their successors.
+func (d Dir) PurgeReplicas(needed func(rpc.NodeID, multiraft.Group) bool) (err error) {
+	names, _ := d.FS.List(discardedDir)
+	for _, name := range names {
+		var id rpc.NodeID
+		if folder := path.Join(discardedDir, name); d.load(path.Join(folder, path.Base(identityFile)), &id) == nil {
+			logs := vfs.Sub(d.FS, path.Join(folder, path.Base(logDir)))
+			err = errors.Join(err, multiraft.EraseSnapshots(logs, func(g multiraft.Group) bool { return !needed(id, g) }))
+		}
+	}
+	return err
+}
+
 func (d Dir) save(name string, v any) error {
 	body, err := json.Marshal(v)
 	if err != nil {
@@ -273,7 +286,9 @@ func (e *envelope) Write(b []byte) (int, error) {
 
 func (d Dir) load(name string, v any) error {
 	data, err := vfs.ReadFile(d.FS, name)
-	if err != nil {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	end := len(data) - crc32.Size

@@ -55,9 +55,8 @@ spec:
             - --listen=:9400
             - --peer-listen=:9500
             - --advertise=$(POD).{{ $name }}-peers:9500
-            # The first three found the cluster, and the others join it. So a change of nodes restarts no pod.
+            # These three are always there, so a change of nodes restarts no pod.
             - --join={{ $name }}-0.{{ $name }}-peers:9500,{{ $name }}-1.{{ $name }}-peers:9500,{{ $name }}-2.{{ $name }}-peers:9500
-            - --expect=3
             - --cluster-secret-file=/secret/cluster-secret
             {{- if .Values.tlsSecret }}
             - --tls-cert=/tls/tls.crt
@@ -83,6 +82,9 @@ spec:
             - name: TIDEMARK_ZONE
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
+            - name: TIDEMARK_EXPECT
+              valueFrom:
+                configMapKeyRef: {name: {{ $name }}-size, key: nodes}
             - name: TIDEMARK_ADMIN_TOKEN
               valueFrom:
                 secretKeyRef: {name: {{ .Values.secret | quote }}, key: admin-token}

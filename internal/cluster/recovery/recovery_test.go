@@ -1,0 +1,109 @@
+package recovery
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+type ids = []rpc.NodeID
+
+// report describes a node of a cluster of five, whose copy of the catalog places its only group on some nodes.
+func report(node rpc.NodeID, version uint64, g multiraft.Group, placed ids) Report {
+	r := Report{
+		Node: node, CopyVersion: version, Members: map[rpc.NodeID]catalog.Member{},
+		Placements: map[multiraft.Group]catalog.Placement{g: {Voters: placed}}, Replicas: map[multiraft.Group]multiraft.Remains{},
+	}
+	for id := range rpc.NodeID(5) {
+		r.Members[id+1] = catalog.Member{ID: id + 1, State: catalog.Active, Roles: []catalog.Role{catalog.Storage}}
+	}
+	return r
+}
+
+// holder is a report with a replica, whose members are those of the node's catalog.
+func holder(node rpc.NodeID, version uint64, g multiraft.Group, voters ids, lastTerm, last uint64) Report {
+	r := report(node, version, g, voters)
+	r.Replicas[g] = multiraft.Remains{LastTerm: lastTerm, Last: last, Members: quorum.Members{Index: version, Voters: voters}}
+	r.LogVersion = version + 1
+	return r
+}
+
+func TestEachGroupGoesOnFromOneNodeThatHasMost(t *testing.T) {
+	all, log := ids{1, 2, 3, 4, 5}, catalog.Group
+	joint := holder(1, 5, 0, ids{1, 2, 3}, 1, 9)
+	joint.Replicas[0] = multiraft.Remains{LastTerm: 1, Last: 9, Members: quorum.Members{Index: 6, Voters: ids{1, 2, 3}, Learners: ids{3}}}
+	revived := holder(2, 5, 0, ids{2}, 1<<20, 10)
+	revived.Replicas[0] = multiraft.Remains{Life: 1, LastTerm: 1 << 20, Last: 10, Members: quorum.Members{Index: 10, Voters: ids{2}}}
+	for name, c := range map[string]struct {
+		reports []Report
+		want    Choice // zero if the group is left alone
+	}{
+		"a majority is left":             {[]Report{holder(1, 5, 0, ids{1, 2, 3}, 1, 9), holder(2, 5, 0, ids{1, 2, 3}, 1, 7)}, Choice{}},
+		"the higher ID has more":         {[]Report{holder(1, 5, 0, all, 2, 7), holder(2, 5, 0, all, 2, 9)}, Choice{Node: 2}},
+		"a later term beats more":        {[]Report{holder(1, 5, 0, all, 2, 90), holder(2, 5, 0, all, 3, 9)}, Choice{Node: 2}},
+		"they are equal":                 {[]Report{holder(1, 5, 0, all, 2, 9), holder(2, 5, 0, all, 2, 9)}, Choice{Node: 1}},
+		"one was rebuilt elsewhere":      {[]Report{holder(1, 5, 0, ids{1, 2, 3}, 1, 7), holder(2, 8, 0, ids{2, 3, 4}, 1, 9)}, Choice{Node: 2}},
+		"only that one is left":          {[]Report{holder(1, 5, 0, ids{1, 3, 4}, 1, 7), report(2, 8, 0, ids{3, 4, 5})}, Choice{Node: 1, Outdated: true}},
+		"a joint change lost its first":  {[]Report{joint, holder(2, 5, 0, ids{1, 2, 3}, 1, 7)}, Choice{Node: 1}},
+		"a recovery was left half done":  {[]Report{holder(1, 5, 0, all, 2, 7), revived}, Choice{Node: 2}},
+		"the catalog's log has most":     {[]Report{holder(1, 5, log, ids{1, 3, 4}, 1, 7), report(2, 5, log, ids{1, 3, 4})}, Choice{Node: 1}},
+		"a copy of the catalog has more": {[]Report{holder(1, 5, log, ids{1, 3, 4}, 1, 7), report(2, 9, log, ids{1, 3, 4})}, Choice{Node: 2, FromCopy: true}},
+		"only copies are left":           {[]Report{report(1, 5, log, ids{3, 4, 5}), report(2, 4, log, ids{3, 4, 5})}, Choice{Node: 1, FromCopy: true}},
+	} {
+		for range 2 {
+			plan, err := Decide(c.reports, ids{3, 4, 5}, nil)
+			require.NoError(t, err, name)
+			require.True(t, plan.Settled(), name)
+			for g := range c.reports[0].Placements {
+				require.Equal(t, c.want, plan.Choices[g], name)
+			}
+			slices.Reverse(c.reports)
+		}
+	}
+}
+
+func TestNothingIsForcedWithoutEverySurvivorsReport(t *testing.T) {
+	own := []Report{holder(1, 5, 0, ids{1, 3, 4}, 1, 7)}
+	plan, err := Decide(own, ids{3, 4, 5}, nil)
+	require.NoError(t, err)
+	require.False(t, plan.Settled())
+	require.Equal(t, ids{2}, plan.Unreported)
+
+	plan, err = Decide(own, ids{3}, nil)
+	require.NoError(t, err)
+	require.True(t, plan.Settled(), "nothing has lost its majority")
+}
+
+func TestReportsThatDoNotFitTogetherAreRefused(t *testing.T) {
+	one, stranger := report(1, 5, 0, ids{1}), report(2, 5, 0, ids{1})
+	stranger.Cluster++
+	for want, reports := range map[string][]Report{
+		"different clusters":   {one, stranger},
+		"two reports":          {one, one},
+		"among the survivors'": {one, report(3, 5, 0, ids{1})},
+	} {
+		_, err := Decide(reports, ids{3}, nil)
+		require.ErrorContains(t, err, want)
+	}
+}
+
+func FuzzDecodeReport(f *testing.F) {
+	want := holder(1, 5, 0, ids{1, 2, 3}, 1, 7)
+	data, err := want.Encode()
+	require.NoError(f, err)
+	got, err := DecodeReport(data)
+	require.NoError(f, err)
+	require.Equal(f, want, got)
+	f.Add(data)
+	f.Fuzz(func(_ *testing.T, data []byte) {
+		if r, err := DecodeReport(data); err == nil {
+			_, _ = Decide([]Report{r}, nil, nil)
+		}
+	})
+}

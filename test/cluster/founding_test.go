@@ -1,0 +1,195 @@
+//go:build slow
+
+package cluster
+
+import (
+	"context"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// Nine nodes in three zones have the Helm chart's flags: --join names the first three, and all have --expect 3.
+// The site loses power. One zone returns first, and with empty disks. The other two return a few seconds later.
+func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	zone := func(i int) []string { return []string{"--zone", string(rune('a' + i%3))} }
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Args: zone}), &feed{tenant: "a"}
+	for range 6 {
+		_, err := c.Add(patiently(t))
+		require.NoError(t, err)
+	}
+	var wiped []*localcluster.Node
+	for i, n := range c.Nodes {
+		n.Command[slices.Index(n.Command, "--join")+1] = strings.Join([]string{c.Nodes[0].Peer, c.Nodes[1].Peer, c.Nodes[2].Peer}, ",")
+		n.Command = append(n.Command, "--expect", "3")
+		if i%3 == 0 {
+			wiped = append(wiped, n)
+		}
+	}
+	awaitSettled(t, c.Nodes...)
+	f.write(t, c.Nodes[0].URL)
+
+	c.Kill()
+	for _, n := range wiped {
+		require.NoError(t, n.Wipe())
+		require.NoError(t, n.Start())
+	}
+	time.Sleep(5 * time.Second)
+	rest := without(c.Nodes, wiped...)
+	for _, n := range rest {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(patiently(t)))
+	time.Sleep(30 * time.Second)
+
+	f.check(t, rest[0])
+	if got, complete := countAllOnce(wiped[0], "cpu.load", "X-Scope-OrgID", "a"); complete {
+		assert.Equal(t, feedSeries, got, "points in a complete answer of a node that is ready")
+	}
+	f.write(t, wiped[0].URL)
+	assert.Equal(t, 2*feedSeries, countPoints(t, rest[0], "a", "cpu.load"), "points in the real cluster, after a write that the zone acknowledged")
+	assert.Len(t, decode[[]nodeStatus](t, call("GET", wiped[0].URL+"/admin/nodes", "")), 9, "%q", logLines(wiped[0], "WARN", "ERROR"))
+}
+
+// startZoned starts three founders in one zone, and four more nodes in two others, all with the same flags.
+func startZoned(t *testing.T) (c *localcluster.Cluster, f *feed, founders, rest []*localcluster.Node) {
+	zone := func(i int) []string { return []string{"--zone", string("aaabbcc"[i]), "--expect", "3"} }
+	c, f = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Args: zone}), &feed{tenant: "a"}
+	for range 4 {
+		_, err := c.Add(patiently(t))
+		require.NoError(t, err)
+	}
+	founders, rest = c.Nodes[:3], c.Nodes[3:]
+	eventually(t, func(t *assert.CollectT) {
+		for _, p := range savedCatalog(t, rest[0]).Placements {
+			elsewhere := slices.DeleteFunc(slices.Clone(p.Voters), func(id rpc.NodeID) bool {
+				return slices.ContainsFunc(founders, func(n *localcluster.Node) bool { return n.ID() == id.String() })
+			})
+			require.True(t, !p.Moving && 2*len(elsewhere) > len(p.Voters))
+		}
+	})
+	f.write(t, rest[0].URL)
+	for _, n := range founders {
+		n.Kill()
+		require.NoError(t, n.Wipe())
+	}
+	return c, f, founders, rest
+}
+
+func TestFoundersThatReturnEmptyRejoinTheirCluster(t *testing.T) {
+	t.Parallel()
+	c, f, founders, rest := startZoned(t)
+	time.Sleep(3 * time.Second)
+	for _, n := range founders {
+		require.NoError(t, n.Start())
+	}
+	askUntilComplete(t, f, founders[0])
+	require.NoError(t, c.WaitReady(patiently(t)))
+	f.write(t, founders[1].URL)
+	f.check(t, rest[0])
+}
+
+// foundAgain has the founders return empty while the rest are down, and waits until one is ready or has had time to be.
+func foundAgain(t *testing.T) (f *feed, founders, rest []*localcluster.Node) {
+	c, f, founders, rest := startZoned(t)
+	c.Kill()
+	for _, n := range founders {
+		require.NoError(t, n.Start())
+	}
+	comesTrue(30*time.Second, func() bool { return call("GET", founders[0].URL+"/-/ready", "").status == http.StatusOK })
+	return f, founders, rest
+}
+
+func TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L20", "points in an answer that is marked complete") {
+		return
+	}
+	_, founders, _ := foundAgain(t)
+	comesTrue(15*time.Second, func() bool {
+		got, complete := countAllOnce(founders[0], "cpu.load", "X-Scope-OrgID", "a")
+		require.False(t, complete && got < feedSeries, "%d points in an answer that is marked complete", got)
+		return complete
+	})
+}
+
+func TestASecondClusterStopsWhenTheFirstReturns(t *testing.T) {
+	t.Parallel()
+	f, founders, rest := foundAgain(t)
+	(&feed{tenant: "stray"}).write(t, founders[0].URL)
+	for _, n := range rest {
+		require.NoError(t, n.Start())
+	}
+	for _, n := range founders {
+		awaitLog(t, n, "this node has stopped serving")
+		require.Equal(t, http.StatusServiceUnavailable, f.ask(n.URL, "").status)
+		require.NoDirExists(t, n.Data+"/discarded")
+	}
+	f.check(t, rest[0])
+}
+
+// A founder is given the address of another cluster's dead member, and starts well before the other two.
+func TestANewClusterIsNotSwallowedByOneThatHadItsAddress(t *testing.T) {
+	t.Parallel()
+	const secret = "a-secret-that-both-clusters-have"
+	old := start(t, 3, "--cluster-secret", secret)
+	require.Equal(t, 2, post(old.Nodes[0].URL, upAt(time.Now()), "X-Scope-OrgID", "old").status/100)
+	old.Nodes[2].Kill()
+
+	peers := []string{old.Nodes[2].Peer, localcluster.FreeAddress(), localcluster.FreeAddress()}
+	var urls []string
+	for i, peer := range peers {
+		listen := localcluster.FreeAddress()
+		urls = append(urls, "http://"+listen)
+		cmd := exec.Command(clustertest.Binary(t), "serve", "--data", t.TempDir(), "--listen", listen, "--peer-listen", peer,
+			"--join", strings.Join(peers, ","), "--expect", "3", "--partitions", "4", "--cluster-secret", secret)
+		var log strings.Builder
+		cmd.Stdout, cmd.Stderr = &log, &log
+		require.NoError(t, cmd.Start())
+		t.Cleanup(func() {
+			_ = cmd.Process.Kill()
+			if err := cmd.Wait(); t.Failed() {
+				t.Logf("new node %d ended with %v:\n%s", i, err, &log)
+			}
+		})
+		if i == 0 {
+			time.Sleep(20 * time.Second)
+		}
+	}
+	for _, url := range urls {
+		eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusOK, call("GET", url+"/-/ready", "").status) })
+	}
+	require.Equal(t, 2, post(urls[2], upAt(time.Now()), "X-Scope-OrgID", "new").status/100)
+	assert.NotContains(t, call("GET", urls[2]+"/api/v1/query?query=up", "", "X-Scope-OrgID", "old").body, `"up"`, "the new cluster has the old one's points")
+	assert.NotContains(t, call("GET", old.Nodes[0].URL+"/api/v1/query?query=up", "", "X-Scope-OrgID", "new").body, `"up"`, "the old cluster has the new one's points")
+}
+
+// A fourth machine is given the first one's command line, with its --advertise left as it was.
+func TestANewcomerDoesNotReplaceAMemberThatRuns(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	healthy := c.Nodes[0]
+	(&feed{tenant: "a"}).write(t, healthy.URL)
+	brief, cancel := context.WithCancel(t.Context())
+	cancel()
+	n, _ := c.Add(brief) // Only to get a command line and a folder.
+	n.Kill()
+	require.NoError(t, n.Wipe())
+	n.Command = append(n.Command, "--advertise", healthy.Peer)
+	require.NoError(t, n.Start())
+	time.Sleep(10 * time.Second)
+	n.Kill()
+	require.Zero(t, len(logLines(healthy, "cannot be trusted")), "times that the healthy node put its disk aside")
+}
