@@ -259,7 +259,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [N20: an alert with very long labels never arrived](bug-n20-very-long-labels-never-arrive.md)
 - [N21: a redirect to a login counted as a notification](bug-n21-a-redirect-counts-as-notified.md)
 - [N22: a clean stop repeated a slow notification](bug-n22-a-clean-stop-repeats-a-notification.md)
-- [N18: Tidemark's own alerts resolve early, outlive their cause, and page twice](bug-n18-our-own-alerts-are-forgotten.md) (open)
+- [N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice](bug-n18-our-own-alerts-are-forgotten.md)
+- [W17: a recording rule that was moved and relabelled counted its series twice for five minutes](bug-w17-a-moved-rule-leaves-its-old-series.md)
+- [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](bug-w20-a-muted-alert-does-not-page-anew.md)
+- [W18: a recording rule that is both moved and relabelled during a hold counts its series twice](bug-w18-a-rule-moved-in-a-hold-overlaps.md) (open)
+- [W19: an edit during a hold applies to the windows before it, and can lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md) (open)
+- [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md): two tests of what the simulation leaves out.
 
 ### Storage, backups and imports
 

@@ -1,19 +1,33 @@
-# N18: Tidemark's own alerts resolve early, outlive their cause, and page twice
+# N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-After an outage of an hour, `TidemarkRuleSetAside` resolves. If the cause ends while all nodes restart, it and `TidemarkAlertsDelayed` fire for another hour. The latter pages again when the pager's partition loses its majority.
+After an outage of an hour, `TidemarkRuleSetAside` resolved. If the cause ended while all nodes restarted, it and `TidemarkAlertsDelayed` fired for another hour. The latter paged again when its pager's partition lost its majority.
 
 ## The cause
 
-These alerts are kept only in the memory of the nodes, so each has a lifetime of an hour. The pager that runs without a log knows nothing of what the usual one has sent.
+These alerts were only in the nodes' memory, so each had a short life. The pager that runs without a log knew nothing of what the usual one had sent.
+
+## The fix
+
+Whenever the log works, a partition's leader notes such an alert in the rule state, and forgets it once the resolution is taken. A leader that finds one there checks it, and resolves it if it is over. An alert that is in a log lives for six hours, as a rule's does. We did not make them pages, because they must be sent when no log works, and by any node.
+
+The pager without a log starts from what the local replica's records say of the alert.
 
 ## The tests
 
-`TestOurOwnAlertOutlastsAnOutageAsARulesDoes` and `TestOurOwnAlertIsResolvedAfterARestart`, in `internal/ruler`.
+`TestOurOwnAlertOutlastsAnOutageAsARulesDoes` and `TestOurOwnAlertIsResolvedAfterARestart`, in `internal/ruler`, are two of the cases that showed the bug. Both failed on the code from before the fix. `TestAPagerWithoutALogDoesNotPageAgainForWhatTheUsualOneHas`, in `internal/pager`, covers the third part. Its case on three real nodes takes eight minutes, so it is not among the tests. It paged twice before the fix, and once after.
 
-## What is planned
+## What it cost
 
-Keep them in the rule state whenever the log works, and start the pager without a log from the local replica's records.
+A new operation and a new list in the rule state, at cluster version 3. An alert that is raised while no log works still has its short life, and can still page twice if the node that routes it has no replica of the pager's partition.
+
+## What failed first
+
+A restarted node went by its partitions' clocks, which had stood still, found no delay, and resolved an alert that still held. It now uses its own clock while theirs stand still.
+
+## How it was attacked
+
+`TestOurOwnAlertsGoOnAfterARestartIfTheirCauseDoes` found that.
+
+No second reader has attacked it yet.

@@ -113,6 +113,9 @@ func (s *Service) putAt(ctx context.Context, pager rpc.NodeID, t *tenant.Tenant,
 }
 
 func (s *Service) servePutUnlogged(ctx context.Context, c *pagerstate.Change) ([]byte, error) {
+	if _, r, err := s.replicaOf(c.Tenant); err == nil && s.inMemory.Tenant(c.Tenant) == nil {
+		inherit(c, r.Pagers().Tenant(c.Tenant), s.Now())
+	}
 	var err error
 	late := s.unloggedOrder.Change(ctx, func() { err = unlogged{s}.commit(ctx, c) })
 	return nil, cmp.Or(late, err)
@@ -131,6 +134,27 @@ func (u unlogged) read(tenant string) *pagerstate.Tenant {
 		state.Silences = slices.DeleteFunc(r.Pagers().Tenant(tenant).GetSilences(), func(s *pagerstate.Silence) bool { return s.EndsAt <= now })
 	}
 	return state
+}
+
+// inherit adds to a change what the usual pager has told its receivers of the change's alerts, so that they do not page again.
+func inherit(c *pagerstate.Change, logged *pagerstate.Tenant, now int64) {
+	if logged.GetEpoch() != c.Epoch {
+		return
+	}
+	for _, a := range c.Alerts {
+		id := pagerstate.ID(a)
+		if !slices.ContainsFunc(logged.GetAlerts(), func(l *pagerstate.Alert) bool { return pagerstate.ID(l) == id && pagerstate.Until(l) > now }) {
+			continue
+		}
+		for _, r := range logged.Records {
+			if slices.Contains(r.Firing, id) {
+				c.Records = append(c.Records, &pagerstate.Record{
+					Key: r.Key, Revision: 1, Receiver: r.Receiver, Integration: r.Integration, Open: true,
+					FlushedAt: r.FlushedAt, NotifiedAt: r.NotifiedAt, Firing: []uint64{id}, Thread: r.Thread,
+				})
+			}
+		}
+	}
 }
 
 func (u unlogged) commit(_ context.Context, c *pagerstate.Change) error {

@@ -19,8 +19,10 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
+	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
@@ -151,3 +153,36 @@ type sureClock struct{ clock.Clock }
 
 func (c sureClock) Earliest() time.Time { return c.Now() }
 func (sureClock) Doubt() error          { return nil }
+
+// The usual pager has paged for the alert, and its partition then loses its majority.
+func TestAPagerWithoutALogDoesNotPageAgainForWhatTheUsualOneHas(t *testing.T) {
+	config, err := amconfig.Parse(amconfig.Document{Config: `{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}]}`})
+	require.NoError(t, err)
+	minute := time.Minute.Milliseconds()
+	apply := func(state *pagerstate.State, c *pagerstate.Change) {
+		_, err := state.Apply(codec.AppendProto(nil, c))
+		require.NoError(t, err)
+	}
+	due := func(state *pagerstate.State, at int64) []*plan.Notification {
+		p, err := plan.New(config, 0).Plan(t.Context(), state.Tenant("t"), at, leastLogBytes, func(uint64) bool { return false })
+		require.NoError(t, err)
+		return p.Notifications
+	}
+	raise := func(at int64) *pagerstate.Change {
+		alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: 1, EndsAt: 60 * minute}
+		return &pagerstate.Change{Tenant: "t", At: at, MaxBytes: unloggedBytes, Alerts: []*pagerstate.Alert{alert}}
+	}
+	inMemory := func(logged *pagerstate.State) *pagerstate.State {
+		c, state := raise(3*minute), &pagerstate.State{}
+		inherit(c, logged.Tenant("t"), c.At)
+		apply(state, c)
+		return state
+	}
+	var logged pagerstate.State
+	apply(&logged, raise(minute))
+	require.Len(t, due(inMemory(&logged), 10*minute), 1, "nobody has been paged yet")
+
+	apply(&logged, &pagerstate.Change{Tenant: "t", Records: []*pagerstate.Record{due(&logged, 2*minute)[0].Sent(nil, "")}})
+	require.Empty(t, due(inMemory(&logged), 10*minute))
+	require.Len(t, due(inMemory(&logged), 61*minute)[0].Resolved, 1)
+}

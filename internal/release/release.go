@@ -81,6 +81,8 @@ const (
 	GroupMemory Version = 3
 	// LateAlertEnds tells a pager when an alert ended that is left firing only because it came late.
 	LateAlertEnds Version = 3
+	// Announcements has the rule state remember which of Tidemark's own alerts fire.
+	Announcements Version = 3
 	// WitnessedClocks has a heartbeat say whether the timestamps of the intake's senders agree with its time.
 	WitnessedClocks Version = 3
 	// TaggedArchives gives each file of a backup a name that no other attempt uses.

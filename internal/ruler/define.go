@@ -39,7 +39,13 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) (err error) {
 	if err != nil {
 		return err
 	}
-	return s.commit(ctx, op)
+	if state != nil || op.Next >= at || !s.cfg.allows(release.RecordingAhead) {
+		return s.commit(ctx, op)
+	}
+	// The group may take over the series of one that it replaces. It must record them at least once, and for as long as that one has
+	// recorded ahead, or an edit would leave nobody to mark them stale.
+	ahead := rulestate.Ahead{Revision: op.Revision, Through: at, Source: s.source.YAML}
+	return s.commit(ctx, op, rulestate.RecordAhead{Group: s.id, Expect: op.Next, Ahead: ahead})
 }
 
 // rulesInForce returns the rules for the group's next window. They are its own, unless an older revision has recorded ahead.
@@ -117,4 +123,29 @@ func (s *step) earliestReader(ctx context.Context, before int64) (int64, error) 
 		}
 	}
 	return earliest, nil
+}
+
+// endMoved is rules.EndMoved for the step's group, whose rules are nil if it has been deleted.
+func (s *step) endMoved(ctx context.Context, g *rules.Group, state *rulestate.Group) error {
+	last := state.Last
+	if ahead := s.owner.Rules().Ahead(s.id); ahead != nil && g == nil {
+		last = ahead.Through
+	}
+	parsed := map[uint64]*rules.Group{s.id: g}
+	return rules.EndMoved(ctx, s, g, state, last, func(metric string) (successors []*rules.Rule) {
+		ids := s.tenantGroups.graph().Recorders(metric)
+		if !slices.ContainsFunc(ids, func(id uint64) bool { return id != s.id }) {
+			return nil // The series have not moved, so the group's own window ends them.
+		}
+		for _, id := range ids {
+			if _, known := parsed[id]; !known {
+				parsed[id], _ = parse(s.cfg.Processors, s.tenantGroups.entries[id].source)
+			}
+			if parsed[id] == nil {
+				return nil
+			}
+			successors = append(successors, parsed[id].RecordersOf(metric)...)
+		}
+		return successors
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -239,5 +240,78 @@ func TestAnAlertThatComesToReadANewRuleGoesOnFiring(t *testing.T) {
 				assert.Empty(t, pages+w.runTo(600), "%s, held: %t", name, held)
 			})
 		}
+	}
+}
+
+// The total is 4 throughout. One apply moves the recording rule to another group, and gives it a label.
+func TestARuleThatIsMovedAndRelabelledCountsNoSeriesTwice(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"its group is deleted": func(w *world) { w.delete("old") },
+		"its group stays":      func(w *world) { w.load(`{name: old, interval: 10s, rules: []}`, 0) },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newMovingWorld(t)
+			w.runTo(150)
+			w.load(movedRecorder, 1)
+			leave(w)
+			assert.Empty(t, w.runTo(900), name)
+		})
+	}
+}
+
+func TestARuleThatIsMovedAndRelabelledDuringAHoldCountsNoSeriesTwice(t *testing.T) {
+	if knownbug.Open(t, "W18", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newMovingWorld(t)
+		w.fail("sender", true)
+		w.runTo(150)
+		w.load(movedRecorder, 1)
+		w.delete("old")
+		pages := w.runTo(200)
+		w.fail("sender", false)
+		assert.Empty(t, pages+w.runTo(900), "a false page")
+	})
+}
+
+const movedRecorder = `{name: new, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)', labels: {team: ops}}]}`
+
+// newMovingWorld returns a world at 60 s, whose recording rule is about to be moved.
+func newMovingWorld(t *testing.T) *world {
+	w := newWorld(t, "http://a")
+	w.send(`load{host="a"} 0-1000=3` + "\n" + `load{host="b",late="yes"} 0-1000=1`)
+	w.load(`{name: old, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
+	w.load(`{name: reader, interval: 10s, rules: [{alert: Wrong, expr: 'sum(peak) != 4 or absent(peak)', for: 10s}]}`, 1)
+	require.Empty(t, w.runTo(60))
+	return w
+}
+
+// Host b breaches from 200 s to 260 s, in an outage. Before that ends, the group is renamed, or its threshold is raised.
+func TestAnEditDuringAHoldLosesNoPageFromBeforeIt(t *testing.T) {
+	if knownbug.Open(t, "W19", "a missed page") {
+		return
+	}
+	for name, edit := range map[string]func(*world){
+		"renamed": func(w *world) {
+			w.load(`{name: new, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+			w.delete("g")
+		},
+		"raised": func(w *world) { w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 10}]}`, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="b"} 0-200=1 200-260=9 260-1500=1`)
+				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+				w.runTo(60)
+				w.fail("agents", true)
+				w.runTo(300)
+				edit(w)
+				w.runTo(320)
+				w.fail("agents", false)
+				assert.Contains(t, rulePages(w.runTo(900)), "fires", "a missed page")
+			})
+		})
 	}
 }

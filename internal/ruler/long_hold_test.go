@@ -38,6 +38,9 @@ func newLongHold(t *testing.T, atLimit bool) *longHold {
 
 func (h *longHold) attach() {
 	synctest.Wait()
+	// Each scheduler takes this lock at its next tick, so the race detector knows that it reads the fields after they are set.
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	for _, n := range h.nodes {
 		n.scheduler.cfg.Marks, n.scheduler.cfg.Engine = h, h
 	}

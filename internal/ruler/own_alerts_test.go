@@ -7,13 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestOurOwnAlertOutlastsAnOutageAsARulesDoes(t *testing.T) {
-	if knownbug.Open(t, "N18", "it resolved in the outage") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newTroubledWorld(t)
 		for _, n := range w.nodes {
@@ -26,9 +22,6 @@ func TestOurOwnAlertOutlastsAnOutageAsARulesDoes(t *testing.T) {
 
 // The delay ends with the restart, as it does when the restart is the cure.
 func TestOurOwnAlertIsResolvedAfterARestart(t *testing.T) {
-	if knownbug.Open(t, "N18", "it outlives its cause") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newTroubledWorld(t)
 		for _, n := range w.nodes {
@@ -42,5 +35,21 @@ func TestOurOwnAlertIsResolvedAfterARestart(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		assert.False(t, w.pager.fires(setAsideAlert), "it outlives its cause")
 		assert.False(t, w.pager.fires(delayedAlert), "it outlives its cause")
+	})
+}
+
+func TestOurOwnAlertsGoOnAfterARestartIfTheirCauseDoes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newTroubledWorld(t)
+		for i := range nodes {
+			w.restart(i)
+		}
+		time.Sleep(10 * time.Minute)
+		assert.False(t, w.pager.has(setAsideAlert+" resolved"))
+		assert.False(t, w.pager.has(delayedAlert+" resolved"))
+
+		w.delete("g")
+		time.Sleep(time.Minute)
+		assert.Empty(t, w.nodes[0].replicas[0].state.Announcements())
 	})
 }

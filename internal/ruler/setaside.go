@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -108,6 +109,7 @@ func (s *Scheduler) watchSetAside(ctx context.Context) {
 		}
 		return announce.Blind
 	})
+	announce.KeepInLogs(announcer, setAsideAlert, func() []Replica { return slices.Collect(maps.Values(held)) })
 	for clock.Sleep(ctx, announce.Every) {
 		held = *s.replicas.Load()
 		now := s.time.now()

@@ -163,6 +163,9 @@ func (s *step) remove(ctx context.Context) error {
 	if err := rules.EndAlerts(ctx, s, state, nil); err != nil {
 		return err
 	}
+	if err := s.endMoved(ctx, nil, state); err != nil {
+		return err
+	}
 	if err := rules.EndOutputs(ctx, s, state, s.tenantGroups.graph(), s.time.now()); err != nil {
 		return err
 	}
@@ -189,6 +192,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 
 	if !s.work.window.Follows(state) {
+		if err := s.endMoved(ctx, s.rulesInForce(), state); err != nil {
+			return err
+		}
 		s.work.window = rules.NewWindow(s.rulesInForce(), state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
@@ -288,7 +294,7 @@ func (s *step) lastReady(state *rulestate.Group) int64 {
 
 // options returns those for one of the step's queries. A group's rules share one probe, until one of them writes.
 func (s *step) options(ctx context.Context, o *watermark.Outlook) (_ query.Options, err error) {
-	if s.view == nil && len(s.work.group.Rules) > 1 {
+	if s.view == nil && s.work.group != nil && len(s.work.group.Rules) > 1 {
 		s.view, err = s.cfg.Engine.View(ctx, s.tenantID)
 		if err != nil {
 			return query.Options{}, waitf(WaitQuery, "%v", err)

@@ -52,12 +52,18 @@ type verdict struct {
 func (w *watchdog) run(ctx context.Context) {
 	announcer := announce.New(w.cfg.Notifier, w.cfg.Clock, func(n announce.Notice) announce.Role {
 		v := w.verdicts[n.Tenant]
+		if v == nil {
+			// The alert is from a log. The next round checks whether it still holds.
+			v = &verdict{at: w.cfg.Clock.Mono() - checkEvery}
+			w.verdicts[n.Tenant] = v
+		}
 		v.raised = true
 		if v.unknown || !v.fresh {
 			return announce.Blind // Since an old check, another node may have raised or resolved it.
 		}
 		return announce.Speaker
 	})
+	announce.KeepInLogs(announcer, delayedAlert, w.cfg.Replicas)
 	for clock.Sleep(ctx, announce.Every) {
 		if notices := w.watch(ctx); ctx.Err() == nil {
 			announcer.Announce(ctx, w.present(), notices)
@@ -159,7 +165,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	if !wasLate {
 		w.cfg.Logger.Warn("a tenant's alerts are delayed", "tenant", id, "behind", worst.Behind.Round(time.Second), "cause", worst.Wait)
 	}
-	v.notice = &announce.Notice{Tenant: id}
+	v.notice = &announce.Notice{Tenant: id, Partition: worst.Source.Owner}
 	outlook := "Their alerts will be late."
 	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
 		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."

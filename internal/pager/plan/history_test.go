@@ -188,3 +188,13 @@ func TestRecordsHaveNoNewFieldsBeforeTheUpgradeIsFinalized(t *testing.T) {
 		require.Zero(t, n.Failed(w.now, "down").BegunAt)
 	}
 }
+
+func TestAMutedAlertPagesAnewOnceTheRestOfItsGroupHasEnded(t *testing.T) {
+	w := newWorld(t)
+	w.configure(`{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: "http://a", send_resolved: false}]}]}`)
+	w.post([]string{"Down", "Other"}, atTime(forLong))
+	require.Len(t, w.run(atTime(time.Minute)), 1)
+	w.addSilence(`alertname="Down"`, 10*time.Minute)
+	w.post([]string{"Other"}, w.now)
+	require.Equal(t, []string{"15m30s a/webhook[0] {} firing Down (first notification)"}, w.run(atTime(time.Hour)))
+}

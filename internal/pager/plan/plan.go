@@ -63,6 +63,8 @@ type Notification struct {
 	Thread *pagerstate.Thread
 
 	before, after *pagerstate.Record
+	// untoldEnd says that an alert has ended of which the integration would be told, if it took resolutions.
+	untoldEnd bool
 }
 
 // Attempts counts the times that the notification has failed.
@@ -252,7 +254,9 @@ func (w *planning) sort(ctx context.Context, n *Notification, members []*Alert, 
 			n.Firing = append(n.Firing, a)
 		case told[a.id] && n.Integration.SendResolved:
 			n.Resolved = append(n.Resolved, a)
-		case told[a.id] || !a.wouldFireAt(due):
+		case told[a.id]:
+			n.untoldEnd = true
+		case !a.wouldFireAt(due):
 		case w.wasUnmuted(ctx, n.Group, a, due):
 			// It would have paged if the flush had been on time. The next flush resolves it.
 			n.Firing = append(n.Firing, a)
@@ -275,8 +279,10 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 	n.after = r
 	n.Reason = w.reason(n, told)
 	if n.Reason == notify.ReasonDoNotNotify {
+		// Once all that is not muted has ended, the incident is over, and a muted alert pages anew when it comes back.
+		over := n.untoldEnd && len(n.Firing) == 0
 		for _, a := range members {
-			if told[a.id] && a.FiresAt(w.now) {
+			if told[a.id] && a.FiresAt(w.now) && !over {
 				r.Firing = append(r.Firing, a.id)
 			}
 		}

@@ -56,6 +56,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 	case *rulestatepb.Op_RecordAhead:
 		m := op.RecordAhead
 		return RecordAhead{Group: m.Group, Expect: m.Expect, Ahead: *aheadFromProto(m.Ahead)}
+	case *rulestatepb.Op_Announce:
+		return Announce{Announcement: d.announcement(op.Announce.Announcement), Over: op.Announce.Over}
 	case *rulestatepb.Op_Stamp:
 		return Stamp{Tenant: op.Stamp.Tenant, External: d.labels(op.Stamp.External)}
 	case *rulestatepb.Op_Rewind:

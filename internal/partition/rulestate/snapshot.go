@@ -15,6 +15,7 @@ func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
+	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
 		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 	}
@@ -39,6 +40,9 @@ func Restore(snapshot []byte) (*State, error) {
 	}
 	for _, p := range m.Pages {
 		s.outbox.put(p.Tenant, d.page(p))
+	}
+	for _, a := range m.Announcements {
+		Announce{Announcement: d.announcement(a)}.apply(s)
 	}
 	if d.err != nil {
 		return nil, fmt.Errorf("rule state: %w", d.err)

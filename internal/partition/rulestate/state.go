@@ -147,11 +147,16 @@ type State struct {
 	// removedAt is the newest catalog version on whose word a group was removed.
 	removedAt uint64
 	outbox    outbox
+	// announcements are by tenant and labels.
+	announcements map[string]Announcement
 }
 
 // New returns an empty rule state.
 func New() *State {
-	return &State{groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, outbox: outbox{pages: map[string]map[uint64]*Page{}}}
+	return &State{
+		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{},
+		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
+	}
 }
 
 // Group returns the state of a group, or nil.
@@ -192,6 +197,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.groups, func(_ uint64, g *Group) bool { return g.Tenant == tenant })
 	maps.DeleteFunc(s.ahead, func(id uint64, _ *Ahead) bool { return s.groups[id] == nil })
+	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
 	s.removedAt = max(s.removedAt, catalog)
 }

@@ -2,11 +2,12 @@
 //
 // They are not in a rule's state, because they must be sent when rules cannot run. Each follows instead from what a
 // partition's replicas know. Every replica remembers the alert, so whichever leads when it ends can resolve it.
+// The partition's log keeps it too when it can, for the case that they all restart.
 //
 // Invariants:
 //   - An alert is resolved only by a node that can see that it is over, and that node tries until it is taken.
 //   - A destination that does not answer holds up no other.
-//   - An alert that no node repeats fires for its lifetime. That ends one which all its nodes have forgotten by restarting.
+//   - An alert that no node repeats fires for its lifetime. That ends one which no log has, and all its nodes have forgotten.
 package announce
 
 import (
@@ -32,7 +33,7 @@ type Notice struct {
 	Tenant string
 	// Alert needs no EndsAt, and keeps the StartsAt and the external labels that it first had.
 	Alert notify.Alert
-	// Partition is for the caller, to find the Role by.
+	// Partition is the one whose log keeps the alert. The caller may find the Role by it.
 	Partition model.Partition
 	// Lifetime, if set, replaces the usual one.
 	Lifetime time.Duration
@@ -64,6 +65,9 @@ type Announcer struct {
 	clock    clock.Clock
 	role     func(Notice) Role
 	spells   map[key]*spell
+	// name and replicas are set by KeepInLogs.
+	name     string
+	replicas func() []Replica
 }
 
 type key struct{ tenant, labels string }
@@ -79,6 +83,8 @@ type spell struct {
 	deliveries map[string]*delivery
 	// owed says that this node has spoken of it, and so must resolve it even as a Witness. Its word may have come after the leader's.
 	owed, resolved bool
+	// logged says that one of this node's replicas has it.
+	logged bool
 }
 
 // New returns an Announcer that asks role about each alert whenever it is called.
@@ -89,14 +95,24 @@ func New(notifier *notify.Client, c clock.Clock, role func(Notice) Role) *Announ
 // Announce takes all the alerts that fire now. It sends those that are due, and resolves those that it was given before.
 func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 	mono := a.clock.Mono()
+	memory := a.recall()
+	for k, partitions := range memory.ledIn {
+		if a.spells[k] == nil {
+			n := Notice{Tenant: k.tenant, Alert: memory.alerts[k], Partition: partitions[0]}
+			a.spells[k] = &spell{Notice: n, seenAt: mono, deliveries: map[string]*delivery{}}
+		}
+	}
 	fires := map[key]bool{}
 	for _, n := range firing {
 		k := key{n.Tenant, string(n.Alert.Labels)}
 		fires[k] = true
 		s := a.spells[k]
 		if s == nil || s.endedAt != 0 {
-			s = &spell{Notice: n, deliveries: map[string]*delivery{}}
-			s.Alert = a.notifier.Stamped(n.Tenant, n.Alert)
+			first, kept := memory.alerts[k]
+			if !kept || s != nil {
+				first = a.notifier.Stamped(n.Tenant, n.Alert)
+			}
+			s = &spell{Notice: Notice{Alert: first}, deliveries: map[string]*delivery{}}
 			a.spells[k] = s
 		}
 		n.Alert = n.Alert.Continuing(s.Alert)
@@ -105,6 +121,7 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 	}
 	due := map[string][]*spell{}
 	for k, s := range a.spells {
+		_, s.logged = memory.alerts[k]
 		role := a.role(s.Notice)
 		s.owed = role == Speaker || (s.owed && role != Blind)
 		switch {
@@ -118,6 +135,12 @@ func (a *Announcer) Announce(ctx context.Context, now int64, firing []Notice) {
 		}
 	}
 	a.send(ctx, now, mono, due)
+	a.remember(memory, fires)
 }
 
-func (n Notice) lifetime() time.Duration { return cmp.Or(n.Lifetime, usualLifetime) }
+func (s *spell) lifetime() time.Duration {
+	if s.logged {
+		return cmp.Or(s.Lifetime, loggedLifetime)
+	}
+	return cmp.Or(s.Lifetime, usualLifetime)
+}

@@ -149,7 +149,8 @@ func NewClient(cfg Config) *Client {
 	return c
 }
 
-func (c *Client) allows(v release.Version) bool {
+// Allows reports whether the cluster is at a version, or a later one.
+func (c *Client) Allows(v release.Version) bool {
 	return c.cfg.ClusterVersion == nil || c.cfg.ClusterVersion() >= v
 }
 

@@ -231,7 +231,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 // confirmedPages returns a tenant's pages once the log has confirmed that this node leads, and has stamped them. Those that
 // were opened just after that are left for the next task.
 func (d *Dispatcher) confirmedPages(ctx context.Context, tenant string) ([]*rulestate.Page, error) {
-	stamps := d.Client.allows(release.StampedPages)
+	stamps := d.Client.Allows(release.StampedPages)
 	unstamped := func(p *rulestate.Page) bool { return stamps && !p.Stamped }
 	var ops []rulestate.Op
 	if slices.ContainsFunc(d.State.Pages(tenant), unstamped) {
@@ -276,7 +276,7 @@ func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
 }
 
 func (d *Dispatcher) tellsEnds(r route) bool {
-	return IsPager(r.destination) && d.Client.allows(release.LateAlertEnds)
+	return IsPager(r.destination) && d.Client.Allows(release.LateAlertEnds)
 }
 
 func (s *routeState) noteEnds(batch []notification) {

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const (
@@ -45,6 +46,16 @@ func (c *Client) Stamped(tenant string, a Alert) Alert {
 func (a Alert) Continuing(earlier Alert) Alert {
 	a.StartsAt, a.external, a.stamped = earlier.StartsAt, earlier.external, earlier.stamped
 	return a
+}
+
+// Announcement returns what a rule state keeps of a stamped alert.
+func (a Alert) Announcement(tenant string) rulestate.Announcement {
+	return rulestate.Announcement{Tenant: tenant, Labels: a.Labels, External: a.external, StartsAt: a.StartsAt, AboutOutage: a.AboutOutage}
+}
+
+// Announced is the opposite. The alert has no annotations.
+func Announced(a rulestate.Announcement) Alert {
+	return Alert{Labels: a.Labels, StartsAt: a.StartsAt, AboutOutage: a.AboutOutage, external: a.External, stamped: true}
 }
 
 // shorten brings labels within maxLabelBytes. Hashes stand for what is taken out, so different alerts stay apart, and each

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/zeebo/xxh3"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -127,3 +128,67 @@ func (w *Window) precedesInput(ctx context.Context, store Store, r *Rule) (bool,
 	}
 	return false, nil
 }
+
+// EndMoved deals with the series of the rules that a group no longer has, if other groups record their metric now. Those that
+// the others do not give are marked stale just after a window, which must be the last that may have been written. They
+// would otherwise be counted beside the new series for five minutes. The group is nil if it has been deleted.
+func EndMoved(ctx context.Context, store Store, g *Group, state *rulestate.Group, last int64, successors func(metric string) []*Rule) error {
+	gone := state.Rules
+	if g != nil {
+		gone = g.lacking(state)
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	byMetric := map[string][]model.Labels{}
+	for _, r := range gone {
+		for key := range r.Outputs {
+			ls := model.Labels(key)
+			metric := string(ls.Get(model.MetricName))
+			byMetric[metric] = append(byMetric[metric], ls)
+		}
+	}
+	out := output{at: last + 1}
+	for metric, series := range byMetric {
+		continued, err := seriesOf(ctx, store, successors(metric), state.Last)
+		if err != nil && !isFault(err) {
+			return err
+		}
+		for _, ls := range series {
+			if continued != nil && !continued[string(ls)] {
+				out.stale(ls)
+			}
+		}
+	}
+	return out.flush(ctx, store)
+}
+
+// seriesOf returns the series that recording rules would give in a window. It is nil if there are no rules, or one fails or gives
+// nothing, since its own input may not have been recorded that early.
+func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (series map[string]bool, _ error) {
+	for _, r := range rules {
+		vector, err := instant(ctx, store, r.Expr, window)
+		if err != nil || len(vector) == 0 {
+			return nil, err
+		}
+		change, err := r.record(vector, rulestate.Rule{}, &output{at: window})
+		if err != nil {
+			return nil, err
+		}
+		if series == nil {
+			series = map[string]bool{}
+		}
+		for _, ls := range change.Appeared {
+			series[string(ls)] = true
+		}
+	}
+	return series, nil
+}
+
+// Recorders returns the groups that record a metric.
+func (g *Graph) Recorders(metric string) []uint64 {
+	return slices.Compact(slices.Clone(g.records[metric]))
+}
+
+// RecordersOf returns the group's rules that record a metric.
+func (g *Group) RecordersOf(metric string) []*Rule { return g.recorders()[metric] }

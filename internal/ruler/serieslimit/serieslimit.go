@@ -25,6 +25,8 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
+const alertName = "TidemarkSeriesLimit"
+
 // Config is what Watch needs.
 type Config struct {
 	Replicas *partition.Set
@@ -43,6 +45,7 @@ func Watch(ctx context.Context, cfg Config) error {
 		}
 		return announce.Blind
 	})
+	announce.KeepInLogs(announcer, alertName, cfg.Replicas.All)
 	for clock.Sleep(ctx, announce.Every) {
 		announcer.Announce(ctx, cfg.Clock.Now().UnixMilli(), cfg.stuck())
 	}
@@ -54,7 +57,7 @@ func (cfg Config) stuck() (notices []announce.Notice) {
 		for id, cause := range replica.Watermark().RefusedBy(limits.MaxSeries) {
 			if t, ok := cfg.Tenant(id); ok && t.Layout.First() == replica.ID() {
 				notices = append(notices, announce.Notice{Tenant: id, Partition: replica.ID(), Alert: notify.Alert{
-					Labels:      model.FromStrings("alertname", "TidemarkSeriesLimit", "severity", "critical"),
+					Labels:      model.FromStrings("alertname", alertName, "severity", "critical"),
 					Annotations: cfg.annotations(t, cause), StartsAt: cause.Since,
 				}})
 			}

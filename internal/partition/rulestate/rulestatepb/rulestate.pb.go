@@ -80,6 +80,7 @@ type Op struct {
 	//	*Op_Discard
 	//	*Op_RecordAhead
 	//	*Op_Stamp
+	//	*Op_Announce
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -203,6 +204,15 @@ func (x *Op) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *Op) GetAnnounce() *Announce {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Announce); ok {
+			return x.Announce
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -243,6 +253,10 @@ type Op_Stamp struct {
 	Stamp *Stamp `protobuf:"bytes,9,opt,name=stamp,proto3,oneof"`
 }
 
+type Op_Announce struct {
+	Announce *Announce `protobuf:"bytes,10,opt,name=announce,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -260,6 +274,8 @@ func (*Op_Discard) isOp_Op() {}
 func (*Op_RecordAhead) isOp_Op() {}
 
 func (*Op_Stamp) isOp_Op() {}
+
+func (*Op_Announce) isOp_Op() {}
 
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
@@ -1232,6 +1248,135 @@ func (x *Stamp) GetExternal() []byte {
 	return nil
 }
 
+// Announce notes that one of Tidemark's own alerts fires, or that it is over. It needs cluster version 3.
+type Announce struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Announcement  *Announcement          `protobuf:"bytes,1,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	Over          bool                   `protobuf:"varint,2,opt,name=over,proto3" json:"over,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announce) Reset() {
+	*x = Announce{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announce) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announce) ProtoMessage() {}
+
+func (x *Announce) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announce.ProtoReflect.Descriptor instead.
+func (*Announce) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Announce) GetAnnouncement() *Announcement {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
+func (x *Announce) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
+type Announcement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Labels        []byte                 `protobuf:"bytes,2,opt,name=labels,proto3" json:"labels,omitempty"`
+	External      []byte                 `protobuf:"bytes,3,opt,name=external,proto3" json:"external,omitempty"`
+	StartsAt      int64                  `protobuf:"varint,4,opt,name=starts_at,json=startsAt,proto3" json:"starts_at,omitempty"`
+	AboutOutage   bool                   `protobuf:"varint,5,opt,name=about_outage,json=aboutOutage,proto3" json:"about_outage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Announcement) Reset() {
+	*x = Announcement{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Announcement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Announcement) ProtoMessage() {}
+
+func (x *Announcement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
+func (*Announcement) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Announcement) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Announcement) GetLabels() []byte {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Announcement) GetExternal() []byte {
+	if x != nil {
+		return x.External
+	}
+	return nil
+}
+
+func (x *Announcement) GetStartsAt() int64 {
+	if x != nil {
+		return x.StartsAt
+	}
+	return 0
+}
+
+func (x *Announcement) GetAboutOutage() bool {
+	if x != nil {
+		return x.AboutOutage
+	}
+	return false
+}
+
 // Discard forgets resolved pages.
 type Discard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1244,7 +1389,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1401,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1414,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Discard) GetTenant() string {
@@ -1297,17 +1442,18 @@ func (x *Discard) GetSettled() []uint64 {
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest catalog version on whose word a group was removed.
-	RemovedAt     uint64   `protobuf:"varint,1,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
-	LastPage      uint64   `protobuf:"varint,2,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
-	Groups        []*Group `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
-	Pages         []*Page  `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	RemovedAt     uint64          `protobuf:"varint,1,opt,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty"`
+	LastPage      uint64          `protobuf:"varint,2,opt,name=last_page,json=lastPage,proto3" json:"last_page,omitempty"`
+	Groups        []*Group        `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
+	Pages         []*Page         `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
+	Announcements []*Announcement `protobuf:"bytes,5,rep,name=announcements,proto3" json:"announcements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1465,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1478,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -1363,6 +1509,13 @@ func (x *Snapshot) GetPages() []*Page {
 	return nil
 }
 
+func (x *Snapshot) GetAnnouncements() []*Announcement {
+	if x != nil {
+		return x.Announcements
+	}
+	return nil
+}
+
 type Group struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1383,7 +1536,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1548,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1561,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1506,7 +1659,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1671,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1684,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -1625,7 +1778,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1790,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1803,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Page) GetTenant() string {
@@ -1748,7 +1901,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1913,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1926,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -1803,7 +1956,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\x83\x04\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xbf\x04\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -1813,7 +1966,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\adeliver\x18\x06 \x01(\v2\x1b.tidemark.rulestate.DeliverH\x00R\adeliver\x127\n" +
 	"\adiscard\x18\a \x01(\v2\x1b.tidemark.rulestate.DiscardH\x00R\adiscard\x12D\n" +
 	"\frecord_ahead\x18\b \x01(\v2\x1f.tidemark.rulestate.RecordAheadH\x00R\vrecordAhead\x121\n" +
-	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stampB\x04\n" +
+	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stamp\x12:\n" +
+	"\bannounce\x18\n" +
+	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounceB\x04\n" +
 	"\x02op\"\xea\x01\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
@@ -1891,17 +2046,27 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bresolved\x18\x05 \x03(\x04R\bresolved\";\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\bexternal\x18\x02 \x01(\fR\bexternal\"Q\n" +
+	"\bexternal\x18\x02 \x01(\fR\bexternal\"d\n" +
+	"\bAnnounce\x12D\n" +
+	"\fannouncement\x18\x01 \x01(\v2 .tidemark.rulestate.AnnouncementR\fannouncement\x12\x12\n" +
+	"\x04over\x18\x02 \x01(\bR\x04over\"\x9a\x01\n" +
+	"\fAnnouncement\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
+	"\x06labels\x18\x02 \x01(\fR\x06labels\x12\x1a\n" +
+	"\bexternal\x18\x03 \x01(\fR\bexternal\x12\x1b\n" +
+	"\tstarts_at\x18\x04 \x01(\x03R\bstartsAt\x12!\n" +
+	"\fabout_outage\x18\x05 \x01(\bR\vaboutOutage\"Q\n" +
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"\xa9\x01\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"\xf1\x01\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
 	"\tlast_page\x18\x02 \x01(\x04R\blastPage\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.tidemark.rulestate.GroupR\x06groups\x12.\n" +
-	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\"\xaf\x02\n" +
+	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\x12F\n" +
+	"\rannouncements\x18\x05 \x03(\v2 .tidemark.rulestate.AnnouncementR\rannouncements\"\xaf\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -1959,29 +2124,31 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
-	(*Entry)(nil),       // 0: tidemark.rulestate.Entry
-	(*Op)(nil),          // 1: tidemark.rulestate.Op
-	(*Define)(nil),      // 2: tidemark.rulestate.Define
-	(*Advance)(nil),     // 3: tidemark.rulestate.Advance
-	(*Change)(nil),      // 4: tidemark.rulestate.Change
-	(*Gap)(nil),         // 5: tidemark.rulestate.Gap
-	(*Alert)(nil),       // 6: tidemark.rulestate.Alert
-	(*Early)(nil),       // 7: tidemark.rulestate.Early
-	(*Transition)(nil),  // 8: tidemark.rulestate.Transition
-	(*RecordAhead)(nil), // 9: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),       // 10: tidemark.rulestate.Ahead
-	(*Rewind)(nil),      // 11: tidemark.rulestate.Rewind
-	(*Remove)(nil),      // 12: tidemark.rulestate.Remove
-	(*Deliver)(nil),     // 13: tidemark.rulestate.Deliver
-	(*Stamp)(nil),       // 14: tidemark.rulestate.Stamp
-	(*Discard)(nil),     // 15: tidemark.rulestate.Discard
-	(*Snapshot)(nil),    // 16: tidemark.rulestate.Snapshot
-	(*Group)(nil),       // 17: tidemark.rulestate.Group
-	(*Rule)(nil),        // 18: tidemark.rulestate.Rule
-	(*Page)(nil),        // 19: tidemark.rulestate.Page
-	(*Delivery)(nil),    // 20: tidemark.rulestate.Delivery
+	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
+	(*Op)(nil),           // 1: tidemark.rulestate.Op
+	(*Define)(nil),       // 2: tidemark.rulestate.Define
+	(*Advance)(nil),      // 3: tidemark.rulestate.Advance
+	(*Change)(nil),       // 4: tidemark.rulestate.Change
+	(*Gap)(nil),          // 5: tidemark.rulestate.Gap
+	(*Alert)(nil),        // 6: tidemark.rulestate.Alert
+	(*Early)(nil),        // 7: tidemark.rulestate.Early
+	(*Transition)(nil),   // 8: tidemark.rulestate.Transition
+	(*RecordAhead)(nil),  // 9: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 10: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 11: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 12: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 13: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 14: tidemark.rulestate.Stamp
+	(*Announce)(nil),     // 15: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 16: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 17: tidemark.rulestate.Discard
+	(*Snapshot)(nil),     // 18: tidemark.rulestate.Snapshot
+	(*Group)(nil),        // 19: tidemark.rulestate.Group
+	(*Rule)(nil),         // 20: tidemark.rulestate.Rule
+	(*Page)(nil),         // 21: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 22: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -1991,28 +2158,31 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	11, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
 	12, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
 	13, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	15, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	17, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
 	9,  // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
 	14, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	4,  // 10: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 11: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	5,  // 12: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 13: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	6,  // 14: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	10, // 15: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	17, // 16: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	19, // 17: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	18, // 18: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	10, // 19: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	6,  // 20: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 21: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 22: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	20, // 23: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	15, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	4,  // 11: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 12: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	5,  // 13: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	8,  // 14: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	6,  // 15: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	10, // 16: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	16, // 17: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	19, // 18: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	21, // 19: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	16, // 20: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	20, // 21: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	10, // 22: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	6,  // 23: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	8,  // 24: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	5,  // 25: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	22, // 26: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2030,6 +2200,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_Discard)(nil),
 		(*Op_RecordAhead)(nil),
 		(*Op_Stamp)(nil),
+		(*Op_Announce)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2037,7 +2208,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

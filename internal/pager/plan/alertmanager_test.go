@@ -1,0 +1,227 @@
+package plan
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/alertmanager/alert"
+	"github.com/prometheus/alertmanager/config"
+	"github.com/prometheus/alertmanager/dispatch"
+	"github.com/prometheus/alertmanager/eventrecorder"
+	"github.com/prometheus/alertmanager/featurecontrol"
+	"github.com/prometheus/alertmanager/inhibit"
+	"github.com/prometheus/alertmanager/nflog"
+	"github.com/prometheus/alertmanager/notify"
+	"github.com/prometheus/alertmanager/provider/mem"
+	"github.com/prometheus/alertmanager/silence"
+	"github.com/prometheus/alertmanager/silence/silencepb"
+	"github.com/prometheus/alertmanager/timeinterval"
+	"github.com/prometheus/client_golang/prometheus"
+	prommodel "github.com/prometheus/common/model"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+var histories = flag.Uint64("histories", 40, "how many random histories to compare with Alertmanager")
+
+// A change is an alert's start or end, or the start of a silence for its name.
+type change struct {
+	at, silenceFor time.Duration
+	name, host     string
+	fires          bool
+}
+
+const historyLength = 30 * time.Minute
+
+// randomHistory gives each change a millisecond of its own, so that none is at the same moment as a flush.
+func randomHistory(r *rand.Rand) (configuration string, changes []change) {
+	timing := func() string {
+		return fmt.Sprintf("group_by: [%s], group_wait: %ds, group_interval: %ds, repeat_interval: %d500ms",
+			[]string{"alertname", "host", "'...'", "none"}[r.IntN(4)], 1+r.IntN(60), 5+r.IntN(120), 30+r.IntN(600))
+	}
+	configuration = fmt.Sprintf(`{route: {receiver: a, %s, routes: [{matchers: [host="1"], receiver: b, continue: %t, %s}, {matchers: [alertname="Slow"], mute_time_intervals: [quiet], %s}]},
+		time_intervals: [{name: quiet, time_intervals: [{times: [{start_time: "00:10", end_time: "00:14"}]}]}],
+		receivers: [{name: a, webhook_configs: [{url: "http://a"}]}, {name: b, webhook_configs: [{url: "http://b", send_resolved: %t}]}],
+		inhibit_rules: [{source_matchers: [alertname="Down"], target_matchers: [alertname="%s"], equal: [host]}]}`,
+		timing(), r.IntN(2) == 0, timing(), timing(), r.IntN(2) == 0, []string{"Slow", "None"}[r.IntN(2)])
+	firing := map[string]bool{}
+	for at := time.Second; at < historyLength; at += time.Duration(r.IntN(40))*time.Second + time.Millisecond {
+		c := change{at: at, name: []string{"Down", "Slow", "Full"}[r.IntN(3)], host: fmt.Sprint(r.IntN(3))}
+		if r.IntN(20) == 0 {
+			c.silenceFor = time.Duration(1+r.IntN(200))*time.Second + 700*time.Millisecond
+		} else {
+			c.fires = !firing[c.name+c.host]
+			firing[c.name+c.host] = c.fires
+		}
+		changes = append(changes, c)
+	}
+	return configuration, changes
+}
+
+// A listener is the receivers of a real Alertmanager. It writes what they are sent as world.send does.
+type listener struct {
+	began time.Time
+	mu    sync.Mutex
+	lines []string
+	// told has the alerts that each group's receiver believes to fire, and spells counts the flushes that found each ended.
+	told   map[groupAlert]bool
+	spells map[groupAlert]int
+}
+
+type groupAlert struct{ group, alert string }
+
+func nameOf(ctx context.Context, a *alert.Alert) groupAlert {
+	group, _ := notify.GroupKey(ctx)
+	return groupAlert{group, string(a.Labels["alertname"] + a.Labels["host"])}
+}
+
+// withDifferences comes before Alertmanager's pipeline, and gives it two of the differences that docs/pager.md names. An alert that
+// the receiver was not told of is not resolved to it, and one that fires again after a flush has found it ended is a new one.
+func (l *listener) withDifferences(ctx context.Context, _ *slog.Logger, alerts ...*alert.Alert) (context.Context, []*alert.Alert, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var kept []*alert.Alert
+	for _, a := range alerts {
+		name := nameOf(ctx, a)
+		if !a.Resolved() || l.told[name] {
+			spell := a.Alert
+			spell.Labels = a.Labels.Merge(prommodel.LabelSet{"spell": prommodel.LabelValue(fmt.Sprint(l.spells[name]))})
+			kept = append(kept, alert.New(spell, a.UpdatedAt, false))
+		}
+		if a.Resolved() {
+			l.spells[name]++
+			delete(l.told, name)
+		}
+	}
+	return ctx, kept, nil
+}
+
+func (l *listener) Notify(ctx context.Context, alerts ...*alert.Alert) notify.NotifyVerdict {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	group := nameOf(ctx, alerts[0]).group
+	maps.DeleteFunc(l.told, func(name groupAlert, _ bool) bool { return name.group == group })
+	names := map[bool][]string{}
+	for _, a := range alerts {
+		names[a.Resolved()] = append(names[a.Resolved()], nameOf(ctx, a).alert)
+		l.told[nameOf(ctx, a)] = !a.Resolved()
+	}
+	receiver, _ := notify.ReceiverName(ctx)
+	labels, _ := notify.GroupLabels(ctx)
+	line := fmt.Sprintf("%v %s/webhook[0] %s", time.Since(l.began), receiver, labels)
+	for i, title := range []string{" firing ", " resolved "} {
+		if some := names[i == 1]; len(some) > 0 {
+			line += title + strings.Join(slices.Sorted(slices.Values(some)), ",")
+		}
+	}
+	l.lines = append(l.lines, line)
+	return notify.Success()
+}
+
+// startAlertmanager runs Alertmanager's own dispatcher, inhibitor, silencer and notification log until the test ends.
+func startAlertmanager(t *testing.T, configuration string, l *listener) (*mem.Alerts, *silence.Silences) {
+	loaded, err := config.Load(configuration)
+	require.NoError(t, err)
+	logger, events, flags, metrics := slog.New(slog.DiscardHandler), eventrecorder.NopRecorder(), featurecontrol.NoopFlags{}, prometheus.NewRegistry()
+	alerts, err := mem.NewAlerts(t.Context(), time.Hour, 0, nil, logger, events, metrics, flags)
+	require.NoError(t, err)
+	silences, err := silence.New(silence.Options{Retention: time.Hour, Metrics: metrics, EventRecorder: events})
+	require.NoError(t, err)
+	log, err := nflog.New(nflog.Options{Retention: time.Hour, Metrics: metrics})
+	require.NoError(t, err)
+	receivers := map[string][]notify.Integration{}
+	for _, r := range loaded.Receivers {
+		receivers[r.Name] = []notify.Integration{notify.NewIntegration(l, r.WebhookConfigs[0], "webhook", 0, r.Name)}
+	}
+	inhibitor := inhibit.NewInhibitor(alerts, loaded.InhibitRules, logger, events)
+	intervals := timeinterval.NewIntervener(map[string][]timeinterval.TimeInterval{"quiet": loaded.TimeIntervals[0].TimeIntervals})
+	pipeline := notify.NewPipelineBuilder(metrics, flags, events).New(
+		receivers, func() time.Duration { return 0 }, inhibitor, silence.NewSilencer(silences, logger, events), intervals, log, nil)
+	dispatcher := dispatch.NewDispatcher(alerts, dispatch.NewRoute(loaded.Route, nil), notify.MultiStage{notify.StageFunc(l.withDifferences), pipeline}, intervals,
+		func(d time.Duration) time.Duration { return d }, time.Minute, nil, logger, events, dispatch.NewDispatcherMetrics(false, metrics, flags), nil)
+	go inhibitor.Run()
+	inhibitor.WaitForLoading()
+	go dispatcher.Run(time.Now())
+	dispatcher.WaitForLoading()
+	t.Cleanup(func() {
+		dispatcher.Stop()
+		inhibitor.Stop()
+		alerts.Close()
+	})
+	return alerts, silences
+}
+
+func playOnAlertmanager(t *testing.T, configuration string, changes []change) []string {
+	l := &listener{told: map[groupAlert]bool{}, spells: map[groupAlert]int{}}
+	bubble.Test(t, func(t *testing.T) {
+		l.began = time.Now()
+		alerts, silences := startAlertmanager(t, configuration, l)
+		starts := map[string]time.Time{}
+		for _, c := range changes {
+			time.Sleep(time.Until(l.began.Add(c.at)))
+			now := time.Now()
+			if c.silenceFor > 0 {
+				require.NoError(t, silences.Set(t.Context(), &silencepb.Silence{
+					MatcherSets: []*silencepb.MatcherSet{{Matchers: []*silencepb.Matcher{{Name: "alertname", Pattern: c.name}}}},
+					StartsAt:    timestamppb.New(now), EndsAt: timestamppb.New(now.Add(c.silenceFor)),
+				}))
+				continue
+			}
+			a := prommodel.Alert{Labels: prommodel.LabelSet{"alertname": prommodel.LabelValue(c.name), "host": prommodel.LabelValue(c.host)}, EndsAt: now}
+			if c.fires {
+				starts[c.name+c.host], a.EndsAt = now, now.Add(forLong)
+			}
+			a.StartsAt = starts[c.name+c.host]
+			require.NoError(t, alerts.Put(t.Context(), alert.New(a, now, false)))
+		}
+		time.Sleep(time.Until(l.began.Add(historyLength + 5*time.Minute)))
+	})
+	return l.lines
+}
+
+func playOnPager(t *testing.T, configuration string, changes []change) (lines []string) {
+	w := newWorld(t)
+	w.configure(configuration)
+	for _, c := range changes {
+		lines = append(lines, w.runQuickly(atTime(c.at))...)
+		switch labels := []string{c.name + " host=" + c.host}; {
+		case c.silenceFor > 0:
+			w.addSilence(`alertname="`+c.name+`"`, c.silenceFor)
+		case c.fires:
+			w.post(labels, atTime(forLong))
+		default:
+			w.post(labels, w.now)
+		}
+	}
+	return append(lines, w.runQuickly(atTime(historyLength+5*time.Minute))...)
+}
+
+// transcript puts notifications in order, and leaves out their reasons.
+func transcript(lines []string) string {
+	for i, line := range lines {
+		lines[i], _, _ = strings.Cut(line, " (")
+	}
+	at := func(line string) time.Duration { d, _ := time.ParseDuration(strings.Fields(line)[0]); return d }
+	slices.SortFunc(lines, func(a, b string) int { return cmp.Or(cmp.Compare(at(a), at(b)), cmp.Compare(a, b)) })
+	return strings.Join(lines, "\n")
+}
+
+func TestReceiversAreToldWhatAlertmanagerWouldTellThem(t *testing.T) {
+	for seed := range *histories {
+		configuration, changes := randomHistory(rand.New(rand.NewPCG(seed, 0)))
+		assert.Equal(t, transcript(playOnAlertmanager(t, configuration, changes)), transcript(playOnPager(t, configuration, changes)), "seed %d: %s", seed, configuration)
+	}
+}
