@@ -209,6 +209,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z6: rules went by an old lateness, and paged for a sender that was within it](bug-z6-old-lateness.md)
 - [Z5: a page went to a receiver that had been replaced, and the new one never got it](bug-z5-replaced-receiver.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](bug-w15-overtaken-group.md)
+- [Z11: an intake with an old limit evicted exemplars that had been acknowledged](bug-z11-old-exemplar-limit.md)
 
 ### Late data
 

@@ -30,6 +30,6 @@ The first design took a plain yes from the caller. On paper that only moves the 
 
 ## How it was attacked
 
-We held up the confirmation instead of the call, and changed the term meanwhile. Both are tests. Two gaps remain by reading. A caller of the older release cannot be asked. And a message of points is still awaited while any request in it is, so the batch of a client that has hung up can land for as long as its node waits for that leader, which is 750 ms of silence at first.
+We held up the confirmation instead of the call, and changed the term meanwhile. Both are tests. We also found that a message of points stayed awaited after one of its requests had ended, as when a client hangs up and succeeds through another node. The forwarder now gives such a message up when it is asked, and sends the rest again. `TestTheBatchOfARequestThatHasEndedFollowsNoDeletion` fails without that. A caller of the older release cannot be asked, so its calls are as they were.
 
 No second reader has attacked it yet.

@@ -26,6 +26,6 @@ The test looked for the word "first" as its mark, and found it in an error messa
 
 ## How it was attacked
 
-We ran it without tokens, where nothing is revoked and only the generation can tell.
+We ran it without tokens, where nothing is revoked and only the generation can tell. By reading, the balancer could also make a deleted tenant again as it resharded it. Its change now names the generation too, but no test hits that moment.
 
 No second reader has attacked it yet.

@@ -10,7 +10,7 @@ The notification log said only that the integration had been told, so the next m
 
 ## The fix
 
-A record now says under which configuration it was notified. If a later one was already made at that time, the group counts as not told, and is notified at its next `group_interval`. The old receiver is still paged meanwhile, which is better than nobody.
+Before it notifies, a pager now confirms its configuration with the catalog. If it cannot, it sends all the same, and marks the record. Under any later configuration such a group counts as not told, and is notified at its next `group_interval`. The old receiver is still paged meanwhile, which is better than nobody.
 
 ## The tests
 
@@ -18,14 +18,14 @@ A record now says under which configuration it was notified. If a later one was 
 
 ## What it cost
 
-A field in each record, from cluster version 3. A notification that leaves in the moment between a change of configuration and its arrival at the pager is sent twice, even if its receiver is the same.
+A field in each record, from cluster version 3, and a call to the catalog for each batch of notifications. While the catalog is down that can delay a page by half a second, and a group that was notified then and still fires is notified once more after the next change of configuration, even if its receiver is the same.
 
 ## What failed first
 
-Nothing: the first version passed.
+The first version compared the time of the notification with that of the new configuration. It passed the test, but rested on two nodes' clocks, and missed a page that lay between two changes.
 
 ## How it was attacked
 
-Only by reading. It compares the clocks of two nodes. If the configuration is changed twice during one split, with the page in between, only the second change is seen, and the page is not repeated.
+We changed the configuration twice, with the page in between. That is now `TestAReceiverHearsOfAnAlertThoughItsConfigurationChangesAgain`.
 
 No second reader has attacked it yet.

@@ -47,6 +47,7 @@ type Catalog interface {
 	remote.Catalog
 	Pager(tenant string) *catalog.Pager
 	Version() uint64
+	Confirm(ctx context.Context) bool
 }
 
 // Clock is the node's time.

@@ -126,12 +126,27 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	if err != nil {
 		return 0, err
 	}
+	if !r.confirm(ctx, source, p.Notifications) {
+		return 0, nil
+	}
 	r.startAttempts(ctx, source, p.Notifications)
 	if p.Change != nil {
 		p.Change.Records = p.Change.Records[:min(len(p.Change.Records), maxRecordsPerEntry)]
 		return 0, r.store.commit(ctx, p.Change)
 	}
 	return time.Duration(min(p.Next-r.Now(), maxSleep.Milliseconds())) * time.Millisecond, nil
+}
+
+// confirm reports false if the configuration by which some notifications were planned has been replaced. Without the
+// catalog they are sent all the same, but are marked, so that the next configuration sends them again.
+func (r *runner) confirm(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) bool {
+	if len(notifications) > 0 && !r.cfg.Catalog.Confirm(ctx) && !r.planner.OldRecords {
+		for _, n := range notifications {
+			n.Unconfirmed(source.Revision)
+		}
+	}
+	now := r.cfg.Catalog.Pager(r.tenant)
+	return now != nil && now.Revision == source.Revision
 }
 
 // load parses the configuration, and makes its planner.
@@ -148,6 +163,7 @@ func (r *runner) load(source *catalog.Pager) error {
 	}
 	r.config = parsed
 	r.planner = plan.New(parsed, source.UpdatedAt)
+	r.planner.Revision = source.Revision
 	return nil
 }
 

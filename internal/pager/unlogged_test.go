@@ -40,6 +40,7 @@ func (cutOff) Tenant(id string) (*tenant.Tenant, bool) {
 func (c cutOff) Pager(string) *catalog.Pager         { return c.pager }
 func (cutOff) Replicas(model.Partition) []rpc.NodeID { return []rpc.NodeID{2, 3} }
 func (cutOff) Version() uint64                       { return 1 }
+func (cutOff) Confirm(context.Context) bool          { return false }
 func (cutOff) Sync(context.Context) error            { return rpc.ErrUnreachable }
 func (cutOff) Self() rpc.NodeID                      { return 1 }
 func (cutOff) Handle(rpc.Method, rpc.Handler)        {}

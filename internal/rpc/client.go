@@ -131,6 +131,14 @@ func (l *clientConn) run(n *Network, cluster uint64, address string) bool {
 // confirm answers the question whether a call is still awaited. If it is not, its cancellation is ahead of the answer.
 func (l *clientConn) confirm(question frame) {
 	l.mu.Lock()
+	asked, found := l.pending[question.call]
+	l.mu.Unlock()
+	if found {
+		if review, ok := asked.ctx.Value(whenAskedKey{}).(func()); ok {
+			review()
+		}
+	}
+	l.mu.Lock()
 	defer l.mu.Unlock()
 	if p, ok := l.pending[question.call]; !ok || p.ctx.Err() != nil {
 		l.out.put(frame{kind: kindCancel, call: question.call})

@@ -97,6 +97,14 @@ func later(a, b time.Time) time.Time {
 	return a
 }
 
+type whenAskedKey struct{}
+
+// WhenAsked returns a context for a call that is made on behalf of several others. If the callee asks whether the call is
+// still awaited, review runs first, and may end the context because one of those has given up. It must not block.
+func WhenAsked(ctx context.Context, review func()) context.Context {
+	return context.WithValue(ctx, whenAskedKey{}, review)
+}
+
 // A servedCall is another node's call that is being answered.
 type servedCall struct {
 	conn    *serverConn

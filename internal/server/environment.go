@@ -21,6 +21,7 @@ type environment struct {
 	disk       vfs.FS
 	wrap       func(net.Conn, rpc.NodeID) net.Conn
 	wrapBucket func(bucket.Bucket) bucket.Bucket
+	catalogCut func() bool
 	routes     func(*node) []rest.Route
 }
 

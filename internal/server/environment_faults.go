@@ -18,7 +18,7 @@ func newEnvironment(data string) environment {
 		base = fastClock
 	}
 	faults := fault.New(base, vfs.OS(data))
-	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, routes: func(n *node) []rest.Route {
+	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut, routes: func(n *node) []rest.Route {
 		return faults.Routes(fault.Cluster{Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
 }

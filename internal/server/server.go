@@ -239,7 +239,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 		return err
 	}
 	n.time = n.openTime()
-	n.catalog, err = catalog.New(catalog.Config{Network: n.network, Clock: n.time, Logger: n.cfg.Logger}, snapshot)
+	n.catalog, err = catalog.New(catalog.Config{Cut: n.env.catalogCut, Network: n.network, Clock: n.time, Logger: n.cfg.Logger}, snapshot)
 	if err != nil {
 		return err
 	}

@@ -302,3 +302,47 @@ func TestASenderWithinItsLatenessPagesNobody(t *testing.T) {
 	time.Sleep(12 * time.Second)
 	assert.Empty(t, hook.history(), "a false page")
 }
+
+// As above, but the configuration is changed once more after the page, before the pager has heard of either change.
+func TestAReceiverHearsOfAnAlertThoughItsConfigurationChangesAgain(t *testing.T) {
+	t.Parallel()
+	leader, follower, _ := startOnePartition(t)
+	old, replacement := startWebhook(t), startWebhook(t)
+	m := team{t, follower.URL, "a"}
+	m.configure(old.URL, true)
+	route := func(hook *webhook, path string) {
+		m.must("POST", "/alertmanager/config", fmt.Sprintf(`alertmanager_config: "{route: {receiver: hook, group_by: [alertname], group_wait: 1s, group_interval: 1s}, `+
+			`receivers: [{name: hook, webhook_configs: [{url: '%s'}]}]}"`, hook.URL+path))
+	}
+	team{t, leader.URL, "a"}.must("GET", "/alertmanager/config", "")
+	cutFromCatalog(t, leader, 600)
+	route(replacement, "/s3cret")
+	m.post("Down", time.Hour)
+	old.await(t, "firing Down")
+	route(replacement, "/s3cret?again")
+	cutFromCatalog(t, leader, 0)
+	replacement.await(t, "firing Down")
+}
+
+func cutFromCatalog(t *testing.T, n *localcluster.Node, seconds int) {
+	require.Equal(t, http.StatusOK, call("POST", n.URL+"/admin/faults", fmt.Sprintf(`{"cut_catalog": true, "seconds": %d}`, seconds)).status)
+}
+
+func TestAnIntakeWithAnOldLimitEvictsNoExemplars(t *testing.T) {
+	t.Parallel()
+	leader, behind, _ := startOnePartition(t)
+	team{t, behind.URL, "a"}.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000}`)
+	cutFromCatalog(t, behind, 600)
+	m := team{t, leader.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000000}`)
+	send := func(n *localcluster.Node, from, to int) {
+		series := loadOfTargets(from, to, time.Now().UnixMilli())
+		for i := range series {
+			series[i].Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "kept"}}, Timestamp: series[i].Samples[0].Timestamp}}
+		}
+		require.Equal(t, 2, post(n.URL, remoteWrite(series...), "X-Scope-OrgID", "a").status/100)
+	}
+	send(leader, 0, 100)
+	send(behind, 100, 101)
+	assert.Equal(t, 101, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept"))
+}

@@ -110,7 +110,10 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	// The elapsed time is capped, so that a pause of this node is not counted as the silence of others.
 	changes := b.policy.members(v, min(now-b.lastReconcile, 2*b.idleInterval()))
 	b.lastReconcile = now
+	// Changing the settings of a tenant that has just been deleted would make it again.
+	var generations map[string]uint64
 	if updateLoad {
+		generations = c.Generations()
 		b.policy.load.update(v.groups, loadUpdateInterval)
 		forecast := func(id string) int { return c.ShardSizeFor(id, c.Overrides(id)) }
 		changes = append(changes, b.policy.reshardings(v, c.Tenants(), forecast, loadUpdateInterval)...)
@@ -123,6 +126,10 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	changes = append(changes, storageChanges(v, limited)...)
 	var errs []error
 	for _, change := range changes {
+		ctx := ctx
+		if configure := change.Configure; configure != nil {
+			ctx = tenant.WithCaller(ctx, &tenant.Caller{Tenant: configure.Tenant, Generation: generations[configure.Tenant]})
+		}
 		if err := c.Apply(ctx, change); err != nil {
 			errs = append(errs, err)
 		} else if m := change.SetState; m != nil {

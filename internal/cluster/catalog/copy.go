@@ -22,6 +22,8 @@ type Config struct {
 	Network *rpc.Network
 	Clock   clock.Clock // nil means the machine's
 	Logger  *slog.Logger
+	// Cut, if set, reports whether a fault keeps this copy from the catalog's replicas.
+	Cut func() bool
 }
 
 // Catalog is one node's copy of the catalog. It is safe for concurrent use.

@@ -236,7 +236,18 @@ func refusal(reason string) error {
 func (c *Catalog) call(ctx context.Context, to rpc.NodeID, req request, timeout time.Duration) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return rpc.CallJSON[reply](ctx, c.cfg.Network, to, rpc.Control, methodExchange, req)
+	if c.isCut() {
+		return reply{}, rpc.ErrUnreachable
+	}
+	rep, err := rpc.CallJSON[reply](ctx, c.cfg.Network, to, rpc.Control, methodExchange, req)
+	if c.isCut() {
+		return reply{}, rpc.ErrUnreachable
+	}
+	return rep, err
+}
+
+func (c *Catalog) isCut() bool {
+	return c.cfg.Cut != nil && c.cfg.Cut()
 }
 
 func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, timeout time.Duration) (reply, error) {

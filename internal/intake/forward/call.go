@@ -26,7 +26,10 @@ const (
 	maxBackoff = 160 * time.Millisecond
 )
 
-var errSilent = errors.New("it does not answer")
+var (
+	errSilent    = errors.New("it does not answer")
+	errAbandoned = errors.New("the message had the points of a request that has ended")
+)
 
 // A route is where a message goes. Each class has its own messages.
 type route struct {
@@ -152,13 +155,23 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 	fw.goroutines.Go(func() {
 		// Reading c.items without the lock is safe here, because no ack can arrive before the message has been sent.
 		body := appendMessage(make([]byte, 0, c.bytes+(len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
-		response, err := fw.network.Call(callCtx, c.node, c.class.connClass(), methodAppend, body)
+		response, err := fw.network.Call(rpc.WhenAsked(callCtx, func() { fw.cancelIfAbandoned(c) }), c.node, c.class.connClass(), methodAppend, body)
 		if callCtx.Err() != nil && err != nil {
 			err = context.Cause(callCtx)
 		}
 		cancel(nil)
 		fw.finishCall(ctx, c, response, err)
 	})
+}
+
+// cancelIfAbandoned gives a call up if one of its requests has ended. That one's sender may have had its points stored
+// through another node, and deleted them since. The other batches are sent again.
+func (fw *Forwarder) cancelIfAbandoned(c *call) {
+	fw.mu.Lock()
+	defer fw.mu.Unlock()
+	if slices.ContainsFunc(c.items, func(item *Item) bool { return item != nil && item.request.abandoned }) {
+		c.cancel(errAbandoned)
+	}
 }
 
 // handleProgress takes the acks that an append handler sends ahead of its response.
@@ -185,7 +198,7 @@ func (fw *Forwarder) finishCall(ctx context.Context, c *call, response []byte, e
 		}
 	} else {
 		cause = fmt.Sprintf("node %v: %v", c.node, err)
-		if !fw.unresponsive[c.node] && ctx.Err() == nil {
+		if !fw.unresponsive[c.node] && ctx.Err() == nil && !errors.Is(err, errAbandoned) {
 			fw.unresponsive[c.node] = true
 			if errors.Is(err, errSilent) {
 				fw.extraTimeout[c.node] = min(2*fw.extraTimeout[c.node]+silenceTimeout, maxExtraTimeout)

@@ -67,6 +67,9 @@ type Notification struct {
 	untoldEnd bool
 }
 
+// Unconfirmed notes that the notification goes by a revision of the configuration that may not be the latest.
+func (n *Notification) Unconfirmed(revision uint64) { n.after.UnconfirmedRevision = revision }
+
 // Attempts counts the times that the notification has failed.
 func (n *Notification) Attempts() int { return int(n.before.Failure.GetAttempts()) }
 
@@ -293,9 +296,7 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 		n.Thread = nil
 	}
 	r.NotifiedAt = w.now
-	if !w.planner.OldRecords {
-		r.ConfiguredAt = w.planner.configuredAt
-	}
+	r.UnconfirmedRevision = 0
 	for _, a := range n.Firing {
 		r.Firing = append(r.Firing, a.id)
 	}
@@ -321,10 +322,10 @@ func (w *planning) reason(n *Notification, told map[uint64]bool) notify.NotifyRe
 	return notify.ReasonDoNotNotify
 }
 
-// wasMisdirected reports whether the last notification went by a configuration that had been replaced by then, because
-// its node had not heard of that. It may have gone to another address.
+// wasMisdirected reports whether the last notification went by a configuration that may have been replaced by then,
+// and has been since. It may have gone to another address.
 func (w *planning) wasMisdirected(r *pagerstate.Record) bool {
-	return r.ConfiguredAt != 0 && r.ConfiguredAt < w.planner.configuredAt && w.planner.configuredAt <= r.NotifiedAt
+	return r.UnconfirmedRevision != 0 && r.UnconfirmedRevision < w.planner.Revision
 }
 
 // retryAt is when to try again after a failure. A new configuration may have cured it, and is tried at once.

@@ -40,6 +40,8 @@ const reachPerAlert, spareReach = 32, 4096
 // A Planner plans for one revision of one tenant's configuration. It only remembers what it could work out again: how each alert is
 // routed, and each silence's compiled matchers. It is not safe for concurrent use.
 type Planner struct {
+	// Revision is that of the configuration in the catalog.
+	Revision uint64
 	// OldRecords keeps the plans from using release.GroupMemory.
 	OldRecords bool
 	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.

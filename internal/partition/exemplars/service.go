@@ -85,8 +85,27 @@ func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequ
 	if err := proto.Unmarshal(request.Entry, &entry); err != nil {
 		return nil, err
 	}
-	entry.MaxBytes = min(entry.MaxBytes, s.cfg.Room(string(entry.Tenant)))
+	entry.MaxBytes = min(s.limit(ctx, r, string(entry.Tenant), entry.MaxBytes), s.cfg.Room(string(entry.Tenant)))
 	return nil, r.ProposeExemplars(ctx, marshal(&entry))
+}
+
+// limit returns the bytes of exemplars that a tenant may keep, given what the sender took that to be. It evicts them for
+// good, and either node may have missed that it was raised. So a store shrinks only on the word of a current catalog.
+func (s *Service) limit(ctx context.Context, r Replica, id string, sent int64) int64 {
+	known := func() int64 {
+		if t, ok := s.cfg.Client.Catalog.Tenant(id); ok {
+			return max(sent, int64(t.Settings.ExemplarBytes))
+		}
+		return sent
+	}
+	if held, _ := r.Exemplars().Bytes(id); held > known() {
+		ctx, cancel := context.WithTimeout(ctx, storeTimeout/4)
+		defer cancel()
+		if s.cfg.Client.Catalog.Sync(ctx) != nil {
+			return held
+		}
+	}
+	return known()
 }
 
 // Lookup returns a tenant's exemplars in a span of time, of some metrics or, if none is named, of all. It is not

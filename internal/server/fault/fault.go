@@ -38,10 +38,11 @@ type Injector struct {
 	bucket       buckettest.Faulty
 	bucketFaults atomic.Int64 // counts them, so that the end of one does not end a later one
 
-	step    expiring[time.Duration]
-	isolate expiring[bool]
-	cut     expiring[cut]
-	lag     expiring[lag]
+	step       expiring[time.Duration]
+	isolate    expiring[bool]
+	cut        expiring[cut]
+	lag        expiring[lag]
+	catalogCut expiring[bool]
 
 	mu     sync.Mutex
 	stalls map[multiraft.Group]*time.Timer
@@ -75,6 +76,9 @@ func (in *Injector) failBucket(name string, d time.Duration) error {
 	return nil
 }
 
+// CatalogCut is catalog.Config.Cut. The node reaches all others as usual, but its copy of the catalog grows old.
+func (in *Injector) CatalogCut() bool { return in.catalogCut.get() }
+
 // Now is the wall time, stepped if a fault says so.
 func (in *Injector) Now() time.Time { return in.Clock.Now().Add(in.step.get()) }
 
@@ -99,6 +103,7 @@ type request struct {
 	StallPartition   *multiraft.Group `json:"stall_partition"`
 	IsolateSeconds   *float64         `json:"isolate_seconds"`
 	CutPeers         []rpc.NodeID     `json:"cut_peers"`
+	CutCatalog       bool             `json:"cut_catalog"`
 	Direction        string           `json:"direction"`
 	PeerDelayMillis  float64          `json:"peer_delay_ms"`
 	PeerLossPercent  float64          `json:"peer_loss_percent"`
@@ -145,6 +150,8 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 		in.isolate.set(true, seconds(*r.IsolateSeconds))
 	case r.CutPeers != nil:
 		in.cut.set(cut{peers: r.CutPeers, in: r.Direction != "out", out: r.Direction != "in"}, d)
+	case r.CutCatalog:
+		in.catalogCut.set(true, d)
 	case r.PeerDelayMillis > 0 || r.PeerLossPercent > 0:
 		in.lag.set(lag{delay: seconds(r.PeerDelayMillis / 1000), loss: r.PeerLossPercent / 100}, d)
 	case r.ClockStepSeconds != 0:
@@ -162,7 +169,7 @@ func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {
 	case r.Disk == "failing":
 		in.Disk.FailSync(d)
 	default:
-		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, peer_delay_ms, peer_loss_percent, " +
+		return errors.New("name a fault: stall_partition, isolate_seconds, cut_peers, cut_catalog, peer_delay_ms, peer_loss_percent, " +
 			"clock_step_seconds, bucket (down, slow, distant, damaged), or disk (slow, slow-reads, stalled, full, failing)")
 	}
 	return nil

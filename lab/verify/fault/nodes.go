@@ -11,9 +11,15 @@ import (
 	"github.com/harborlight/tidemark/lab/verify/record"
 )
 
+// longestLateCall is long enough for a call to be repeated another way, and too short for its first connection to be given up.
+const longestLateCall = 4 * time.Second
+
 // onNodes inflicts a fault on the first of the victims, or on as many as its kind needs.
 func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	s.For = max(s.For.Round(time.Second), 2*time.Second)
+	if s.Kind == LateCalls {
+		s.For = min(s.For, longestLateCall)
+	}
 	switch s.Kind {
 	case Kill, KillMajority, KillAll, Restart, RestartAll, Pause, Stutter, Starve:
 		return in.onProcesses(ctx, s, victims)
@@ -45,7 +51,7 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 	f := record.Fault{Nodes: nodes}
 	lasts := wait(ctx, s.For)
 	switch s.Kind {
-	case CutLink:
+	case CutLink, LateCalls:
 		f.Nodes = victims[:2]
 	case Shatter, StalledDisks:
 		lasts = in.withoutQuorum(ctx, in.Recorder.Now()+s.For)
@@ -80,6 +86,10 @@ func (in *Injector) order(ctx context.Context, s Step, victims []int) (order, []
 		return cut("out", victims[1:])
 	case CutLink:
 		return cut("both", victims[1:2])
+	case LateCalls:
+		return cut("in", victims[1:2])
+	case OldCatalog:
+		o["cut_catalog"] = true
 	case Lossy:
 		maps.Copy(o, order{"peer_delay_ms": 20 + s.Pick>>8%400, "peer_loss_percent": 1 + s.Pick>>20%30})
 	case SlowDisk:

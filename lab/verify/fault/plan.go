@@ -62,6 +62,8 @@ const (
 	ZoneDown         Kind = "zone-down"
 	CatalogDown      Kind = "catalog-down"
 	Outstay          Kind = "outstay"
+	OldCatalog       Kind = "old-catalog"
+	LateCalls        Kind = "late-calls"
 	WrongDate        Kind = "wrong-date"
 	WrongDateAndKill Kind = "wrong-date-and-kill"
 
@@ -97,9 +99,9 @@ func Kinds(machines, endpoint bool) []Kind {
 func OnRequest(machines bool) []Kind {
 	if machines {
 		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay, WrongDate, WrongDateAndKill,
-			SlowReads, BucketDown, BucketSlow, BucketDamaged}
+			SlowReads, BucketDown, BucketSlow, BucketDamaged, OldCatalog, LateCalls}
 	}
-	return []Kind{EditRules, Failover}
+	return []Kind{EditRules, Failover, OldCatalog, LateCalls}
 }
 
 // A Step is one fault.

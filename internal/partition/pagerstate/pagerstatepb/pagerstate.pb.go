@@ -329,10 +329,11 @@ type Record struct {
 	BegunAt int64 `protobuf:"varint,12,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
 	// The alerts that were in this group at its last flush only because their own had no room. It needs cluster version 3.
 	Guests []uint64 `protobuf:"fixed64,13,rep,packed,name=guests,proto3" json:"guests,omitempty"`
-	// When the configuration was made by which the last notification was sent, or 0. It needs cluster version 3.
-	ConfiguredAt  int64 `protobuf:"varint,30,opt,name=configured_at,json=configuredAt,proto3" json:"configured_at,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The revision of the configuration by which the last notification was sent, if its node could not confirm that it was
+	// the latest, and otherwise 0. It needs cluster version 3.
+	UnconfirmedRevision uint64 `protobuf:"varint,30,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
@@ -456,9 +457,9 @@ func (x *Record) GetGuests() []uint64 {
 	return nil
 }
 
-func (x *Record) GetConfiguredAt() int64 {
+func (x *Record) GetUnconfirmedRevision() uint64 {
 	if x != nil {
-		return x.ConfiguredAt
+		return x.UnconfirmedRevision
 	}
 	return 0
 }
@@ -1010,7 +1011,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x14\n" +
 	"\x05regex\x18\x03 \x01(\bR\x05regex\x12\x18\n" +
-	"\anegated\x18\x04 \x01(\bR\anegated\"\xcc\x03\n" +
+	"\anegated\x18\x04 \x01(\bR\anegated\"\xda\x03\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1a\n" +
@@ -1027,8 +1028,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	" \x01(\v2\x1c.tidemark.pagerstate.FailureR\afailure\x12%\n" +
 	"\x0etemplate_error\x18\v \x01(\tR\rtemplateError\x12\x19\n" +
 	"\bbegun_at\x18\f \x01(\x03R\abegunAt\x12\x16\n" +
-	"\x06guests\x18\r \x03(\x06R\x06guests\x12#\n" +
-	"\rconfigured_at\x18\x1e \x01(\x03R\fconfiguredAt\"@\n" +
+	"\x06guests\x18\r \x03(\x06R\x06guests\x121\n" +
+	"\x14unconfirmed_revision\x18\x1e \x01(\x04R\x13unconfirmedRevision\"@\n" +
 	"\x06Thread\x12\x18\n" +
 	"\achannel\x18\x01 \x01(\tR\achannel\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\tR\ttimestamp\"t\n" +

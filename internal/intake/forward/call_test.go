@@ -1,0 +1,46 @@
+package forward
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+)
+
+type soleLeader rpc.NodeID
+
+func (l soleLeader) Leader(model.Partition) rpc.NodeID            { return rpc.NodeID(l) }
+func (soleLeader) Missed(model.Partition, rpc.NodeID, rpc.NodeID) {}
+
+// The message is late by less than the forwarder's patience, so the call itself is still awaited.
+func TestTheBatchOfARequestThatHasEndedFollowsNoDeletion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes := rpctest.New(t, 2)
+		deletions := rpc.NewOrder(func() uint64 { return 0 })
+		stored := make(chan struct{}, 1)
+		nodes[1].Handle(methodAppend, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
+			time.Sleep(silenceTimeout / 2)
+			return nil, deletions.Follow(ctx, func() { stored <- struct{}{} })
+		})
+		fw := New(Config{Network: nodes[0], Leaders: soleLeader(2), Clock: clock.System()})
+		go func() { _ = fw.Run(t.Context()) }()
+
+		var r Request
+		fw.Open(&r, Live)
+		r.Send([]*Item{{Batch: []byte("points")}})
+		time.Sleep(silenceTimeout / 4)
+		r.Close()
+		require.NoError(t, deletions.Change(t.Context(), func() {}))
+
+		time.Sleep(time.Second)
+		require.Empty(t, stored, "the deleted points are back")
+		require.False(t, fw.Unresponsive(2))
+	})
+}
