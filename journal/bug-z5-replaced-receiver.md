@@ -22,7 +22,7 @@ A field in each record, from cluster version 3, and a call to the catalog for ea
 
 ## What failed first
 
-The first version compared the time of the notification with that of the new configuration. It passed the test, but rested on two nodes' clocks, and missed a page that lay between two changes.
+The first version compared the time of the notification with that of the new configuration. It passed the test, but rested on two nodes' clocks, and missed a page that lay between two changes. Then we noticed that the test passed for the wrong reason: its helper also set the lateness, which since [Z6](bug-z6-old-lateness.md) waits for the split to heal.
 
 ## How it was attacked
 

@@ -678,6 +678,7 @@ No second reader has checked this yet.
 | Test | Change | Why |
 |---|---|---|
 | `TestASenderWithinItsLatenessPagesNobody` (Z6) | It keeps sending until the change of lateness gets 200, and heals the split if that has not come in 20 s. Then the sender pauses, as before | It demanded a 200 during the split, which no node can honour. It still fails with the old binary |
+| `TestAReceiverThatWasSetBeforeAnAlertHearsOfIt` (Z5) | During the split it posts only the configuration, and not the tenant's settings again. It also demands that the old receiver is paged | Those settings now wait for the split to heal, so the test had ceased to show anything |
 | `TestANodeThatComesBackGivesNoShortAnswer`, `TestAnAnswerThatLacksHistoryIsNotKept` (S2) | The same twelve rounds are played in three clusters at once | One after another they take up to four minutes |
 | `TestALeaderWithAnOldCatalogExpiresNothingThatIsRetained` (S2) | It starts another cluster if the placement does not suit, where it skipped | Stricter |
 | `TestARevokedTokenReachesNoLaterTenant` (L6) | Both tenants also have rules, dashboards, a pager and silences, which the old token must not read or change | Stricter |

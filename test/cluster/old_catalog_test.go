@@ -242,11 +242,11 @@ func TestAReceiverThatWasSetBeforeAnAlertHearsOfIt(t *testing.T) {
 	m.configure(old.URL, true)
 
 	healed := split(15)
-	team{t, larger[0].URL, "a"}.configure(replacement.URL, true)
+	team{t, larger[0].URL, "a"}.routeTo(replacement.URL + "/s3cret")
 	m.post("Down", time.Hour)
+	old.await(t, "firing Down")
 
 	time.Sleep(time.Until(healed) + 20*time.Second)
-	t.Logf("the old receiver has heard %v", old.history())
 	assert.Contains(t, replacement.history(), "firing Down")
 }
 
@@ -310,18 +310,23 @@ func TestAReceiverHearsOfAnAlertThoughItsConfigurationChangesAgain(t *testing.T)
 	old, replacement := startWebhook(t), startWebhook(t)
 	m := team{t, follower.URL, "a"}
 	m.configure(old.URL, true)
-	route := func(hook *webhook, path string) {
-		m.must("POST", "/alertmanager/config", fmt.Sprintf(`alertmanager_config: "{route: {receiver: hook, group_by: [alertname], group_wait: 1s, group_interval: 1s}, `+
-			`receivers: [{name: hook, webhook_configs: [{url: '%s'}]}]}"`, hook.URL+path))
-	}
 	team{t, leader.URL, "a"}.must("GET", "/alertmanager/config", "")
 	cutFromCatalog(t, leader, 600)
-	route(replacement, "/s3cret")
+	m.routeTo(replacement.URL + "/s3cret")
 	m.post("Down", time.Hour)
 	old.await(t, "firing Down")
-	route(replacement, "/s3cret?again")
+	m.routeTo(replacement.URL + "/s3cret?again")
 	cutFromCatalog(t, leader, 0)
 	replacement.await(t, "firing Down")
+}
+
+// routeTo is configure without the change of settings, which would wait for the tenant's partitions.
+func (m team) routeTo(url string) {
+	m.must("POST", "/alertmanager/config", `
+alertmanager_config: |
+  route: {receiver: hook, group_by: [alertname], group_wait: 1s, group_interval: 1s}
+  receivers: [{name: hook, webhook_configs: [{url: "`+url+`"}]}]
+`)
 }
 
 func cutFromCatalog(t *testing.T, n *localcluster.Node, seconds int) {
