@@ -16,7 +16,7 @@ Cutting the batch off would not do: a start cannot tell it from one that was syn
 
 ## The tests
 
-The simulated disk has `FailNextSync`, which behaves as Linux does. `TestAFailedSyncARestartAndAPowerCutLeaveNoHole`, `TestWritesAfterAFailedSyncAndARestartSurviveAPowerCut` and `TestADownloadDoesNotKeepAFileWhoseSyncFailed` use it, and all failed without the fix. The seeded simulations do not use it yet.
+The simulated disk has `FailNextSync`, which behaves as Linux does. `TestAFailedSyncARestartAndAPowerCutLeaveNoHole`, `TestWritesAfterAFailedSyncAndARestartSurviveAPowerCut` and `TestADownloadDoesNotKeepAFileWhoseSyncFailed` use it, and all failed without the fix. The log's simulation had missed the bug because it cut the power with every failed sync. `TestSimulationWithBytesLeftInTheCache` runs beside it and does not, and fails without the fix.
 
 The first case, with real processes on ext4 over loop devices, was run again and passed in all four forms: one node with a power cut and with a clean stop, two of three, and three of three. It needs root and mounts, and is not in the repository.
 

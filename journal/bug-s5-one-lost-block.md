@@ -18,7 +18,7 @@ Backups and restores took all of a partition or none. Garbage was not collected 
 
 ## The tests
 
-`TestOneLostBlockDoesNotStopARestoreOfTheOthers`, `TestOneLostBlockDoesNotStopBackups`, `TestOneLostBlockDoesNotStopOtherTenantsDeletions` and `TestOneLostBlockDoesNotStopARuleGroupForGood` are the first cases, on real processes. All fail with the program from before the fix. The last has been [changed](changed-fault-tests.md#storage-backups-and-imports) to give the block up.
+`TestOneLostBlockDoesNotStopARestoreOfTheOthers`, `TestOneLostBlockDoesNotStopBackups`, `TestOneLostBlockDoesNotStopOtherTenantsDeletions` and `TestOneLostBlockDoesNotStopARuleGroupForGood` are the first cases, on real processes. All fail with the program from before the fix. The last has been [changed](changed-fault-tests.md#storage-backups-and-imports) to give the block up. In its first form, in which the operator only sends the points again, the group still waits.
 
 ## What it cost
 

@@ -46,6 +46,9 @@ func (w *world) storm(length time.Duration) {
 		faults = append(faults, sim.Pick(w, crash, crash, dieInMidJob, crashAtEvent, crashAtEvent, stopCleanly, pause, stutter, stallDisk, fillDisk,
 			failSync, partition, partition, cutOneWay, garble, lag, move, move, move, suspend, staleDropNotice))
 	}
+	if w.cacheOutlivesSyncs {
+		faults = append(faults, failSync, failSync, crash)
+	}
 	gap := sim.Pick(w, 400*ms, 1500*ms, 4*time.Second)
 	for end := w.Now + length; w.Now < end; w.Pass(w.UpTo(2 * gap)) {
 		sim.Pick(w, faults...)(w)

@@ -53,6 +53,9 @@ func (n *node) start() {
 	}
 	w.Tell("node %d starts", n.id)
 	l := &process{node: n, crashFS: &crashFS{FS: n.disk}, machines: map[core.Group]*machine{}, closedAt: map[core.Group]uint64{}}
+	if w.cacheOutlivesSyncs {
+		l.crashFS.cache = n.disk
+	}
 	var err error
 	l.core, err = core.Open(core.Config{
 		Self: n.id, FS: l.crashFS, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
@@ -172,7 +175,9 @@ func (n *node) failed(err error) {
 		return
 	case errors.Is(err, syscall.EIO):
 		w.reached("stopped_by_failed_sync")
-		n.disk = n.disk.Crash(w.Rand)
+		if !w.cacheOutlivesSyncs {
+			n.disk = n.disk.Crash(w.Rand)
+		}
 	default:
 		w.Require(err == nil, "node failure: node %d: %v", n.id, err)
 	}
@@ -243,6 +248,8 @@ type crashFS struct {
 	left      int // changes until it blows; 0 if it isn't lit
 	blown     bool
 	failsSync bool
+	// cache, if it is set, keeps the bytes of a failed sync readable and never writes them.
+	cache *vfstest.Memory
 }
 
 var errBlown = errors.New("the process is dead")
@@ -283,6 +290,10 @@ func (f crashFile) Write(p []byte) (n int, err error) {
 }
 
 func (f crashFile) Sync() error {
+	if f.crashFS.failsSync && f.crashFS.cache != nil {
+		f.crashFS.cache.FailNextSync(syscall.EIO)
+		return f.File.Sync()
+	}
 	if f.crashFS.failsSync {
 		return syscall.EIO
 	}

@@ -30,6 +30,8 @@ type world struct {
 	underReplicated bool
 	// cutPowerAt is the moment, if any, at which the nemesis waits to strike.
 	cutPowerAt string
+	// cacheOutlivesSyncs says that the machine stays up after a failed sync, with bytes in its cache that will never be written.
+	cacheOutlivesSyncs bool
 }
 
 func TestSimulation(t *testing.T) {
@@ -44,6 +46,19 @@ func TestSimulation(t *testing.T) {
 	sim.Run(t, paths, func(_ *testing.T, seeded *sim.World) {
 		w := &world{World: seeded}
 		w.Play(w.script, w.describe)
+	})
+}
+
+// In TestSimulation a failed sync comes with a power cut. Here the process is only started again, and the power is cut later.
+func TestSimulationWithBytesLeftInTheCache(t *testing.T) {
+	sim.Run(t, []string{"stopped_by_failed_sync", "read"}, func(_ *testing.T, seeded *sim.World) {
+		w := &world{World: seeded, cacheOutlivesSyncs: true}
+		w.Play(func() {
+			w.bootstrap()
+			w.startClients()
+			w.storm(10*time.Second + w.UpTo(15*time.Second))
+			w.calm()
+		}, w.describe)
 	})
 }
 
