@@ -1,0 +1,34 @@
+package alerts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/test/sim"
+)
+
+// TestWrongClocks has one node start with a wrong clock, and keep it while others fail.
+func TestWrongClocks(t *testing.T) {
+	sim.RunFewer(t, 10, []string{"paged", "resolved"}, playing(func(w *world) {
+		w.found(3, 3, 4)
+		w.Pass(8 * sec)
+		w.teams = append(w.teams, w.newTeam("a"))
+		w.Pass(20 * sec)
+
+		wrong := sim.Pick(w, w.nodes...)
+		right := wrong.skew
+		wrong.kill(w.OneIn(2))
+		wrong.skew = sim.Pick(w, -2*time.Hour, -11*time.Minute, -40*sec, 40*sec, 11*time.Minute, 2*time.Hour)
+		w.Tell("node %d has a clock that is %v ahead", wrong.id, wrong.skew)
+		w.After(w.UpTo(5*sec), wrong.start)
+		for range 1 + w.Rand.IntN(4) {
+			incident(w)
+			sim.Pick(w, crash, blackout, pause, isolate, failOver)(w)
+			w.watch(w.UpTo(40 * sec))
+		}
+		wrong.kill(w.OneIn(2))
+		wrong.skew = right
+		w.After(w.aWhile(), wrong.start)
+		w.calm(20 * time.Minute)
+	}))
+}
