@@ -32,6 +32,6 @@ The wait for another clock had no end at first, so a node that was recovered by 
 
 ## How it was attacked
 
-By those random stories.
+By 1,200 of those random stories, and by 2,000 of `TestWrongClocks`, which takes a wrong clock all the way from agent to page and fails without the fix. `tidemark-lab verify` has two new faults, `wrong-date` and `wrong-date-and-kill`, under which every promise was kept.
 
 No second reader has attacked it yet.

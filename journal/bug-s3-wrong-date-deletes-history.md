@@ -14,7 +14,7 @@ A node now keeps a *proven* time, which advances only as the node runs, and save
 
 A start with a wrong date cannot be told from one after a long stop, so some wait is unavoidable. Noticing the leap in the partition's clock would not do: after a second start with the wrong date, the log shows no leap any more. A wait after every start needs no file, but a node that is restarted often would never expire anything.
 
-A period is now also cut when the partition's clock is before its opening. The shard's own clock still never goes back, because the cache of results relies on that, and retention no longer does.
+A period is now also cut when the partition's clock is before its opening. The shard's own clock still never goes back, because the cache of results relies on that, and neither retention nor the choice of blocks to keep out of the bucket does any longer.
 
 ## The tests
 
@@ -30,6 +30,6 @@ Nothing.
 
 ## How it was attacked
 
-By a second start with the wrong date, and by looking for what else that date destroys. That found the silences, the tokens and the 400 for points that seem too old.
+By a second start with the wrong date, and by looking for what else that date destroys. That found the silences, the tokens and the 400 for points that seem too old. It also found that a node with a bucket kept no recent block on its disk until the wrong date came (`TestRecentBlocksStayOnTheDiskAfterAWrongDate`).
 
 No second reader has attacked it yet.

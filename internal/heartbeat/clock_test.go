@@ -107,6 +107,7 @@ func withRoles(intakes int) func(*cluster) {
 // In each story one node starts with a wrong clock, while another is down or all have been, and is later set right.
 // A failure names its seed. Use -seeds for more stories.
 func TestOneWrongClockPagesNobodyAndLeavesNoHold(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(24 * *seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -199,6 +200,7 @@ func TestTheEarlierOfTwoClocksCountsAndRejectsNothing(t *testing.T) {
 }
 
 func TestALeapIsProvenOnlyByHoursOfRunning(t *testing.T) {
+	t.Parallel()
 	const leap = 31 * 24 * time.Hour
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 1, 1)
@@ -218,6 +220,7 @@ func TestALeapIsProvenOnlyByHoursOfRunning(t *testing.T) {
 }
 
 func TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan(t *testing.T) {
+	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 1)
 		c.run(10 * sec)
@@ -230,6 +233,7 @@ func TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan(t *testing.T) {
 }
 
 func TestAnOldDateSetsPartitionsBackOnlyOnTheWordOfSenders(t *testing.T) {
+	t.Parallel()
 	const old = -2 * time.Hour
 	for name, story := range map[string]struct {
 		then    func(*node)

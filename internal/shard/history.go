@@ -101,7 +101,7 @@ func (sh *Shard) lists() (*block.List, *history) {
 }
 
 func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
-	return !list.InBucket || sh.policy.IsRecent(m.MaxT, sh.clock.Load())
+	return !list.InBucket || sh.policy.IsRecent(m.MaxT, sh.present.Load())
 }
 
 // isUnconfirmedCopy reports whether the block is on this disk, and has not been seen in the bucket since the shard was
