@@ -14,7 +14,7 @@ The package that parses configurations imports `time/tzdata`. Copying the files 
 
 ## The tests
 
-`TestTheProgramHasItsOwnTimeZones`, in `test/layout`, failed on the code from before the fix. The case of a real node with the zone files hidden was run again, and it paged.
+`TestTheProgramHasItsOwnTimeZones`, in `test/layout`, failed on the code from before the fix. The case of a real node with the zone files hidden was run again, and it paged. So was the one in a root folder with nothing but the program, which took the configuration and a test alert.
 
 ## What it cost
 

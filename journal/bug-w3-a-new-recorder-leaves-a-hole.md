@@ -30,4 +30,6 @@ We first began every new recording group at the watermark. That changed what hea
 
 The second test adds the rule to a new and to a running group, whose interval is twelve times the reader's, with a hold and without.
 
+The first version also stopped the readers of an hourly rule for up to an hour after an edit of its labels. `TestAnEditOfASlowRecordingRuleStopsNoReader` failed on it, and groups with an interval over five minutes are now left out.
+
 No second reader has attacked it yet.

@@ -104,9 +104,10 @@ func (s *step) firstWindow(ctx context.Context, at int64) (int64, error) {
 
 // earliestReader returns the earliest next window of the groups that were made before a time, and name one of this group's metrics.
 func (s *step) earliestReader(ctx context.Context, before int64) (int64, error) {
-	graph := s.tenantGroups.graph()
+	// The graph is not asked, since it would be built again for each of thousands of groups that are loaded together.
+	feeds := s.work.group.Flow().Feeds()
 	readers := slices.DeleteFunc(slices.Clone(s.tenantGroups.sources), func(source *catalog.RuleGroup) bool {
-		return source.CreatedAt >= before || !slices.Contains(graph.Dependencies(source.Created), rules.Dependency{ID: s.id, Named: true})
+		return source.Created == s.id || source.CreatedAt >= before || !feeds(s.tenantGroups.entries[source.Created].knownFlow(s.cfg.Processors))
 	})
 	if len(readers) == 0 {
 		return before, nil

@@ -64,12 +64,16 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 	b.graph = sync.OnceValue(func() *rules.Graph {
 		flows := make(map[uint64]rules.Flow, len(b.entries))
 		for id, e := range b.entries {
-			e.flowKnown.Do(func() { e.flow = flowOf(p, e.source) })
-			flows[id] = e.flow
+			flows[id] = e.knownFlow(p)
 		}
 		return rules.NewGraph(flows)
 	})
 	return b
+}
+
+func (e *groupEntry) knownFlow(p Processors) rules.Flow {
+	e.flowKnown.Do(func() { e.flow = flowOf(p, e.source) })
+	return e.flow
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.

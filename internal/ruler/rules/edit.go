@@ -79,6 +79,17 @@ func (g *Group) Names() []uint64 {
 // Records reports whether the group has a recording rule.
 func (f Flow) Records() bool { return len(f.records) > 0 }
 
+// Feeds returns a function that reports whether another group names a metric that this one records.
+func (f Flow) Feeds() func(Flow) bool {
+	recorded := metricNames{}
+	for _, name := range f.records {
+		recorded[name] = struct{}{}
+	}
+	return func(reader Flow) bool {
+		return slices.ContainsFunc(reader.reads, func(s selector) bool { return s.name != "" && recorded.visibleTo(s) })
+	}
+}
+
 // Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its windows.
 // began gives a group's first window or 0, and those of the rules that were added to it later.
 func (g *Graph) Unrecorded(reader uint64, window int64, began func(group uint64) (int64, map[rulestate.RuleKey]int64)) (metrics []string) {
@@ -86,10 +97,11 @@ func (g *Graph) Unrecorded(reader uint64, window int64, began func(group uint64)
 	for _, d := range g.Dependencies(reader) {
 		first, added := began(d.ID)
 		running := first != 0 && first <= window
-		if !d.Named || (running && len(added) == 0) || g.inSameCycle(reader, d.ID) {
+		f := g.flows[d.ID]
+		// The series of a slow group are absent most of the time, and its readers must not stand still for so long.
+		if !d.Named || (running && len(added) == 0) || f.Interval > lookback || g.inSameCycle(reader, d.ID) {
 			continue
 		}
-		f := g.flows[d.ID]
 		for i, name := range f.records {
 			if running && added[f.keys[i]] <= window {
 				continue
