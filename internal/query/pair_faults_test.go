@@ -88,7 +88,7 @@ func TestAPairHidesNoMeasurementThatOnlyOneHalfHas(t *testing.T) {
 
 // A single server that scrapes every 30 s has a rate over a minute at every moment.
 func TestAPairHasARateWhileItsPreferredHalfDies(t *testing.T) {
-	for _, offset := range []float64{13, 26} {
+	for _, offset := range []float64{0, 0.5, 2, 13, 26, 29.5} {
 		p := newPairedNode(t)
 		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(30, 0, 300)...)
 		var without []float64

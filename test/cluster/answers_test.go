@@ -163,7 +163,9 @@ func TestDeletingFromATenantThatNeverExistedFails(t *testing.T) {
 func TestOneSenderIsNotTakenForAPairInSilence(t *testing.T) {
 	t.Parallel()
 	base := start(t, 1).Nodes[0].URL
-	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
+	})
 	now := time.Now().UnixMilli()
 	lines := ""
 	for at := now - 60_000; at <= now; at += 15_000 {

@@ -19,7 +19,9 @@ func TestARuleWithALongWindowStillPagesAfterAResharding(t *testing.T) {
 	t.Parallel()
 	base := start(t, 1, "--memory", "1GiB").Nodes[0].URL
 	settings := base + "/admin/tenants/default"
-	require.Equal(t, http.StatusOK, call("PUT", settings, `{"lateness_seconds": 1, "max_points_per_second": 5000000}`).status)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("PUT", settings, `{"lateness_seconds": 1, "max_points_per_second": 5000000}`).status)
+	})
 	send := func(series ...prompb.TimeSeries) {
 		body := remoteWrite(series...)
 		eventually(t, func(t *assert.CollectT) {
