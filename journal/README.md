@@ -210,6 +210,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z5: a page went to a receiver that had been replaced, and the new one never got it](bug-z5-replaced-receiver.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](bug-w15-overtaken-group.md)
 - [Z11: an intake with an old limit evicted exemplars that had been acknowledged](bug-z11-old-exemplar-limit.md)
+- [Z12: a rule that was deleted or edited goes on paging at a node that is split from the catalog](bug-z12-old-rule.md)
+- [Z13: a deleted tenant's token sees some figures of the next tenant, at a node that is cut off from the catalog](bug-z13-figures-of-later-tenant.md)
+- [Z14: a replica that missed a longer lateness pages falsely if it comes to lead without the catalog](bug-z14-elected-with-old-settings.md)
 
 ### Late data
 

@@ -25,7 +25,7 @@ A refusal ends the request. We did not change every handler to take a typed tena
 
 ## The tests
 
-`TestAWriteThatOverlapsADeletionDoesNotReachALaterTenant`, `TestARevokedTokenReachesNoLaterTenant` are the first cases, and the second now also tries rules, dashboards, the pager and silences. `TestRequestsThatWaitedForAPausedNodeReachNoLaterTenant` is P6's story. Each failed with the binary of 18c2b0d, and passes now. `TestTheLogRefusesAChangeWhoseCallerIsGone` and `TestAStampedBatchKeepsItsGenerationWhenItIsShortened` cover the formats.
+`TestAWriteThatOverlapsADeletionDoesNotReachALaterTenant`, `TestARevokedTokenReachesNoLaterTenant` are the first cases, and the second now also tries rules, dashboards, the pager and silences. `TestRequestsThatWaitedForAPausedNodeReachNoLaterTenant` is P6's story. Each failed with the binary of 18c2b0d, and passes now. The stories `revoked-paused` and `overlap-slow` of the second checker, which first showed P6, hold now. `TestTheLogRefusesAChangeWhoseCallerIsGone` and `TestAStampedBatchKeepsItsGenerationWhenItIsShortened` cover the formats.
 
 ## What it cost
 
@@ -37,6 +37,6 @@ An existing test of the intake stood for a later tenant by a higher version of t
 
 ## How it was attacked
 
-By reading: a resharding could have handed a request the later tenant along with its layout, and now keeps the request's own. A token that was revoked before its name had any tenant has the next tenant's generation, which is why the token is judged too. A cut-off node still shows the old token what holds the later tenant's watermark, though none of its data.
+By reading: a resharding could have handed a request the later tenant along with its layout, and now keeps the request's own. A token that was revoked before its name had any tenant has the next tenant's generation, which is why the token is judged too. A paused node could have run a deleted tenant's rule for the later one, which `TestTheGroupOfADeletedTenantIsNotEvaluatedForTheNext` now forbids. A cut-off node still shows the old token some figures of the later tenant, which is [Z13](bug-z13-figures-of-later-tenant.md).
 
 No second reader has attacked it yet.

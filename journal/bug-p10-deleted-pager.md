@@ -16,7 +16,7 @@ That is not enough if the leader is behind as well, and silences must work witho
 
 ## The tests
 
-`TestWhatIsAcknowledgedAfterAPagerWasMadeAgainIsKept` has a node that is behind for certain, where the first story relied on a pause. `TestADeletedPagerTakesNothingOnTheSmallerSideOfASplit` has the leader behind too. Each failed with the binary of 18c2b0d, and passes now. `TestAChangeForADeletedPagerIsRefusedAloud` tries the state and its snapshot.
+`TestWhatIsAcknowledgedAfterAPagerWasMadeAgainIsKept` has a node that is behind for certain, where the first story relied on a pause. `TestADeletedPagerTakesNothingOnTheSmallerSideOfASplit` has the leader behind too. Each failed with the binary of 18c2b0d, and passes now. `TestAChangeForADeletedPagerIsRefusedAloud` tries the state and its snapshot. The second checker's story `stale-pager`, which first showed it, held when we ran it once more.
 
 ## What it cost
 

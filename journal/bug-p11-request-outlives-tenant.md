@@ -14,7 +14,7 @@ That of [L6](bug-l6-later-tenant.md). A change is bound to a generation with or 
 
 ## The tests
 
-`TestARequestDoesNotOutliveItsTenant` is the first story, with and without a later tenant. It failed with the binary of 18c2b0d, and passes now. We did not repeat the random runs.
+`TestARequestDoesNotOutliveItsTenant` is the first story, with and without a later tenant. It failed with the binary of 18c2b0d, and passes now. The second checker's stories `overlap` and `overlap-slow`, which first showed it, hold now. We did not repeat its random runs.
 
 ## What it cost
 

@@ -14,7 +14,7 @@ Before a change is served, and again when its body has been read, the node looks
 
 ## The tests
 
-`TestAChangeThatItsClientGaveUpUndoesNoLaterOne` is the first story, with eight such requests of each kind to make the race likely. It failed with the binary of 18c2b0d, and passes now.
+`TestAChangeThatItsClientGaveUpUndoesNoLaterOne` is the first story, with eight such requests of each kind to make the race likely. It failed with the binary of 18c2b0d, and passes now. The second checker's story `stale-request`, which first showed it, held when we ran it once more.
 
 ## What it cost
 

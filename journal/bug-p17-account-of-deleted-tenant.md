@@ -14,7 +14,7 @@ A request for quota has the generation, and a higher one starts a new account. A
 
 ## The tests
 
-`TestALaterTenantIsNotRefusedForTheSeriesOfTheDeletedOne` is the first story. It failed with the binary of 18c2b0d, and passes now.
+`TestALaterTenantIsNotRefusedForTheSeriesOfTheDeletedOne` is the first story. It failed with the binary of 18c2b0d, and passes now. The second checker's story `rebirth`, which first showed it, held when we ran it once more.
 
 ## What it cost
 

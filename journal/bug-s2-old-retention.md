@@ -18,7 +18,7 @@ We did not put the retention into the partitions' logs. Raising it would then ne
 
 ## The tests
 
-`TestALeaderWithAnOldCatalogExpiresNothingThatIsRetained`, `TestHistoryIsReturnedOnceRetentionHasBeenRaised` are the first cases of S2 and Q1. Each failed with the binary of 18c2b0d, and passes now. `TestANodeThatComesBackGivesNoShortAnswer`, `TestAnAnswerThatLacksHistoryIsNotKept`, `TestHistoryIsNotSealedAwayByALeaderThatHasTheOldRetention` are races. They pass, but in our one run they passed with the old binary too. `TestNothingIsDroppedByARetentionThatIsNotConfirmed` in `shard` and `TestAQueryGoesByTheRetentionThatTheCatalogHasNow` in `query` need no luck.
+`TestALeaderWithAnOldCatalogExpiresNothingThatIsRetained`, `TestHistoryIsReturnedOnceRetentionHasBeenRaised` are the first cases of S2 and Q1. Each failed with the binary of 18c2b0d, and passes now. `TestANodeThatComesBackGivesNoShortAnswer`, `TestAnAnswerThatLacksHistoryIsNotKept`, `TestHistoryIsNotSealedAwayByALeaderThatHasTheOldRetention` are races. They pass, but in our one run they passed with the old binary too. `TestNothingIsDroppedByARetentionThatIsNotConfirmed` in `shard` and `TestAQueryGoesByTheRetentionThatTheCatalogHasNow` in `query` need no luck. The second checker's story `stale-settings`, which first showed P9, held when we ran it once more.
 
 ## What it cost
 

@@ -26,6 +26,6 @@ Nothing: the first version passed.
 
 ## How it was attacked
 
-Only by reading. A release that got 503 may still take effect, if its confirmation is what the link holds up and no later release overtakes it.
+Only by reading. A release that got 503 could still have taken effect, if its confirmation was what the link held up and no later release overtook it. So the leader now waits for the confirmation no longer than for the commit, which is a second and a half.
 
 No second reader has attacked it yet.

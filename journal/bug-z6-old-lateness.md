@@ -12,7 +12,7 @@ Rules must go on without the catalog, and the 200 said only that the catalog had
 
 A change of `lateness_seconds`, `retry_horizon_seconds` or `ha_replica_label` is answered with 200 only once the leader and most replicas of each of the tenant's partitions have confirmed that they have it. Otherwise it gets 503, which says that it is made but must not be relied on. Stopping the rules instead would have missed real pages.
 
-An edited or deleted rule also goes on by its old definition on the smaller side. Those calls answer 202, which does not say that the change is in force, and we left them so.
+An edited or deleted rule also goes on by its old definition on the smaller side. That is [Z12](bug-z12-old-rule.md).
 
 ## The tests
 
@@ -28,6 +28,6 @@ Nothing: the first version passed.
 
 ## How it was attacked
 
-Only by reading. A replica that missed the change could be elected later while it still cannot reach the catalog, and a rule group's owner then goes by the old value.
+We had a replica miss the change, and then lead while it still could not reach the catalog. It went by the old value, which is [Z14](bug-z14-elected-with-old-settings.md).
 
 No second reader has attacked it yet.

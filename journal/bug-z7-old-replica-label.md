@@ -26,6 +26,6 @@ Nothing: the first version passed.
 
 ## How it was attacked
 
-Only by reading. A replica that missed the change, and is elected while it still cannot reach the catalog, would let an equally old intake's batch through.
+Only by reading. A replica that missed the change, and is elected while it still cannot reach the catalog, would let an equally old intake's batch through. See [Z14](bug-z14-elected-with-old-settings.md).
 
 No second reader has attacked it yet.

@@ -234,6 +234,9 @@ func (w *Watermarks) Release(ctx context.Context, t *tenant.Tenant) error {
 
 // serveRelease answers with the partitions that have committed the release.
 func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+	// This ends before the caller gives up, so a confirmation that is held up leads to no release after that.
+	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
+	defer cancel()
 	outcomes := map[model.Partition]chan error{}
 	err := w.each(body, func(r Replica, terms watermark.Terms) {
 		if r.Status().Leading {
@@ -246,8 +249,6 @@ func (w *Watermarks) serveRelease(ctx context.Context, _ rpc.NodeID, body []byte
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter*3/4)
-	defer cancel()
 	var released []model.Partition
 	for p, outcome := range outcomes {
 		var err error

@@ -88,6 +88,10 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if s.source == nil {
 		return 0, s.remove(ctx)
 	}
+	// A job can outlast its tenant on a node that was paused. It must not read a later tenant of the name, or record into it.
+	if s.source.Created < s.tenant.Generation {
+		return 0, waitf(WaitCatalog, "the group's tenant has been deleted")
+	}
 	if s.work.revision != s.source.Revision {
 		g, err := parse(s.cfg.Processors, s.source)
 		if err != nil {

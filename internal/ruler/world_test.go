@@ -348,3 +348,13 @@ func TestAGroupStartsOnceTheCatalogCountsADeletionThatOvertookIt(t *testing.T) {
 		assert.Contains(t, pages, `High{host="a"} fires`, "a missed page")
 	})
 }
+
+func TestTheGroupOfADeletedTenantIsNotEvaluatedForTheNext(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.tenant.Generation = 1000
+		w.send(`load{host="a"} 0-300=9`)
+		w.load(`{name: g, rules: [{alert: High, expr: load > 5}]}`, 0)
+		assert.NotContains(t, w.runTo(200), "High")
+	})
+}
