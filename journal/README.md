@@ -308,6 +308,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K5: a step of the clock expired tokens at once](bug-k5-step-expires-tokens.md)
 - [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](bug-k6-busy-intake-outvoted.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](bug-n15-date-set-back-in-the-pager.md)
+- [K10: a single node whose clock is slow, but not behind its logs, rejects good points](bug-k10-slow-clock-alone.md) (open)
+- [K11: a rule group that was made under an old date catches up from that date](bug-k11-group-made-under-an-old-date.md) (open)
 
 ### Tenants, strangers and overload
 

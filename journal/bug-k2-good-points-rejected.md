@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-With a single node, and with two that dispute. One case is left that nothing can tell: a single node whose clock is slow, but not behind its logs, sees just what a sender with a fast clock would show it, and answers 400.
+With a single node, and with two that dispute. [One case is left](bug-k10-slow-clock-alone.md): a single node whose clock is slow, but not behind its logs, sees just what a sender with a fast clock would show it, and answers 400.
 
 No second reader has attacked it yet.

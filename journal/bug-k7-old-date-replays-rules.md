@@ -30,6 +30,6 @@ The first half alone, with a sender on the same machine.
 
 ## How it was attacked
 
-With senders that agree, senders that are ahead and none, and with two slow nodes of three. By reading: a group that is first made while the partitions follow an old date has nowhere to return to, and catches up from that date. Deleting it and making it again ends that.
+With senders that agree, senders that are ahead and none, and with two slow nodes of three. By reading: a group that is first made while the partitions follow an old date has nowhere to return to, and catches up from that date. That is [K11](bug-k11-group-made-under-an-old-date.md).
 
 No second reader has attacked it yet.

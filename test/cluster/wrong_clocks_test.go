@@ -5,6 +5,7 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -415,4 +417,44 @@ func TestRulesGoOnFromWhereTheyWereWhenAnOldDateIsSetRight(t *testing.T) {
 	firesFor(behind, "second")
 	restartWithClock(t, n, 0)
 	firesFor(0, "third")
+}
+
+// startAloneWithClock returns a single node that has never run with any other date.
+func startAloneWithClock(t *testing.T, ahead time.Duration) *localcluster.Node {
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2}).Nodes[0]
+	n.Stop()
+	require.NoError(t, os.RemoveAll(n.Data))
+	require.NoError(t, n.StartWithClock(ahead))
+	require.NoError(t, n.WaitReady(patiently(t)))
+	return n
+}
+
+func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K10", "too far in the future") {
+		return
+	}
+	n := startAloneWithClock(t, -11*time.Minute)
+	eventually(t, func(t *assert.CollectT) {
+		require.NotEqual(t, http.StatusServiceUnavailable, post(n.URL, upAt(time.Now().Add(-time.Hour))).status)
+	})
+	a := post(n.URL, upAt(time.Now()))
+	require.NotEqual(t, 4, a.status/100, a.body)
+}
+
+func TestAGroupThatWasMadeUnderAnOldDateGoesOnFromThePresent(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K11", "a real breach does not fire") {
+		return
+	}
+	n := startAloneWithClock(t, -20*365*24*time.Hour)
+	m := team{t, n.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 5}`)
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [{alert: Real, expr: up}]}`)
+	time.Sleep(5 * time.Second)
+	restartWithClock(t, n, 0)
+	require.True(t, comesTrue(40*time.Second, func() bool {
+		post(n.URL, upAt(time.Now()), "X-Scope-OrgID", "a")
+		return strings.Contains(m.call("GET", "/api/v1/alerts", "").body, "Real")
+	}), "a real breach does not fire")
 }
