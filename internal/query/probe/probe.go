@@ -36,6 +36,9 @@ const (
 	// is read from only if no other replica is as up to date.
 	slowAnswer = 25 * time.Millisecond
 	suspectFor = 3 * time.Second
+
+	// A node that has answered a probe after more than busyAnswer counts as busy for the next stallLimit.
+	busyAnswer = 100 * time.Millisecond
 )
 
 // Config configures a Prober.
@@ -55,6 +58,7 @@ type Prober struct {
 	mu       sync.Mutex
 	peers    map[rpc.NodeID]*peer         // only those with a probe on its way, or unanswered
 	suspects map[rpc.NodeID]time.Duration // and until when
+	busy     map[rpc.NodeID]time.Duration // likewise
 }
 
 // peer is the state of the probes to one node.
@@ -74,7 +78,7 @@ type question struct {
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}}
+	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}, busy: map[rpc.NodeID]time.Duration{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
@@ -190,6 +194,9 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 			if now-l.since > slowAnswer {
 				p.suspects[node] = now + suspectFor
 			}
+			if now-l.since > busyAnswer {
+				p.busy[node] = now + stallLimit
+			}
 			l.since = now
 			if !more {
 				delete(p.peers, node)
@@ -217,7 +224,11 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	timeout := callTimeout
+	if p.isBusy(node) {
+		timeout = stallLimit // Asking again would only go to the back of its queue.
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	// Probes use the Control class of connection, so that a probe never waits behind a large answer.
 	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, request)
@@ -226,6 +237,12 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 	}
 	positions, err := quorum.DecodePositions(body)
 	return sorted(positions), err
+}
+
+func (p *Prober) isBusy(node rpc.NodeID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cfg.Clock.Mono() < p.busy[node]
 }
 
 func sorted(positions []quorum.Position) []quorum.Position {

@@ -175,3 +175,31 @@ func TestALargeReadUsesEveryReplicaThatIsKeepingUp(t *testing.T) {
 		})
 	}
 }
+
+// In an overload every node answers late, and all by about as much.
+func TestReplicasThatAreAllSlowAreStillAMajority(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		for _, delay := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 1500 * time.Millisecond} {
+			for _, r := range replicas {
+				r.delay.Store(int64(delay))
+			}
+			_, ok := probe(t, p).ReadIndex(0)
+			require.True(t, ok, "all three replicas answer, after %s", delay)
+		}
+	})
+}
+
+func TestACutIsStillMarkedWithinASecond(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		probe(t, p)
+		for _, r := range replicas {
+			r.delay.Store(int64(time.Hour))
+		}
+		began := time.Now()
+		_, ok := probe(t, p).ReadIndex(0)
+		require.False(t, ok)
+		require.Less(t, time.Since(began), time.Second)
+	})
+}

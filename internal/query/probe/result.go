@@ -94,15 +94,19 @@ func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool 
 		if voters == nil {
 			voters = s.replicas(model.Partition(g))
 		}
-		heard, awaited := 0, 0
+		heard, awaited, busy := 0, 0, 0
 		for _, node := range voters {
 			if s.tracker.Heard(node, g) {
 				heard++
 			} else if !dead[node] && !s.hasAnswered(node) {
 				awaited++
+				if p.isBusy(node) {
+					busy++
+				}
 			}
 		}
-		if awaited != 1 || heard < len(voters)/2 {
+		// Nodes that were answering slowly just before are busy, and not cut off.
+		if heard+busy <= len(voters)/2 && (awaited != 1 || heard < len(voters)/2) {
 			return false
 		}
 	}
