@@ -692,3 +692,10 @@ No second reader has checked this yet.
 The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. The test of L14 injects its read errors in the process, and no longer with strace.
 
 No second reader has checked this yet.
+
+## A tenant that comes late after a start
+
+`TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bug-n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
+The test now also gives the tenants' shares of the series, as a node does. Its load and its limits are as they were.
+
+No second reader has checked this yet.

@@ -38,7 +38,11 @@ func (q *Queue) lock() {
 		q.prunedAt = q.now
 		q.foreground.shareOfSeries = 0
 		maps.DeleteFunc(q.flows, func(_ Flow, f *flow) bool {
-			return f.held == 0 && len(f.waiters) == 0 && q.now-f.updated > 3*usualPeriod
+			keptFor := 3 * usualPeriod
+			if f.lastUsual > seldom {
+				keptFor = usualRememberedFor
+			}
+			return f.held == 0 && len(f.waiters) == 0 && q.now-f.updated > keptFor
 		})
 	}
 }
@@ -60,6 +64,7 @@ func (q *Queue) flowOf(key Flow) *flow {
 func (q *Queue) try(f *flow, c *Claim) (Permit, bool) {
 	c.Size = max(1, min(c.Size, q.cfg.Room()/4))
 	c.cost = cmp.Or(c.cost, turnLength)
+	q.noteClaim(f)
 	f.shareOfSeries = c.shareOfSeries
 	f.class.shareOfSeries = max(f.class.shareOfSeries, c.shareOfSeries)
 	if len(f.waiters)+len(q.foreground.ready)+len(q.background.ready) > 0 || q.isFull(f) || !q.fits(f, c) || q.pause(f) > 0 {
@@ -96,7 +101,7 @@ func (q *Queue) charge(f *flow, cost time.Duration) {
 	f.advance(q.now, q.pressure)
 	paced := q.isPaced(f)
 	f.charge(cost, paced)
-	f.class.charge(cost, paced && (f.Background || q.cfg.pacing.together))
+	f.class.charge(cost, paced && (f.Background || q.cfg.pacing.together) && !q.withinPart(f))
 	if f.Background {
 		cost *= backgroundWeight
 	}

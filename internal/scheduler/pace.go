@@ -21,6 +21,8 @@ const (
 	seldom = 0.001
 	// dashboardShare is the part of a node that is divided between the tenants' dashboards by their series.
 	dashboardShare = 1.0 / 3
+	// The usual rate of a tenant that has fallen silent is remembered for this long, which is beyond any usual retry horizon.
+	usualRememberedFor = time.Hour
 	// No bound is divided by a pressure lower than minPressure.
 	minPressure = 1.0 / 256
 )
@@ -94,6 +96,24 @@ type pacing struct {
 	// together paces all foreground work as a whole too, as background work always is, since many modest tenants can
 	// make a flood between them.
 	together bool
+	// shareOfSeries, unless nil, gives a tenant that returns from a silence time to show what is usual for it. See noteClaim.
+	shareOfSeries func(tenant string) float64
+}
+
+// noteClaim notices a tenant that returns from a silence, or first comes after a start. Its usual rate has faded or was never
+// known, so its ordinary work would pass for a flood. For settleTime it is entitled to twice what was usual before the
+// silence, or to its part by the series that it has now. A flood that makes series as it goes gains nothing by that.
+func (q *Queue) noteClaim(f *flow) {
+	if q.cfg.pacing == nil || q.cfg.pacing.shareOfSeries == nil || f.Background {
+		return
+	}
+	if q.now >= f.silentFrom && q.now >= f.surgingUntil {
+		part := float64(q.scheduler.Cores()) * dashboardShare * q.cfg.pacing.shareOfSeries(f.Tenant)
+		f.rateOnReturn = max(2*f.lastUsual, part)
+		f.returningUntil = q.now + settleTime
+	}
+	f.silentFrom = q.now + usualPeriod/2
+	f.lastUsual = f.usual
 }
 
 // pause returns how long a flow must wait because it is paced.
@@ -103,10 +123,18 @@ func (q *Queue) pause(f *flow) time.Duration {
 	}
 	cores := q.scheduler.Cores()
 	forAll := f.class.pause(cores)
+	if q.withinPart(f) {
+		forAll = 0
+	}
 	if forAll > 0 {
 		f.class.delayedUntil = q.now + recentPeriod
 	}
 	return max(f.pause(cores), forAll)
+}
+
+// withinPart reports whether a tenant's dashboards use less than their part by series. They are then not paced with the others'.
+func (q *Queue) withinPart(f *flow) bool {
+	return f.recent < float64(q.scheduler.Cores())*dashboardShare*f.shareOfSeries
 }
 
 // isPaced reports whether a flow is paced just now, and if so sets the rates that it and its class are allowed.
@@ -125,6 +153,9 @@ func (q *Queue) isPaced(f *flow) bool {
 	cores := float64(q.scheduler.Cores())
 	spare := overPressure(cores*q.cfg.pacing.share, q.pressure)
 	f.rate = max(2*f.usual, f.class.minus(f.usage).recent/4, cores*dashboardShare*f.shareOfSeries) + spare
+	if q.now < f.returningUntil {
+		f.rate = max(f.rate, f.rateOnReturn+spare)
+	}
 	f.class.rate = 2*f.class.usual + cores*dashboardShare*f.class.shareOfSeries + classShares*spare
 	return true
 }
@@ -139,6 +170,10 @@ func (q *Queue) noteDelay(f *flow, d time.Duration) {
 		f.surgingUntil = q.now + usualPeriod
 	}
 	f.delayedUntil = max(f.delayedUntil, q.now+d)
+	// A tenant that is kept waiting learns little of its usual rate, so the time for settling after a start has yet to begin.
+	if q.now-q.idleAt <= usualPeriod {
+		q.idleAt = q.now
+	}
 	if q.cfg.pacing == nil || !q.cfg.pacing.together {
 		f.class.delayedUntil = q.now + recentPeriod
 	}

@@ -30,7 +30,8 @@ func (s *Scheduler) BeginParsing(ctx context.Context, tenant string, background 
 		MaxWait: maxStartWait, Interactive: true, cost: costPerQuery,
 	})
 	began := s.clock.Mono()
-	return func() { permit.settle(s.clock.Mono() - began) }, err
+	// The wall clock also runs while the process is paused.
+	return func() { permit.settle(min(s.clock.Mono()-began, burstPerCore)) }, err
 }
 
 // AdmitQuery waits until a query may start, and returns a function that makes room for the next. That happens by

@@ -116,6 +116,10 @@ type flow struct {
 	held                        int64
 	waiters                     waiterHeap
 	backedUpUntil, surgingUntil time.Duration
+	// A claim from silentFrom on ends a silence, before which the flow's usual rate was lastUsual. The flow may then use
+	// rateOnReturn until returningUntil.
+	silentFrom, returningUntil time.Duration
+	lastUsual, rateOnReturn    float64
 	// position is the flow's index in its class's ready heap, or -1, and priority is its key there.
 	position int
 	priority float64

@@ -66,9 +66,14 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	s.writes = s.NewQueue(QueueConfig{
 		Room:   func() int64 { return min(memoryForWrites()/4, maxWriteBytes) },
 		places: s.writePlaces, order: writeOrder, backgroundLast: true,
-		pacing: &pacing{applies: hasSettledWriters, share: writeShare},
+		pacing: &pacing{applies: hasSettledWriters, share: writeShare, shareOfSeries: func(string) float64 { return 0 }},
 	})
 	return s
+}
+
+// SetShareOfSeries, before the first write, says how to find the fraction of the node's series that are a tenant's.
+func (s *Scheduler) SetShareOfSeries(of func(tenant string) float64) {
+	s.writes.cfg.pacing.shareOfSeries = of
 }
 
 // Cores is the number of processors that queries may use.

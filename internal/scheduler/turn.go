@@ -133,12 +133,15 @@ func (t *Turn) finish() (correction time.Duration) {
 	}
 	// The wall clock also runs while the process is paused, and a tenant would take many seconds to pay that off.
 	served := min(t.job.scheduler.clock.Mono()-t.began, burstPerCore)
+	// A small turn that took longer was most likely off the processor. If not, its job now counts as large.
+	charged := min(served, 2*turnLength)
 	if t.stopwatch != nil {
 		served = t.stopwatch()
+		charged = served
 		t.stopwatch = nil
 	}
 	t.job.served.Add(int64(served))
-	return served - turnLength
+	return charged - turnLength
 }
 
 func (t *Turn) renew() error {

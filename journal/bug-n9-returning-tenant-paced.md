@@ -1,0 +1,33 @@
+# N9: a large tenant that returned at its old rate was refused for minutes
+
+## How it showed
+
+A tenant sent 400 writes a second, paused for 80 s, and resumed without any backlog. 13,186 writes got 503, over 140 s, on a node with cores to spare. So it went for a tenant that came back later than the others after a start.
+
+## The cause
+
+A tenant's usual rate fades in a silence, and is not known after a start. Its ordinary writes then passed for a flood, which becomes usual only over minutes.
+
+## The fix
+
+A tenant whose writes return after 10 s of silence has 40 s to show what is usual for it. Meanwhile it may use twice what was usual before the silence, which a node remembers for an hour. After a start there is no such memory, so it may also use its part of a third of the cores, by the series that it had when it returned.
+
+Giving every tenant that part at all times would have been simpler. But then a tenant that floods a node with new series would earn the right to its flood.
+
+## The tests
+
+`TestATenantThatReturnsAtItsOldRateCanWrite` and `TestATenantThatComesLateAfterAStartCanWrite` in `scheduler` are the first cases. Without the fix they stored 36% of the writes in the first half minute, and now all. `TestAFloodOfNewSeriesEarnsNoPartByThem` guards the other side. The run on real processes was not repeated.
+
+## What it cost
+
+A large tenant that pauses for 10 s may then flood a node with up to its part for 40 s. A node that holds none of a tenant's series still cannot tell its late return after a start from a flood.
+
+## What failed first
+
+The second test gave the scheduler nothing by which to tell its tenant from the flood of another test. It now says what share of the series each has.
+
+## How it was attacked
+
+We tried a flood whose share of the series grows as it goes, which is now the guard.
+
+No second reader has attacked it yet.
