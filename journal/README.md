@@ -333,6 +333,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C1: with TLS, a fleet that reconnected never got in again](bug-c1-rush-of-handshakes.md)
 - [X6: a flood of TLS handshakes held every tenant's missing-data alerts](bug-x6-handshake-flood-holds-all.md)
 - [C3: with TLS, a node at its budget of connections failed writes with no fault](bug-c3-tls-not-in-keep-alive.md)
+- [N7: forty seconds after a start, a backlog shut the window for writes](bug-n7-window-shuts-after-a-start.md)
+- [N8: after a start, the largest tenant's queries were paced for time that they never had](bug-n8-paced-for-time-never-had.md)
+- [N9: a large tenant that returned at its old rate was refused for minutes](bug-n9-returning-tenant-paced.md)
+- [C5: answers were marked incomplete when all nodes were slow](bug-c5-slow-replicas-taken-for-a-cut.md)
+- [C4: senders that ignored `Retry-After` never caught up](bug-c4-senders-that-ignore-retry-after.md)
+- [C6: a cluster that starts on very little processor time refuses writes for most of a minute](bug-c6-starved-start.md) (open)
 
 ### Queries, the UI and the commands
 

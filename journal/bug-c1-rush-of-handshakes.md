@@ -18,6 +18,8 @@ Serving the oldest that is still in time would sign each just as its client give
 
 The slow test `TestARushOfHandshakesIsWorkedOff` in `api/conntrack` has 2,500 senders, and a key that signs 50 times a second. Without the fix, 857 were served in three minutes, for 8,554 signatures. `TestAShortLineOfHandshakesFailsNone`, `TestHandshakesThatHaveBegunGoFirstAndThenTheNewest` and `TestNoHandshakeIsSignedForAClientThatHasGone` are beside it.
 
+The first case was run again, with one core for each node where it had two. The backlog was gone 145 s after the restart. No acknowledged point was lost, and nobody was paged falsely.
+
 ## What it cost
 
 In a rush, unlucky senders wait 8 s and connect again.

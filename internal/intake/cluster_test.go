@@ -75,11 +75,12 @@ func (c *steppedClock) Now() time.Time { return c.Clock.Now().Add(time.Duration(
 
 type node struct {
 	*rpc.Network
-	cluster *cluster
-	store   *shard.Store
-	set     *partition.Set
-	service *intake.Service
-	memory  *budget.Budget
+	cluster   *cluster
+	store     *shard.Store
+	set       *partition.Set
+	service   *intake.Service
+	memory    *budget.Budget
+	scheduler *scheduler.Scheduler
 
 	paused          atomic.Bool
 	delay           atomic.Int64 // of batches on their way in
@@ -125,9 +126,10 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	}
 	nodeMemory := budget.New(&c.clock, memory, func() int64 { return memory - c.used.Load() })
 	n.memory = nodeMemory
+	n.scheduler = scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size)
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Scheduler: scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size), Memory: nodeMemory, Clock: &c.clock,
+		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),

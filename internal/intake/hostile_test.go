@@ -1,6 +1,7 @@
 package intake_test
 
 import (
+	"context"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -70,4 +72,49 @@ func TestWhatADroppedSeriesTookIsChargedWhileItIsHeld(t *testing.T) {
 		c.post("team", series).is(t, 400, "max_label_bytes")
 		require.Greater(t, held.Load(), int64(long))
 	})
+}
+
+// Senders that ignore Retry-After may be spread over so many tenants that none is refused often enough to be slowed by itself.
+func TestARefusalIsKeptBackWhileTooManySendersAreDueBack(t *testing.T) {
+	for booked, want := range map[time.Duration]time.Duration{time.Second: 0, 15 * time.Second: scheduler.MaxWriteWait} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.configure("team", func(*tenant.Settings) {})
+			c.machine.saturated.Store(true)
+			s := c.nodes[0].scheduler
+			for range 10 {
+				go func() { _, _ = s.AdmitWrite(t.Context(), "team", false, memory) }()
+			}
+			time.Sleep(scheduler.MaxWriteWait - 100*time.Millisecond)
+			for s.BookRetry() < booked {
+			}
+			require.Equal(t, want, c.post("team", hosts("up", 0, 1, time.Now(), 1)).is(t, 503, "overload").took)
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+// On a node that is short of processor time, a request may lie in the kernel for seconds before its handler runs.
+func TestAWriteIsAnsweredWithinNineSecondsOfItsArrival(t *testing.T) {
+	const timeForPartitions = 8 * time.Second
+	for age, want := range map[time.Duration]time.Duration{
+		0: timeForPartitions, 3 * time.Second: 6 * time.Second, 7 * time.Second: 2 * time.Second, time.Minute: timeForPartitions,
+	} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.configure("team", func(*tenant.Settings) {})
+			c.change(func() {
+				for p := range c.stalled {
+					c.stalled[p] = true
+				}
+			})
+			lines, err := decode.LineProtocol("")
+			require.NoError(t, err)
+			began := time.Now()
+			_, err = c.intake.Accept(t.Context(), intake.Request{
+				Tenant: "team", Body: strings.NewReader("up value=1"), Length: -1, Decoder: lines,
+				Age: func(context.Context) time.Duration { return age },
+			})
+			require.ErrorContains(t, err, "unavailable")
+			require.InDelta(t, want, time.Since(began), float64(100*time.Millisecond), "at an age of %v", age)
+		})
+	}
 }

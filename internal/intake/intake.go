@@ -22,9 +22,12 @@ const (
 	// maxAhead is how far in the future a point's timestamp may be.
 	maxAhead = 10 * time.Minute
 
-	// answerWithin bounds a request's wait in the scheduler and for its partitions together, so that a sender with the
-	// common timeout of 10 s hears why it failed.
+	// answerWithin bounds all of a request's waits together, from when its body reached the machine, so that a sender with
+	// the common timeout of 10 s hears why it failed.
 	answerWithin = 9 * time.Second
+
+	// A node that must ask a sender to stay away for longer than overbooked is refusing far more than it can afford to.
+	overbooked = 10 * time.Second
 
 	// requestOverhead is the memory that a request takes besides its data: a goroutine's stack and the records of its
 	// batches.
@@ -51,6 +54,8 @@ type Request struct {
 	// CancelIfGone, unless nil, is called before the outcome is reported. It ends the context if the sender has hung up,
 	// since that sender will back off and try again, even if its points are stored.
 	CancelIfGone func(context.Context)
+	// Age, unless nil, is called once the body has been read, and says how long ago its end reached the machine.
+	Age func(context.Context) time.Duration
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
@@ -100,8 +105,8 @@ type request struct {
 	watch heartbeat.Request
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
-	// queued is how long the request waited for the scheduler.
-	queued time.Duration
+	// deadline is when it must have its answer, by the monotonic clock.
+	deadline time.Duration
 }
 
 // Accept stores a request's valid points. The error tells the sender what to do:
@@ -122,16 +127,20 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if err := in.findTenant(ctx, r); err != nil {
 		return Written{}, err
 	}
+	began := in.clock.Mono()
 	written, err := in.process(ctx, r)
 	if r.CancelIfGone != nil {
 		r.CancelIfGone(ctx)
 	}
-	err = r.report(ctx, in.postpone(err))
+	err = in.postpone(err)
+	delay := keepBack(err, in.clock.Mono()-began)
+	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been
 		// reported already, so that it holds the watermark at once. It is reported again after the delay, because the
 		// time in which the sender may retry starts only when it has the answer.
-		if delay := in.limiter.TarpitDelay(r.Tenant, r.Length); delay > 0 {
+		delay = max(delay, in.limiter.TarpitDelay(r.Tenant, r.Length))
+		if delay > 0 {
 			r.watch.Again()
 			clock.Sleep(ctx, delay)
 			err = r.report(ctx, err)
@@ -149,6 +158,15 @@ func (in *Intake) postpone(err error) error {
 	later := *refusal
 	later.RetryAfter = max(refusal.RetryAfter, in.scheduler.BookRetry())
 	return &later
+}
+
+// keepBack returns for how much longer to keep a refusal from its sender, whichever tenant's it is. Senders that ignore
+// Retry-After come back at once, and refusing them can be all that a node does. Only a late answer slows them down.
+func keepBack(err error, waited time.Duration) time.Duration {
+	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && refusal.Reason == limits.Overload && refusal.RetryAfter > overbooked {
+		return scheduler.MaxWriteWait - waited
+	}
+	return 0
 }
 
 // findTenant sets r.tenant, and creates the tenant if it is new. Creating it waits for the catalog, so the request is
@@ -338,11 +356,17 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	expected := a.body.Expected(r.Encoding)
 	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.Most()))
 	began := in.clock.Mono()
+	left := r.timeLeft(ctx)
+	r.deadline = began + left
+	if left < scheduler.MaxWriteWait {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, left)
+		defer cancel()
+	}
 	permit, err := in.scheduler.AdmitWrite(ctx, r.Tenant, r.Backfill, estimate)
 	if err != nil {
 		return nil, in.overloaded(r)
 	}
-	r.queued = in.clock.Mono() - began
 	if permit.Throttled() {
 		r.watch.Throttled()
 	}
@@ -357,12 +381,11 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	if err := j.grow(estimate); err != nil {
 		return j, err
 	}
-	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, scheduler.MaxWriteWait-r.queued)
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, began+scheduler.MaxWriteWait-in.clock.Mono())
 	if err != nil {
 		return j, in.overloaded(r)
 	}
 	defer decoding.End()
-	r.queued = in.clock.Mono() - began
 	decompressor := in.decompressors.get(expected)
 	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
 	j.largest = max(j.largest, expected)
@@ -371,6 +394,17 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 		return j, err
 	}
 	return j, in.decode(plain, j, r)
+}
+
+// timeLeft is what a request whose body has just been read has left of answerWithin. If that has run out, as after a pause
+// of the node, a prompt answer is no longer to be had. A sender that still waits is a patient one, and its time starts afresh.
+func (r *request) timeLeft(ctx context.Context) time.Duration {
+	if r.Age != nil {
+		if age := r.Age(ctx); age < answerWithin {
+			return answerWithin - age
+		}
+	}
+	return answerWithin
 }
 
 // coverPrefix tells the heartbeat sender which bytes and points an interrupted request began with.
@@ -426,7 +460,7 @@ func (in *Intake) release(j *job) {
 // store writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
 // and writes all of them again.
 func (in *Intake) store(ctx context.Context, j *job, r *request) error {
-	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, answerWithin-r.queued))
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
 	defer cancel()
 	class := forward.Live
 	if r.Backfill {

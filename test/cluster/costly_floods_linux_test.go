@@ -215,5 +215,5 @@ func TestAFewQueriesThatAreSlowToPlanStopNoOtherTenant(t *testing.T) {
 	// On a fast machine the other tenant's queries count as small, and get through beside a core that is taken.
 	stacks := call("GET", base+"/debug/pprof/goroutine?debug=1", "")
 	require.Equal(t, http.StatusOK, stacks.status)
-	assert.False(t, strings.Contains(stacks.body, "plan.FindSubplans"), "a query is still being planned, long after its timeout")
+	assert.False(t, strings.Contains(stacks.body, "internal/query/plan."), "a query is still being planned, long after its timeout")
 }

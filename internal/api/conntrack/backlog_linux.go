@@ -1,6 +1,10 @@
 package conntrack
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // pollHungUp is the event of a socket whose other end has been closed, whatever is left to read.
 const pollHungUp = unix.POLLRDHUP
@@ -13,4 +17,13 @@ func backlog(listener int32) (length, capacity int) {
 	}
 	// For a listening socket, Linux reports the two numbers in these fields.
 	return int(info.Unacked), int(info.Sacked)
+}
+
+// sinceLastData returns how long ago a connection's latest bytes reached the machine, or 0 if there is no telling.
+func sinceLastData(socket int32) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(socket), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
 }

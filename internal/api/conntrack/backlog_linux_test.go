@@ -29,3 +29,11 @@ func TestAStreamOfConnectionsDoesNotKeepTheNodeFromCatchingUp(t *testing.T) {
 	})
 	require.True(t, catchesUp(t, in, 30*time.Second))
 }
+
+func TestARequestsAgeCountsItsWaitToBeAccepted(t *testing.T) {
+	in, ages := listen(t), make(chan time.Duration, 1)
+	send(t, in, get("a", "/"))
+	time.Sleep(300 * time.Millisecond)
+	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ages <- Age(r.Context()) })})
+	require.Greater(t, <-ages, 200*time.Millisecond)
+}

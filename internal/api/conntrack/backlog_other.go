@@ -2,8 +2,14 @@
 
 package conntrack
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 const pollHungUp = unix.POLLHUP
 
 func backlog(listener int32) (length, capacity int) { return pollBacklog(listener) }
+
+func sinceLastData(int32) time.Duration { return 0 }

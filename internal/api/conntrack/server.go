@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"runtime"
+	"time"
 )
 
 type key struct{}
@@ -121,4 +122,13 @@ func CancelIfGone(ctx context.Context) {
 	if c, ok := ctx.Value(key{}).(*conn); ok && c.hungUp() {
 		(*c.cancel.Load())()
 	}
+}
+
+// Age returns how long ago the last bytes of the request whose context this is reached the machine. On a node that is short
+// of processor time, that may be seconds before its handler ran. It is 0 if there is no telling.
+func Age(ctx context.Context) time.Duration {
+	if c, ok := ctx.Value(key{}).(*conn); ok {
+		return sinceLastData(c.fd)
+	}
+	return 0
 }

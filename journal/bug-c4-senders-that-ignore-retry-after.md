@@ -1,0 +1,31 @@
+# C4: senders that ignored `Retry-After` never caught up
+
+## How it showed
+
+Three nodes on one core carried 30,000 agents. 200 s after an outage, about 20,000 were still behind, and not gaining. Over half of a node went to refusing them.
+
+## The cause
+
+The window for writes had shut, which is [N7](bug-n7-window-shuts-after-a-start.md). And a node slowed its refusals only for a tenant that was refused very often, so 200 tenants escaped that.
+
+## The fix
+
+N7's fix, and one more rule. A node books a time for each refused sender to come back. While those are over 10 s ahead, it answers no `overload` sooner than 4 s after the request came, which is as long as the write could have waited anyway. A sender has one request under way, so that slows even one that ignores the header.
+
+## The tests
+
+`TestARefusalIsKeptBackWhileTooManySendersAreDueBack` in `intake`, which failed without the fix. The first case was run again. The backlog was gone 85 s after the outage, with no point lost and no false page. It needs two cores to itself for minutes, and is not kept.
+
+## What it cost
+
+In such an overload, refused senders keep their connections busy for up to 4 s.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+By reading, a refusal holds its tenant's watermark while it is kept back, as the shorter delay already did.
+
+No second reader has attacked it yet.
