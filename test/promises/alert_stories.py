@@ -1,0 +1,140 @@
+"""Senders that are late, and rules and pagers that are edited or fail."""
+import json, subprocess, time
+from cluster import now
+from judge import millis
+from load import RULES, Load, Tenant, key
+from steps import ms, sure
+from stories import QUICK, story
+
+
+@story
+def edits(run, only=None):
+    """No faults. Settings and rules are edited, and tenants deleted, while alerts fire. Each alert must end when its cause does."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, over = Load(c, run.seed), []
+    rule = {"alert": "Hot", "expr": "sig_x > 5"}
+    group = lambda **more: {"name": "g", "interval": "2s", "rules": [rule, {"record": "tick", "expr": "vector(1)"}], **more}
+    setting = lambda **s: lambda t: c.must("PUT", "/admin/tenants/" + t.name, s)
+    post = lambda g: lambda t: sure(lambda: t.call(node, "POST", RULES + "n", g))
+    changes = {"external-labels": setting(external_labels={"region": "us"}), "lateness": setting(lateness_seconds=9),
+               "rule-labels": post(group(rules=[dict(rule, labels={"team": "b"})])), "group-labels": post(group(labels={"team": "b"})),
+               "interval": post(group(interval="3s")), "more-offset": post(group(query_offset="10s")), "less-offset": post(group()),
+               "group-deleted": lambda t: sure(lambda: t.call(node, "DELETE", RULES + "n/g")),
+               "tenant-deleted": lambda t: c.must("DELETE", "/admin/tenants/" + t.name)}
+    tenants = {Tenant(c, f"{name}-{to}", receivers_may_be_private=True, external_labels={"region": "eu"}, **QUICK): (name, to)
+               for name in only or changes for to in ("a", "hook") if (name, to) != ("tenant-deleted", "hook")}
+    config = {"route": {"receiver": "r", "group_by": ["..."], "group_wait": "1s", "group_interval": "1s", "repeat_interval": "20s"},
+              "receivers": [{"name": "r", "webhook_configs": [{"url": run.receiver.url + "/hook"}]}]}
+    for t, (name, to) in tenants.items():
+        if to == "hook":
+            sure(lambda: t.call(node, "POST", "/alertmanager/config", {"alertmanager_config": json.dumps(config)}))
+        load.every(t.name, 1, lambda _, t=t: t.call(node, "POST", "/api/v2/write", f"sig,host=h x={1 if over else 9}"))
+        post(group(query_offset="10s") if name == "less-offset" else group())(t)
+    time.sleep(15 if only else 35)
+    for t, (name, _) in tenants.items():
+        changes[name](t)
+    time.sleep(5 if only else 90)
+    over.append(True)
+    time.sleep(50 if only else 100)
+    load.stop()
+    pages = [p for p in map(json.loads, open(run.record.file.name)) if p["kind"] == "page"]
+    for t, (name, to) in tenants.items():
+        last = {str(p["labels"]): p for p in pages if p["to"] == to and p["labels"]["tenant"] == t.name}
+        firing = [p["labels"] for p in last.values() if (p["state"] == "firing" if to == "hook" else millis(p["ends"]) > ms())]
+        run.claim("R7 R10" + " D4" * (name == "tenant-deleted"), last and not firing, f"after {name}, every alert at {to} is resolved {firing or ''}")
+        if name in ("lateness", "interval", "more-offset", "less-offset"):
+            run.claim("R6", len({p["starts"] for p in pages if p["to"] == to and p["labels"]["tenant"] == t.name}) == 1, f"after {name}, the alert at {to} keeps its start")
+            ticks = [x for x, _ in t.call(node, "GET", "/api/v1/query?query=tick[1h]").json()["data"]["result"][0]["values"]]
+            run.claim("G11", max(b - a for a, b in zip(ticks, ticks[1:])) < 5.01, f"after {name}, no window is skipped")
+
+
+@story
+def external_labels(run):
+    """The part of `edits` that is about external_labels."""
+    edits(run, ["external-labels", "tenant-deleted"])
+
+
+def late(run, c, trouble, hosts, **settings):
+    """Every host is alive throughout, and delivers all its points in the end, so every page is false.
+    `hosts` gives each one's choice of nodes. The settings are the defaults."""
+    load, shop = Load(c, run.seed), Tenant(c, "shop", **settings)
+    for name, nodes in hosts.items():
+        load.sender(shop, name, "remote", lambda s, name=name: [[key("up_x", host=name), s * 1000, 1.0]] * (s % 2), mistakes=0, nodes=nodes)
+    time.sleep(30)
+    c.must("POST", RULES + "watch", {"name": "g", "interval": "5s", "rules": [{"alert": "Dead", "expr": "count_over_time(up_x[1h]) unless count_over_time(up_x[20s])"}]}, tenant="shop")
+    time.sleep(45)
+    t0 = now()
+    trouble(shop)
+    time.sleep(30)
+    load.stop()
+    pages = [p for p in map(json.loads, open(run.record.file.name)) if p["kind"] == "page" and p["labels"]["alertname"] == "Dead"]
+    run.claim("B1 B11", not pages, "a host whose points were only late did not page" + "".join(f": {p['labels']['host']} did, {p['t0'] - t0:.0f} s into the trouble" for p in pages[:1]))
+
+
+def outage(run, c, node, seconds):
+    with run.fault(c, "kill", [node]):
+        node.stop()
+        time.sleep(seconds)
+        node.start()
+
+
+@story
+def late_small_sender(run):
+    """A sender knows one node, as in the docs' examples, and the others use all. That node is down for 3 minutes."""
+    c = run.cluster()
+    n = c.form(3)[2]
+    late(run, c, lambda _: outage(run, c, n, 180), {"pinned": lambda: [n], **{f"h{i}": None for i in range(40)}})
+
+
+@story
+def late_long_outage(run):
+    """Half of the senders know one node, which is down for 13 minutes."""
+    c = run.cluster()
+    n = c.form(3)[2]
+    late(run, c, lambda _: outage(run, c, n, 780), {f"h{i}": lambda i=i: [n if i % 2 else c.nodes[0]] for i in range(4)})
+    run.claim("G13", "TidemarkAlertsDelayed" in open(run.record.file.name).read(), "a long wait raises TidemarkAlertsDelayed")
+
+
+@story
+def late_split(run):
+    """A firewall that rejects cuts a node off for 3 minutes. A sender keeps its connection to it, and gets 503s."""
+    c = run.cluster()
+    n, cut = c.form(3)[2], []
+
+    def trouble(_):
+        with run.fault(c, "reject", [n]):
+            cut.append(n)
+            n.cut(c.nodes[:2], "tcp flags & rst == 0 reject with tcp reset")
+            time.sleep(180)
+            n.cut([])
+    late(run, c, trouble, {"stuck": lambda: cut or c.nodes, **{f"h{i}": None for i in range(4)}})
+
+
+@story
+def late_full(run):
+    """No faults. A tenant is over max_stored_bytes, and then over max_points_per_second, for two and a half minutes each."""
+    c = run.cluster("--block-duration", "20s")
+    c.form(3)
+
+    def trouble(_):
+        with run.fault(c, "limits", c.nodes):
+            for limit in ("max_stored_bytes", "max_points_per_second"):
+                c.must("PUT", "/admin/tenants/shop", {limit: 1})
+                time.sleep(150)
+                c.must("PUT", "/admin/tenants/shop", {limit: None})
+    late(run, c, trouble, {f"h{i}": None for i in range(8)})
+
+
+@story
+def late_unreached(run):
+    """With all nodes well, no sender of the only tenant reaches any for a minute, as when the load balancer is down."""
+    c = run.cluster()
+    c.form(3)
+
+    def trouble(_):
+        with run.fault(c, "unreached", c.nodes):
+            subprocess.run(["nft", "-f", "-"], text=True, check=True, input="table inet lb {\nchain o {\ntype filter hook output priority 0\ntcp dport 9400 reject with tcp reset\n}\n}\n")
+            time.sleep(60)
+            subprocess.run(["nft", "flush", "ruleset"], check=True)
+    late(run, c, trouble, {f"h{i}": None for i in range(4)})

@@ -1,0 +1,57 @@
+#!/usr/bin/env python3
+"""Plays stories on real nodes, records what the clients see, and judges the record. Exits with 1 if a promise broke."""
+import argparse, os, shutil, subprocess, sys, tempfile, traceback
+sys.dont_write_bytecode = True
+import cluster, judge, stories
+import alert_stories, disk_stories, history_stories, limit_stories, tenant_stories  # Each adds its stories.
+
+
+def play(name, args):
+    folder = tempfile.mkdtemp(prefix=f"{name}-{args.seed}-", dir=args.dir)
+    print(f"{name}, seed {args.seed}, in {folder}", flush=True)
+    cluster.network()
+    run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
+    try:
+        stories.STORIES[name](run)
+    except Exception:
+        run.claim("checker", False, "the story stopped: " + traceback.format_exc()[-900:])
+    finally:
+        [c.close() for c in cluster.Cluster.all]
+    verdict = judge.Judge(judge.load(folder + "/record.jsonl"))
+    print(judge.report(verdict), flush=True)
+    if not verdict.broken and not args.keep:
+        shutil.rmtree(folder)
+    return bool(verdict.broken)
+
+
+def main():
+    p = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter,
+                                epilog="stories:\n" + "\n".join(f"  {name:20}{f.__doc__}" for name, f in stories.STORIES.items()))
+    p.add_argument("stories", nargs="*", help="all of them by default")
+    p.add_argument("--seed", type=int, default=1)
+    p.add_argument("--seconds", type=int, default=240, help="of random faults")
+    p.add_argument("--faults", help="only these kinds, with commas")
+    p.add_argument("--dir", help="where runs are kept")
+    p.add_argument("--keep", action="store_true", help="also a run that passed")
+    p.add_argument("--judge", metavar="RECORD", help="judge an earlier record")
+    p.add_argument("--forge", metavar="RECORD", help="falsify a record of `storm` in many ways, and see each caught")
+    p.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)
+    args = p.parse_args()
+    if args.judge:
+        verdict = judge.Judge(judge.load(args.judge))
+        print(judge.report(verdict))
+        return bool(verdict.broken)
+    if args.forge:
+        import forge
+        return forge.main(args.forge)
+    if args.inside:
+        return play(args.stories[0], args)
+    options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir") if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep
+    failed = [name for name in args.stories or stories.STORIES
+              if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
+    print("failed: " + " ".join(failed) if failed else "all held")
+    return bool(failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

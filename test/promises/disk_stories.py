@@ -1,0 +1,328 @@
+"""Nodes that join, leave, lose their disks, or are recovered."""
+import json, os, shutil, signal, time
+from cluster import now, until
+from load import DAY, RULES, Tenant, key
+from steps import born, die, fill, holders, look, ms, sure, together
+from stories import story
+
+
+@story
+def alone(run):
+    """A node that began alone, and has no --join, returns with an empty disk while the others are down."""
+    c = run.cluster(auth=False, tls=False)
+    first, = c.form(1)
+    shop = Tenant(c, "shop")
+    others = [c.join(), c.join()]
+    assert c.replicated()
+    fill(shop, first, "before")
+    with run.fault(c, "wipe", [first], majority=True):
+        [n.stop() for n in c.nodes]
+        first.wipe()
+        first.start()
+        until(first.ready, 20)
+        look(shop, first)
+        shop.write(first, [[key("data_x", host="h0", mark="alone"), ms(), 1.0]])
+        [n.start() for n in others]
+        c.settle(nodes=others)
+        run.claim("G18 O5", until(first.ready, 10) and time.sleep(10) is None and until(first.ready, 30), "the node rejoins by itself")
+        c.nodes = others
+    look(shop, others[0])
+
+
+@story
+def old_copy(run):
+    """One node lags. Of the two that acknowledged, one returns with an old disk while the other is down."""
+    c = run.cluster(partitions=8)
+    lagging, restored, knowing = c.form(3)
+    shop, other = Tenant(c, "shop"), Tenant(c, "other")
+    fill(shop, lagging, "before"), fill(other, lagging, "first")
+    with run.fault(c, "old-copy", c.nodes, majority=True):
+        lagging.stop(), restored.stop()
+        shutil.copytree(restored.data, restored.data + ".old")
+        restored.start()
+        fill(shop, knowing, "after")
+        restored.stop(), knowing.stop()
+        restored.wipe()
+        os.rename(restored.data + ".old", restored.data)
+        restored.start(), lagging.start()
+        c.settle(30, [restored, lagging])
+        look(shop, lagging)
+        # The two may refuse this, since the node that is down may know more.
+        if until(lambda: other.write(lagging, [[key("data_x", host="h0", mark="meanwhile"), ms(), 1.0]]).ok, 10):
+            fill(other, lagging, "meanwhile")
+        knowing.start()
+    time.sleep(60)
+    serial, answers, healed = iter(range(1000, 10**6)), [], ms()
+    for i in range(3):  # Every node is well again, so these are owed without any excuse.
+        for t, marks in ((shop, ("before", "after", "healed")), (other, ("first", "meanwhile"))):
+            until(lambda: t.write(c.nodes[i], [[key("data_x", host=f"h{h}", mark=m), ms(), float(next(serial))] for h in range(8) for m in marks]).ok, 40)
+    for n in c.nodes:
+        answers.append(shop.read(n, "points", {}, ms() - DAY, healed))
+        for t in (shop, other):
+            seen = t.read(n, "points", {}, healed, ms()).get("data", ())
+            theirs = {p[2] for line in open(run.record.file.name) if (w := json.loads(line))["kind"] == "write" and w["tenant"] != t.id for p in w["points"]}
+            run.claim("A1", not [v for _, values in seen for _, v in values if v in theirs], "no series has a value that another tenant sent")
+    run.claim("G7 G18", all(a.get("complete") for a in answers), "every partition works a minute after the last node's return")
+    run.claim("G6 G18", all(a.get("data") == answers[0].get("data") for a in answers), "the nodes give the same answer a minute after the last one's return")
+
+
+@story
+def recover_behind(run):
+    """A partition is recovered from a replica that missed a tenant's deletion, and the name is in use again."""
+    c = run.cluster()
+    c.form(5)
+    old = born(c, "shop", 0, partitions=1)
+    assert c.replicated()
+    (*lost, left), others = holders(c, old)
+    ids = c.ids()
+    fill(old, left, "old")
+    time.sleep(2)
+    with run.fault(c, "recover", c.nodes, majority=True):
+        left.stop(signal.SIGTERM)
+        die(old, others[0])
+        new = born(c, "shop", 1)
+        time.sleep(12)
+        [n.stop() for n in lost]
+        c.nodes = [left, *others]
+        for n in c.nodes:
+            n.stop(signal.SIGTERM)
+        for n in c.nodes:
+            assert c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss").returncode == 0
+        [n.start() for n in c.nodes]
+    time.sleep(20)
+    look(new, left)
+
+
+@story
+def recover_stale(run):
+    """Of four nodes, one is down until its replicas are rebuilt. Two more are lost, and both survivors are recovered."""
+    c = run.cluster("--dead-after", "15s")
+    c.form(3)
+    *lost, stale = c.nodes
+    current = c.join()
+    for n in c.nodes:
+        n.flags = ["--join", ",".join(m.peer for m in c.nodes)]
+    shop, ids = Tenant(c, "shop", partitions=32), c.ids()
+    wide = lambda node, mark: shop.write(node, [[key("data_x", host=f"h{i}", mark=mark), ms(), 1.0] for i in range(200)])
+    assert c.replicated()
+    sure(lambda: wide(current, "before"))
+    with run.fault(c, "recover", c.nodes, majority=True):
+        stale.stop()
+        assert until(lambda: ids[stale] not in c.must("GET", "/admin/partitions").text, 180)
+        time.sleep(10)
+        sure(lambda: wide(current, "after"))
+        fill(shop, current, "after")
+        time.sleep(12)  # The node that is up has all of it.
+        c.nodes = [current, stale]
+        [n.stop() for n in (*lost, current)]
+        for n in c.nodes:
+            c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss")
+        [n.start() for n in c.nodes]
+        c.settle(60)
+        time.sleep(30)
+        for n in c.nodes:
+            wide(n, n.name)
+        time.sleep(5)
+        for n in c.nodes:
+            look(shop, n)
+        c.join()
+        time.sleep(40)
+    for n in c.nodes:
+        look(shop, n)
+
+
+@story
+def recover_choice(run):
+    """Three of five nodes are lost. One survivor has been down for a moment, and the other has everything."""
+    for turn in range(2):
+        c = run.cluster(name=f"cluster{turn}")
+        c.form(5)
+        shop, ids = Tenant(c, f"shop{turn}"), c.ids()
+        assert c.replicated()
+        time.sleep(10)
+        behind, current = sorted(c.nodes[:2], key=ids.get, reverse=bool(turn))
+        with run.fault(c, "recover", c.nodes, majority=True):
+            behind.stop(signal.SIGTERM)
+            sure(lambda: shop.put(current, "rule/after", "after"))
+            later = c.token(shop.name)
+            sure(lambda: current.call("DELETE", "/admin/tokens/" + shop.issued["id"]))
+            time.sleep(12)
+            lost, c.nodes = c.nodes[2:], [current, behind]
+            [n.stop() for n in (*lost, current)]
+            for n in c.nodes:
+                c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss")
+            [n.start() for n in c.nodes]
+            time.sleep(25)
+            for n in c.nodes:
+                run.claim("D18 G4", n.call("GET", RULES + "items/after", tenant=shop.name).ok, "a rule that a survivor had is kept")
+                run.claim("D18 A4", shop.call(n, "GET", "/api/v1/status/tenant").status == 401, "a revocation that a survivor had is kept")
+                run.claim("D18 A3", n.call("GET", "/api/v1/status/tenant", token=later["token"]).ok, "a token that a survivor had is kept")
+            c.nodes = []
+        c.close()
+
+
+@story
+def recover_reset(run):
+    """backup.md's other procedures: an empty node at a lost one's address with two replicas, and --reset with a restore on top."""
+    for replicas in (2, 1):
+        c = run.cluster("--replicas", str(replicas), name=f"cluster{replicas}")
+        left, lost = c.form(2)
+        shop, ids = Tenant(c, f"shop{replicas}", partitions=32), c.ids()
+        fill(shop, left, "before")
+        assert c.command(left, "backup", f"{run.dir}/backup{replicas}").returncode == 0
+        gone = [str(p["id"]) for p in c.must("GET", "/admin/partitions").json() if p["replicas"] == [ids[lost]]]
+        with run.fault(c, "recover", c.nodes, majority=True):
+            lost.stop(), lost.wipe(), lost.start()
+            time.sleep(15)
+            [look(shop, n) for n in c.nodes]
+            [n.stop(signal.SIGTERM) for n in c.nodes]
+            for n in c.nodes:
+                c.command(n, "recover", "--data", n.data, "--lost", ids[lost], *["--reset", ",".join(gone)] * (bool(gone) and n is left), "--accept-loss")
+            [n.start() for n in c.nodes]
+        if gone:
+            run.claim("D18", c.command(left, "restore", f"{run.dir}/backup{replicas}").returncode == 0, "a restore fills in what was reset")
+        fill(shop, lost, "after")
+        [look(shop, n) for n in c.nodes]
+        c.close()
+
+
+@story
+def wipe_two(run):
+    """Two nodes of three return empty, first while the third is up and then while it is down. No answer may be wrong."""
+    for third_down in (False, True):
+        c = run.cluster(name=f"cluster{third_down}", auth=False, tls=False)
+        left, *wiped = c.form(3)
+        shop = Tenant(c, f"shop{third_down}")
+        fill(shop, left, "before")
+        with run.fault(c, "wipe-two", c.nodes, majority=True):
+            [n.stop() for n in wiped + [left] * third_down]
+            [(n.wipe(), n.start()) for n in wiped]
+            for i in range(4):
+                time.sleep(4)
+                together(*[lambda n=n: (look(shop, n), shop.write(n, [[key("data_x", host=n.name), ms(), 1.0]])) for n in c.nodes])()
+                if third_down and i == 0:
+                    left.start()
+            c.nodes = []
+        c.close()
+
+
+@story
+def zone_wiped(run):
+    """The three founders, whose flags are left in place, are one zone of three. They all return with empty disks."""
+    c = run.cluster(auth=False, tls=False)
+    founders = [c.node("--zone", "a") for _ in range(3)]
+    for n in founders:
+        n.flags += ["--join", ",".join(m.peer for m in founders), "--expect", "3"]
+        n.start()
+    c.nodes = founders
+    assert c.settle()
+    others = [c.node("--zone", zone, *founders[0].flags[2:]) for zone in "bbcc"]
+    [n.start() for n in others]
+    c.nodes = founders + others
+    assert c.settle()
+    mine = {i for n, i in c.ids().items() if n in founders}
+    assert until(lambda: all(len(mine & set(p["replicas"])) == 1 for p in c.must("GET", "/admin/partitions").json()), 180) and c.replicated()
+    shop = Tenant(c, "shop")
+    fill(shop, others[0], "before")
+    time.sleep(20)
+    with run.fault(c, "wipe", founders):
+        [(n.stop(), n.wipe()) for n in founders]
+        time.sleep(run.rng.choice([3, 30]))
+        [n.start() for n in founders]
+        for i in range(10):
+            time.sleep(2)
+            look(shop, founders[i % 3])
+            shop.write(founders[i % 3], [[key("data_x", host=f"h{i}", mark="later"), ms(), 1.0]])
+        run.claim("G18 O3 O4", until(lambda: all(n.call("GET", "/admin/nodes").text.count('"up"') == 7 for n in c.nodes), 120), "the zone's nodes rejoin their cluster")
+    for n in c.nodes:
+        look(shop, n)
+
+
+@story
+def remove_race(run):
+    """Two of four nodes are removed or drained at the same moment, at different nodes."""
+    for turn, (method, tail) in enumerate([("DELETE", ""), ("POST", "/drain")] * 2):
+        c = run.cluster(name=f"cluster{turn}")
+        a, b, *leaving = c.form(4)
+        ids, answers = c.ids(), []
+        [n.call("GET", "/-/ready") for n in (a, b)]
+        together(*[lambda at=at, n=n: answers.append(at.call(method, f"/admin/nodes/{ids[n]}{tail}")) for at, n in zip((a, b), leaving)])()
+        run.claim("O2", sum(x.ok for x in answers) == 1, f"of two at once, one is refused: {method} {tail}")
+        c.close()
+
+
+@story
+def removed_return(run):
+    """Two of the first three nodes die in turn and are replaced. They return together, cut off from the rest."""
+    c = run.cluster("--dead-after", "15s")
+    a, b, left = c.form(3)
+    shop = Tenant(c, "shop")
+    fill(shop, a, "before")
+    with run.fault(c, "outstay", [a, b], majority=True):
+        for dead, how in ((a, "remove"), (b, run.rng.choice(["remove", "rebuild"]))):
+            ids = c.ids()
+            dead.stop()
+            c.nodes = [n for n in c.nodes if n is not dead]
+            c.join()
+            if how == "remove":
+                c.must("DELETE", "/admin/nodes/" + ids[dead])
+            assert until(lambda: ids[dead] not in c.must("GET", "/admin/partitions").text, 180)
+            time.sleep(10)
+        fill(shop, left, "after")
+        for n in (a, b):
+            n.cut(c.nodes)
+            n.start()
+        for i in range(8):
+            time.sleep(2 * (i > 0))
+            together(*[lambda n=n: look(shop, n) for n in (a, b)], *[lambda n=n: shop.write(n, [[key("data_x", host=f"h{i}", mark=n.name), ms(), 1.0]]) for n in (a, b)])()
+            if i == 3:
+                a.cut([]), b.cut([])
+    look(shop, left)
+
+
+@story
+def grow_wipe(run):
+    """Two nodes join a single one at once, and one of them loses its disk in the first seconds."""
+    for turn in range(6):
+        c = run.cluster(name=f"cluster{turn}", partitions=512)
+        first, = c.form(1)
+        shop = Tenant(c, f"shop{turn}")
+        fill(shop, first, "before")
+        new = [c.node("--join", first.peer) for _ in range(2)]
+        with run.fault(c, "wipe", [first, *new], majority=True):
+            [n.start() for n in new]
+            c.nodes, delay = [first, *new], run.rng.uniform(1, 8)
+            time.sleep(delay)
+            new[0].stop()
+            new[0].wipe()
+            new[0].start()
+            healed = c.replicated(120)
+            run.claim("G18 O1", healed, "three nodes heal after one has lost its disk" + f" {delay:.1f} s after joining" * (not healed))
+            if not healed:
+                print(" ", sum(not p["leader"] for p in first.call("GET", "/admin/partitions").json()), "partitions have no leader")
+                c.nodes = []
+        look(shop, first)
+        c.close()
+        if not healed:
+            break
+
+
+@story
+def reroles(run):
+    """Five nodes under load, of which one after another is restarted with other roles."""
+    c = run.cluster("--block-duration", "40s")
+    c.form(5)
+    load, end = run.load(c, lives=False), now() + run.seconds
+    while now() < end:
+        n, roles = run.rng.choice(c.nodes[:2]), run.rng.choice(["storage", "intake", "query", "intake,query", "intake,storage,query"])
+        with run.fault(c, "roles " + roles, [n]):
+            n.stop(run.rng.choice([signal.SIGTERM, signal.SIGKILL]))
+            n.roles = roles
+            n.start()
+            time.sleep(3)
+            if n.process.poll() is not None:  # It may refuse.
+                n.process, n.roles = None, "intake,storage,query"
+                n.start()
+        run.claim("O6", c.replicated(), "every partition has its replicas after a change of roles")
+        time.sleep(run.rng.choice([2, 15]))
+    run.finish(c, load)

@@ -1,0 +1,88 @@
+"""Tenants and clients that reach their limits."""
+import time
+from cluster import now, until
+from load import DAY, Load, Tenant, key
+from steps import ms, sure
+from stories import story
+
+
+@story
+def quotas(run):
+    """max_stored_bytes, max_points_per_second and rejected metrics, with faults."""
+    c = run.cluster("--block-duration", "20s")
+    c.form(3)
+    load, rng = Load(c, run.seed), run.rng
+    full, fast, picky = Tenant(c, "full", max_stored_bytes=200_000), Tenant(c, "fast", max_points_per_second=20), Tenant(c, "picky-reject")
+    load.tenants, load.watched = [full, fast, picky], []
+    for i in range(3):
+        load.every(f"fast{i}", 0.3, lambda r: fast.write(load.any(r), [[key("fast_x", host=f"h{h}"), ms(), 1.0] for h in range(20)]))
+    old = [key("banned_x", host=f"h{i}") for i in range(8)]
+    sure(lambda: picky.write(c.nodes[0], [[s, ms(), 1.0] for s in old]))
+    sure(lambda: picky.put(c.nodes[0], "rejected/banned_x", "yes"))
+    time.sleep(12)
+
+    def mixed(r):
+        t, new = ms(), [key("banned_x", host="h0", n=next(load.serial))]
+        a = picky.write(load.any(r), [[s, t, 1.0] for s in [*r.sample(old, 3), key("other_x", n=next(load.serial)), *new]], new=new)
+        run.claim("L2", not a.ok, "a new series of a rejected metric is refused")
+    load.every("picky", 0.5, mixed)
+    probe = lambda n: full.write(n, [[key("small_x", host="h0"), ms(), 1.0]])
+    is_full = lambda n: probe(n).text.startswith("max_stored_bytes")
+    t = ms()
+    for h in range(8):
+        sure(lambda: full.write(c.nodes[0], [[key("big_x", host=f"h{h}"), t - 600_000 + i * 100, rng.random()] for i in range(5000)], backfill=True))
+    run.claim("L5", until(lambda: all(map(is_full, c.nodes)), 400), "a full tenant is refused")
+    for kind in ("kill", "isolate", "wipe", "kill-all", "pause"):
+        run.strike(c, kind)
+        run.claim("L5", until(lambda: all(map(is_full, c.nodes)), 30), "it is still refused after " + kind)
+    t0 = now()
+    if c.command(c.nodes[0], "backup", run.dir + "/backups/full").returncode == 0:
+        run.backups.append(dict(name="full", only=None, t0=t0, t1=now()))
+    sure(lambda: full.delete(c.nodes[0], {"__name__": "big_x"}))
+    t0 = now()
+    freed = until(lambda: all(probe(n).ok for n in c.nodes), 420)
+    print(f"  freed after {now() - t0:.0f} s")
+    run.claim("L5", freed and now() - t0 < 60, f"a deletion frees it within a minute: {now() - t0:.0f} s")
+    run.finish(c, load)
+
+
+@story
+def full_reshard(run):
+    """No faults. Tenants at max_series are resharded while their bad deploys go on."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, tenants = Load(c, run.seed), [Tenant(c, "shop-" + mode, max_series=1000, over_series_limit=mode) for mode in ("reject", "retry")]
+    scrape = lambda t: t.write(node, [[key("good_x", host=f"h{i}"), ms(), 1.0] for i in range(500)], limited=True)
+    for t in tenants:
+        sure(lambda: scrape(t))
+        load.every(t.name, 0.5, lambda _, t=t: t.write(node, ps := [[key("junk_x", host="bad", n=next(load.serial)), ms(), 1.0] for _ in range(200)], new=[p[0] for p in ps]))
+    for turn in range(4):
+        time.sleep(15)
+        answers = [scrape(t) for t in tenants]
+        for t in tenants * (turn == 0):
+            c.must("PUT", "/admin/tenants/" + t.name, {"partitions": 16})
+    load.stop()
+    for t, a in zip(tenants, answers):
+        stored = t.read(node, "points", {"__name__": "good_x"}, ms() - 10000, ms())["data"]
+        run.claim("L1 L2 O7", len(stored) == 500, f"series that existed go on: in {t.name}, {len(stored)} of 500 have their last point, which got {a.status}")
+
+
+@story
+def reject_room(run):
+    """Tenants that reject series beyond their limit stay well under it, while faults make their senders retry."""
+    c = run.cluster()
+    c.form(3)
+    load = Load(c, run.seed)
+    load.tenants, load.watched = [], []
+    tenants = [Tenant(c, f"roomy{i}", max_series=150, over_series_limit="reject") for i in range(run.seconds * 3)]
+
+    def deploy(rng):
+        if tenants:
+            tenant, points = tenants.pop(), [[key("new_x", host=f"h{i}"), ms(), 1.0] for i in range(100)]
+            until(lambda: 200 <= tenant.write(load.any(rng), points).status < 500, 120)
+            tenant.read(load.any(rng), "series", {}, ms() - DAY, ms())
+    for i in range(4):
+        load.every(f"deploy{i}", 1, deploy)
+    run.faults = run.faults or "kill restart wipe kill-majority pause pause-majority isolate isolate cut-link shatter".split()
+    run.storm(c, run.seconds)
+    run.finish(c, load)
