@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-sim test-e2e test-slow test-faults lint proto tools raced clean
+.PHONY: build run test test-sim test-e2e test-slow test-faults check-promises lint proto tools raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -42,6 +42,11 @@ test-sim:
 ## test-faults: a fixed set of runs of tidemark-lab verify.
 test-faults: tools
 	go test -tags faults -timeout 60m ./test/faults
+
+## check-promises: the second checker, which needs root and is not part of CI. STORIES="storm five" picks some, and SEED is their seed.
+SEED ?= 1
+check-promises: build
+	test/promises/check.py --seed $(SEED) $(STORIES)
 
 ## lint: formatting, types, go vet and staticcheck.
 lint: tools $(NODE_MODULES)

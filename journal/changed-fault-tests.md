@@ -697,5 +697,18 @@ No second reader has checked this yet.
 
 `TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bug-n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
 The test now also gives the tenants' shares of the series, as a node does. Its load and its limits are as they were.
+## The second checker's stories
+
+The [second checker](../test/promises/README.md) came into the project as it was at 18c2b0d, with its fixed stories spread over five files. The next commit has these changes. The judge and the clients are the same.
+
+| Stories | Change | Why |
+|---|---|---|
+| `recover-five`, `recover-behind`, `recover-stale`, `recover-choice`, `recover-reset` | Each survivor writes a report, and `recover` is given them all. Every `recover` must now exit with 0, which three of them did not ask | The command [requires the reports](bug-l4-recover-splits-a-partition.md) |
+| `recover-reset` | `--reset` is given on both survivors, and not on one | With reports, every survivor takes the same flags |
+| `grow`, `grow-wipe`, `alone` | The single node is restarted with a `--join` as soon as the newcomers have started. The wait before the kill or the wipe counts from then | It [refuses newcomers](bug-l12-a-node-that-began-alone.md) until it has one |
+| `alone` | That `--join` is taken away again before the node loses its disk. The new `alone-joined` keeps it | The story is about a node without one |
+| All | The receiver answers 400 to a request with the word "poison", and also stands in for Slack | For the new `pager-trouble`. No other story sends either |
+
+The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy` and `commands`.
 
 No second reader has checked this yet.

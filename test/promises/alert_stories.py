@@ -1,9 +1,9 @@
 """Senders that are late, and rules and pagers that are edited or fail."""
 import json, subprocess, time
-from cluster import now
+from cluster import now, until
 from judge import millis
-from load import RULES, Load, Tenant, key
-from steps import ms, sure
+from load import RULES, Load, Tenant, key, stamp
+from steps import ms, recorded, sure
 from stories import QUICK, story
 
 
@@ -138,3 +138,60 @@ def late_unreached(run):
             time.sleep(60)
             subprocess.run(["nft", "flush", "ruleset"], check=True)
     late(run, c, trouble, {f"h{i}": None for i in range(4)})
+
+
+@story
+def failing_rule(run):
+    """A rule begins to fail while its alert fires, and nodes fail. Its breach then ends, and another host's begins."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, shop, times = Load(c, run.seed), Tenant(c, "shop", **QUICK), {"fail": float("inf"), "swap": float("inf")}
+
+    def measure(s):
+        hot = "h1" if s > times["swap"] else "h0"
+        limits = [[key("limit_x", copy=k), s * 1000, 5.0] for k in range(1 + (s > times["fail"]))]  # A second series makes the match ambiguous.
+        return limits + [[key("sig_x", host=h), s * 1000, 9.0 if h == hot else 1.0] for h in ("h0", "h1")]
+    load.sender(shop, "relay", "remote", measure, mistakes=0)
+    rules = [{"alert": "Failing", "expr": "sig_x > on () group_left limit_x"}, {"alert": "Sound", "expr": "sig_x > 5"}]
+    sure(lambda: shop.call(node, "POST", RULES + "n", {"name": "g", "interval": "2s", "rules": rules}))
+    told = lambda name: {(p["labels"]["host"], millis(p["ends"]) / 1000 > p["t0"] + 3600) for p in recorded(run, "page") if p["labels"]["alertname"] == name}
+    assert until(lambda: told("Failing") or time.sleep(1), 90), "the rule never fired"
+    times.update(fail=now() + 1, swap=now() + 10)
+    for kind in ("kill", "kill-all", "pause"):
+        run.strike(c, kind)
+    run.claim("R12", until(lambda: {("h0", False), ("h1", True)} <= told("Sound") or time.sleep(1), 240), "the rest of a failing rule's group goes on")
+    time.sleep(10)
+    run.claim("R12", told("Failing") == {("h0", True)}, "a failing rule's alerts neither fire nor resolve")
+    shown = c.must("GET", "/api/v1/rules", tenant="shop").json()["data"]["groups"][0]["rules"]
+    run.claim("R12", [r["health"] for r in shown] == ["err", "ok"] and shown[0]["lastError"], "a failing rule shows its error")
+    load.stop()
+
+
+@story
+def pager_trouble(run):
+    """One pager's receiver refuses an alert, another's template fails, and a third has no room. Nodes fail meanwhile."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    hook = {"webhook_configs": [{"url": run.receiver.url + "/hook"}]}
+    slack = {"slack_configs": [{"api_url": run.receiver.url + "/slack", "channel": "c", "text": "{{ index .Alerts 7 }}"}]}
+
+    def pager(name, receiver, group_by, **settings):
+        t = Tenant(c, name, receivers_may_be_private=True, **settings)
+        config = {"route": {"receiver": "r", "group_by": group_by, "group_wait": "3s", "group_interval": "3s"}, "receivers": [{"name": "r", **receiver}]}
+        sure(lambda: t.call(node, "POST", "/alertmanager/config", {"alertmanager_config": json.dumps(config)}))
+        return lambda *alerts: t.add("alerts", t.call(node, "POST", "/alertmanager/api/v2/alerts", [{"labels": a, "endsAt": stamp(now() + 3600)} for a in alerts]))
+    refused, broken = pager("refused", hook, ["alertname"]), pager("broken", slack, ["alertname"])
+    wide, full = pager("wide", hook, ["..."]), pager("full", hook, ["alertname"], max_alert_state_bytes=200_000)
+    sure(lambda: refused(*[{"alertname": "Mixed", "host": h} for h in ("h0", "h1", "poison", "h3")]))
+    sure(lambda: broken({"alertname": "Garbled"}))
+    for i in range(23):
+        sure(lambda: wide(*[{"alertname": "Wide", "host": f"h{i}.{k}"} for k in range(100)]))
+        full(*[{"alertname": "Many", "host": f"h{i}.{k}"} for k in range(100)])
+    for kind in ("kill", "pause"):
+        run.strike(c, kind)
+    paged = lambda name: {p["labels"].get("host") for p in recorded(run, "page") if p["labels"]["alertname"] == name}
+    soon = lambda condition: until(lambda: condition() or time.sleep(2), 180)
+    run.claim("P6", soon(lambda: paged("Mixed") >= {"h0", "h1", "h3"}), "an alert that is refused keeps no other of its group from paging")
+    run.claim("P6", soon(lambda: "Garbled" in str(recorded(run, "message"))), "a template that fails stops no page")
+    run.claim("P9", soon(lambda: len(paged("Wide")) == 2300), "alerts beyond a pager's groups still page")
+    run.claim("P9", soon(lambda: paged("TidemarkPagerFull")), "a pager without room says so")

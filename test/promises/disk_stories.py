@@ -7,13 +7,15 @@ from stories import story
 
 
 @story
-def alone(run):
-    """A node that began alone, and has no --join, returns with an empty disk while the others are down."""
+def alone(run, forget=True):
+    """A node that began alone, and whose --join has been taken away again, returns with an empty disk while the others are down."""
     c = run.cluster(auth=False, tls=False)
     first, = c.form(1)
     shop = Tenant(c, "shop")
-    others = [c.join(), c.join()]
-    assert c.replicated()
+    others = c.grow(2)
+    assert c.settle() and c.replicated()
+    if forget:
+        first.flags = []
     fill(shop, first, "before")
     with run.fault(c, "wipe", [first], majority=True):
         [n.stop() for n in c.nodes]
@@ -27,6 +29,12 @@ def alone(run):
         run.claim("G18 O5", until(first.ready, 10) and time.sleep(10) is None and until(first.ready, 30), "the node rejoins by itself")
         c.nodes = others
     look(shop, others[0])
+
+
+@story
+def alone_joined(run):
+    """The same for a node that has kept the --join without which it could not have grown."""
+    alone(run, forget=False)
 
 
 @story
@@ -86,8 +94,7 @@ def recover_behind(run):
         c.nodes = [left, *others]
         for n in c.nodes:
             n.stop(signal.SIGTERM)
-        for n in c.nodes:
-            assert c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss").returncode == 0
+        c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
     time.sleep(20)
     look(new, left)
@@ -115,8 +122,7 @@ def recover_stale(run):
         time.sleep(12)  # The node that is up has all of it.
         c.nodes = [current, stale]
         [n.stop() for n in (*lost, current)]
-        for n in c.nodes:
-            c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss")
+        c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
         c.settle(60)
         time.sleep(30)
@@ -149,8 +155,7 @@ def recover_choice(run):
             time.sleep(12)
             lost, c.nodes = c.nodes[2:], [current, behind]
             [n.stop() for n in (*lost, current)]
-            for n in c.nodes:
-                c.command(n, "recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), "--accept-loss")
+            c.recover([ids[x] for x in lost])
             [n.start() for n in c.nodes]
             time.sleep(25)
             for n in c.nodes:
@@ -176,8 +181,7 @@ def recover_reset(run):
             time.sleep(15)
             [look(shop, n) for n in c.nodes]
             [n.stop(signal.SIGTERM) for n in c.nodes]
-            for n in c.nodes:
-                c.command(n, "recover", "--data", n.data, "--lost", ids[lost], *["--reset", ",".join(gone)] * (bool(gone) and n is left), "--accept-loss")
+            c.recover([ids[lost]], *["--reset", ",".join(gone)] * bool(gone))
             [n.start() for n in c.nodes]
         if gone:
             run.claim("D18", c.command(left, "restore", f"{run.dir}/backup{replicas}").returncode == 0, "a restore fills in what was reset")
@@ -288,10 +292,8 @@ def grow_wipe(run):
         first, = c.form(1)
         shop = Tenant(c, f"shop{turn}")
         fill(shop, first, "before")
-        new = [c.node("--join", first.peer) for _ in range(2)]
-        with run.fault(c, "wipe", [first, *new], majority=True):
-            [n.start() for n in new]
-            c.nodes, delay = [first, *new], run.rng.uniform(1, 8)
+        with run.fault(c, "wipe", [first], majority=True):
+            new, delay = c.grow(2), run.rng.uniform(1, 8)
             time.sleep(delay)
             new[0].stop()
             new[0].wipe()

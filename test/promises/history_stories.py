@@ -1,8 +1,8 @@
 """Old points: blocks, the bucket, backups and transfers."""
-import os, threading, time
+import os, shutil, signal, subprocess, threading, time
 from cluster import now, until
 from load import DAY, Load, Tenant, key
-from steps import fill, ms
+from steps import ask, die, fill, ms, sure, together
 from stories import story
 
 
@@ -68,3 +68,151 @@ def from_bucket(run):
     c.close()
     run.restore(load, dict(name="bucket", only=None, t0=t0, t1=now()), "--from-bucket", f"file://{run.dir}/bucket")
     run.claim("D17", True, "see D13 and D14")
+
+
+def backfill(c, tenant, days, hosts=2, **labels):
+    """Sends counters with a point every 30 s, from so many days ago until yesterday. Gives the first and the last time."""
+    end = ms() // DAY * DAY - DAY
+    for h in range(hosts):
+        points = [[key("old_total", host=f"h{h}", **labels), t + 7 * h, i % (5000 + h) * 1.25 + i % 3 / 7] for i, t in enumerate(range(end - days * DAY, end, 30000))]
+        sure(lambda: tenant.write(c.nodes[0], points, backfill=True))
+    return end - days * DAY, end
+
+
+def objects(folder):
+    return {os.path.join(parent, name) for parent, _, names in os.walk(folder) for name in names}
+
+
+@story
+def downsampled(run):
+    """Nine days of points are merged and downsampled. They are read in every way, after faults and a resharding."""
+    c = run.cluster()
+    c.form(3)
+    shop = Tenant(c, "shop", partitions=2)
+    start, end = backfill(c, shop, 9)
+    ranged = lambda n, expr, step, shift=0, **more: ask(shop, n, "query_range", query=expr, start=start / 1000 + shift, end=end / 1000, step=step, **more)
+    estimate = lambda n, **more: ranged(n, "rate(old_total[5m])", 1700, 13, **more)
+    assert until(lambda: estimate(c.nodes[0])["tidemark"].get("resolution") == "1h" or time.sleep(5), 300), "nothing was downsampled"
+    for kind in ("kill-all", "reshard", "wipe"):
+        if kind == "reshard":
+            c.must("PUT", "/admin/tenants/shop", {"partitions": 8})
+            time.sleep(20)
+        else:
+            run.strike(c, kind)
+        for n in c.nodes:
+            guess, raw = estimate(n), estimate(n, resolution="raw")
+            run.claim("Q9", guess["data"] == raw["data"] or guess["tidemark"].get("resolution") == "1h", "an estimate says that it is one")
+            run.claim("Q9", raw["tidemark"].get("resolution") != "1h", "resolution=raw reads raw points")
+            for expr in ("old_total", "increase(old_total[1h])", "sum(rate(old_total[5m]))", "max_over_time(old_total[1d])"):
+                run.claim("Q9", ranged(n, expr, 3600)["data"] == ranged(n, expr, 3600, resolution="raw")["data"], f"{expr} on the hour has the same bits from either")
+                steps = ranged(n, expr, 1700, 13, resolution="raw")["data"]["result"]
+                for t, _ in run.rng.sample(steps[0]["values"], 5):
+                    instant = ask(shop, run.rng.choice(c.nodes), "query", query=expr, time=t, resolution="raw")["data"]["result"]
+                    same = {str(r["metric"]): r["value"][1] for r in instant} == {str(r["metric"]): v for r in steps for x, v in r["values"] if x == t}
+                    run.claim("Q5", same, f"a step of {expr} has the bits of an instant query")
+        shop.read(c.nodes[0], "points", {}, start, end)
+
+
+@story
+def expiry(run):
+    """A point passes its retention every second, while nodes fail."""
+    c = run.cluster("--block-duration", "20s")
+    c.form(3)
+    load, shop, first = Load(c, run.seed), Tenant(c, "shop", retention_days=1), ms() // 1000 * 1000 - DAY + 20000
+    sent = range(first, first + 900_000, 1000)
+    sure(lambda: shop.write(c.nodes[0], [[key("old_x", host="h0"), t, 1.0] for t in sent], backfill=True))
+
+    def read(rng):
+        a = shop.add("answer", shop.call(load.any(rng), "GET", "/api/v1/query?query=old_x[2d]&partial_response=false"))
+        if a.ok:
+            shown = [round(t * 1000) for r in a.json()["data"]["result"] for t, _ in r["values"]]
+            run.claim("D8", {t for t in sent if t > a.t1 * 1000 - DAY + 1000} <= set(shown), "a point is returned until it has passed its retention")
+            run.claim("D8", min(shown, default=sent[-1]) > a.t0 * 1000 - DAY - 1000, "a point is not returned once it has passed its retention")
+    load.every("reader", 0.3, read)
+    for kind in ("kill", "pause", "wipe", "isolate", "kill-all"):
+        run.strike(c, kind)
+        time.sleep(10)
+    load.stop()
+
+
+@story
+def transfer(run):
+    """An export and an import are each killed and run again, while nodes fail."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    source, target = Tenant(c, "source"), Tenant(c, "target")
+    start, end = backfill(c, source, 4)
+    folder, progress = run.dir + "/export", ["--progress-file", run.dir + "/progress"]
+    for verb, tenant in (("export", source), ("import", target)):
+        args = [verb, folder, "--tenant", tenant.name, *progress]
+        for seconds in (0.2, 0.5):
+            try:
+                c.command(node, *args, timeout=seconds)
+            except subprocess.TimeoutExpired:
+                run.record.add("interruption", args=args)
+        wait = together(lambda: run.strike(c, "kill-majority"))
+        run.claim("D19", until(lambda: c.command(node, *args).returncode == 0, 120), f"an {verb} carries on after an interruption")
+        wait()
+    everything = lambda t: ask(t, node, "query", query="old_total[10d]", time=end / 1000)["data"]
+    source.read(node, "points", {}, start, end)
+    run.claim("D19", everything(source) == everything(target), "an export and an import copy every point")
+    Tenant(c, "brief", retention_days=3)
+    run.claim("D19", c.command(node, "import", folder, "--tenant", "brief", *progress).returncode == 3, "an import that leaves points out exits with 3")
+
+
+@story
+def purge(run):
+    """A series and a tenant are deleted, and nodes fail. Their labels must leave every disk and the bucket in 20 minutes."""
+    os.mkdir(run.dir + "/bucket")
+    c = run.cluster("--bucket", f"file://{run.dir}/bucket")
+    c.form(3)
+    load, shop, gone, secret = Load(c, run.seed), Tenant(c, "shop"), Tenant(c, "gone"), f"{run.rng.getrandbits(128):032x}"
+    load.sender(shop, "h0", "remote", lambda s: [[key("up_x", host="h0"), s * 1000, 1.0]])
+
+    def holds(path):
+        try:
+            with open(path, "rb") as f:
+                return secret.encode() in f.read()
+        except FileNotFoundError:
+            return False
+    holding = lambda *folders: [p for folder in folders for p in objects(folder) if holds(p)]
+    for t, labels in ((shop, {"mark": "kept"}), (shop, {"mark": secret}), (gone, {"owner": secret})):
+        backfill(c, t, 1, **labels)
+    assert until(lambda: holding(run.dir + "/bucket") or time.sleep(3), 200), "the label never reached the bucket"
+    sure(lambda: shop.write(c.nodes[0], [[key("new_x", mark=secret), ms(), 1.0]]))
+    assert all(until(lambda: holding(n.data), 10) for n in c.nodes), "the label cannot be seen on a disk"
+    sure(lambda: shop.delete(c.nodes[0], {"mark": secret}))
+    die(gone, c.nodes[0])
+    t0, left = now(), lambda: holding(run.dir + "/bucket", *[n.data for n in c.nodes])
+    for kind in ("kill", "pause", "isolate"):
+        run.strike(c, kind)
+    until(lambda: not left() or time.sleep(10), t0 + 1200 - now())
+    print(f"  stopped looking after {now() - t0:.0f} s")
+    run.claim("D7", not left(), f"deleted labels leave the disks and the bucket within 20 minutes {left()[:5] or ''}")
+    load.stop()
+    shop.read(c.nodes[0], "points", {}, ms() - 4 * DAY, ms())
+
+
+@story
+def shared_bucket(run):
+    """A copy of a cluster is started on the original's bucket, and deletes all its series."""
+    os.mkdir(run.dir + "/bucket")
+    original, copy = [run.cluster("--bucket", f"file://{run.dir}/bucket", name=name) for name in ("original", "copy")]
+    node, = original.form(1)
+    shop, blocks = Tenant(original, "shop"), lambda: {p for p in objects(run.dir + "/bucket") if p.endswith(".block")}
+    start, end = backfill(original, shop, 2)
+    assert until(blocks, 200), "nothing was sealed"
+    time.sleep(150)  # The original merges, and deletes what it has replaced.
+    with run.fault(original, "restart", [node], majority=True):
+        node.stop(signal.SIGTERM)
+        before, twin = blocks(), copy.node("--expect", "1")
+        shutil.copytree(node.data, twin.data)
+        copy.secrets("2" * 64)
+        copy.nodes = [twin]
+        twin.start()
+        copy.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=old_total", tenant="shop")
+        time.sleep(200)
+        run.claim("D12", before <= blocks(), "a copy deletes none of the original's blocks")
+        copy.close()
+        node.start()
+    run.claim("D12", shop.read(node, "points", {}, start, end).get("complete"), "the original still reads its blocks")

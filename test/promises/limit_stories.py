@@ -1,8 +1,9 @@
 """Tenants and clients that reach their limits."""
-import time
+import os, socket, subprocess, time
+from urllib.parse import urlencode
 from cluster import now, until
 from load import DAY, Load, Tenant, key
-from steps import ms, sure
+from steps import ms, recorded, sure, together
 from stories import story
 
 
@@ -86,3 +87,67 @@ def reject_room(run):
     run.faults = run.faults or "kill restart wipe kill-majority pause pause-majority isolate isolate cut-link shatter".split()
     run.storm(c, run.seconds)
     run.finish(c, load)
+
+
+@story
+def crowded(run):
+    """A stranger opens twice as many connections to each node as it may have files, while the usual clients go on."""
+    c = run.cluster(files=3000, tls=False)
+    c.form(3)
+    subprocess.run(["ip", "addr", "add", "10.77.0.2/24", "dev", "hub"], check=True)
+    subprocess.run(["prlimit", f"--pid={os.getpid()}", "--nofile=20000"], check=True)
+    load, held = run.load(c, lives=False), []
+    for i in range(18000):
+        try:
+            held.append(socket.create_connection((c.nodes[i % 3].ip, 9400), 1, ("10.77.0.2", 0)))
+            held[-1].send(b"GET /api/v1/labels HTTP/1.1\r\n")
+        except OSError:
+            pass
+        time.sleep(0.003)
+    run.claim("A12", len(held) > 9000 and c.settle(5), "the nodes stay ready while a stranger fills their budgets of connections")
+    t0 = now()
+    [s.close() for s in held]
+    run.finish(c, load)
+    run.claim("A12", all(w["status"] > 0 for w in recorded(run, "write") if w["t0"] < t0), "no sender loses a connection to the stranger")
+
+
+def family(node):
+    """Gives the resident bytes and the seconds of processor time of a node and its sandboxes."""
+    memory = seconds = 0
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            with open(f"/proc/{pid}/stat") as f:
+                fields = f.read().rpartition(")")[2].split()
+        except OSError:
+            continue
+        if node.process.pid in (int(pid), int(fields[1])):
+            memory += int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+            seconds += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK")
+    return memory, seconds
+
+
+@story
+def greedy(run):
+    """One tenant asks for more memory and time than a node has, and hangs up on some queries, beside a neighbour."""
+    c = run.cluster()
+    node = c.form(3)[0]
+    load, hog, neighbour, peak = Load(c, run.seed), Tenant(c, "hog"), Tenant(c, "neighbour"), []
+    load.sender(neighbour, "h0", "remote", lambda s: [[key("up_x", host="h0"), s * 1000, 1.0]])
+    load.every("reader", 0.5, lambda _: neighbour.read(node, "points", {}, ms() - 15000, ms()))
+    load.every("memory", 0.2, lambda _: peak.append(family(node)[0]))
+    for i in range(10):
+        sure(lambda: hog.write(node, [[key("wide_x", host=f"h{i}.{k}"), ms() - 3600_000, 1.0] for k in range(2000)], backfill=True))
+    costly = ["count_over_time(vector(1)[1y:1ms])", "sort(last_over_time(wide_x[1d]))", "quantile_over_time(0.5, last_over_time(wide_x[1d])[1h:100ms])",
+              'count_values("v", last_over_time(wide_x[1d]) * time())']
+    url = lambda expr, **more: "/api/v1/query_range?" + urlencode(dict(query=expr, start=now() - 3000, end=now(), step=0.3, **more))
+    for expr in costly:
+        answers = []
+        together(*[lambda: answers.append(hog.add("answer", hog.call(node, "GET", url(expr, timeout="3s"), timeout=30)))] * 3)()
+        run.claim("Q10", all(a.status in (422, 503) and a.t1 - a.t0 < 6 for a in answers), f"{expr} is refused, or ends at its time")
+        together(*[lambda: hog.call(node, "GET", url(expr), timeout=0.5)] * 3)()
+        time.sleep(3)
+        before = family(node)[1]
+        time.sleep(5)
+        run.claim("Q10", family(node)[1] - before < 1, f"{expr} stops once its client has gone")
+    load.stop()
+    run.claim("Q10 L6", max(peak) < 1 << 30, f"a node stays within its --memory: {max(peak) >> 20} MiB")

@@ -1,5 +1,6 @@
 """Steps that many stories share."""
-import threading
+import json, threading
+from urllib.parse import urlencode
 from cluster import now, until
 from load import DAY, Tenant, key
 
@@ -46,3 +47,16 @@ def holders(c, tenant):
     p = c.must("GET", "/admin/partitions").json()[first]
     inside = sorted((n for n in c.nodes if ids[n] in p["replicas"]), key=lambda n: ids[n] != p["leader"])
     return inside, [n for n in c.nodes if n not in inside]
+
+
+def recorded(run, kind):
+    with open(run.record.file.name) as f:
+        return [e for line in f if line.endswith("\n") and (e := json.loads(line))["kind"] == kind]
+
+
+def ask(tenant, node, path, **params):
+    """Gives a complete answer to a query that the judge has no model of, and records it."""
+    answers = []
+    url = f"/api/v1/{path}?" + urlencode({**params, "partial_response": "false"})
+    sure(lambda: answers.append(tenant.call(node, "GET", url)) or answers[-1])
+    return tenant.add("answer", answers[-1], url=url, body=answers[-1].text[:20000]).json()

@@ -238,10 +238,10 @@ def grow(run):
     run.back_up(c, load)
     time.sleep(20)
     with run.fault(c, "grow", [], majority=True):
-        c.join()
+        c.grow(1)
+        until(c.nodes[1].ready, 60)
         time.sleep(run.rng.uniform(0, 4))
         first.stop()
-        first.flags = ["--join", c.nodes[1].peer]
         first.start()
         c.settle()
         c.join()
@@ -290,8 +290,9 @@ def recover(run, count=3):
         time.sleep(3)
         [n.stop() for n in c.nodes]
         run.record.add("loss", t0=t0 - 1, t1=t0 + 1)
+        reports = c.reports()
         for n in c.nodes:
-            args = ["recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost)]
+            args = ["recover", "--data", n.data, "--lost", ",".join(ids[x] for x in lost), *reports]
             run.claim("D18", "Nothing has been changed" in c.command(n, *args).stdout, "recover only reports without --accept-loss")
             run.claim("D18", c.command(n, *args, "--accept-loss").returncode == 0, "recover succeeds")
         [n.start() for n in c.nodes]

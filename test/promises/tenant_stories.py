@@ -191,10 +191,10 @@ def stale_settings(run):
             n.pause()
             sure(lambda: well.call("PUT", "/admin/tenants/" + shop.name, {"retention_days": 400}))
             sure(lambda: shop.write(well, [[key("data_x", host=f"h{i}"), t, 2.0] for i in range(8)], backfill=True))
-            ask = lambda d: (shop.read(d, "points", {}, t - 1000, t + 1000), shop.write(d, [[key("more_x", host=d.name), t, 3.0]], backfill=True))
-            together(*[lambda d=d: ask(d) for d in doors])()
+            probe = lambda d: (shop.read(d, "points", {}, t - 1000, t + 1000), shop.write(d, [[key("more_x", host=d.name), t, 3.0]], backfill=True))
+            together(*[lambda d=d: probe(d) for d in doors])()
             n.resume()
-            ask(n)
+            probe(n)
         time.sleep(5)
 
 
@@ -389,3 +389,38 @@ def guards(run):
         run.claim("P7", shop.get(node, "silence").status == 503, "the pager answers 503 without a majority")
         run.claim("R13", not shop.call(node, "GET", "/api/v1/alerts").json()["tidemark"]["complete"], "the list of alerts is marked without a majority")
         [n.start() for n in c.nodes[1:]]
+
+
+@story
+def commands(run):
+    """Commands make and delete things while nodes fail. What one reports as done is done, and what it did not name is left."""
+    c = run.cluster()
+    c.form(3)
+    load, shop, owed = Load(c, run.seed), Tenant(c, "shop"), []
+    fill(shop, c.nodes[0], "bystander")
+
+    def step(rng):
+        name = f"x{next(load.serial)}"
+        done = lambda *args: c.command(load.any(rng), *args).returncode == 0
+        with open(f"{run.dir}/{name}.yaml", "w") as f:
+            json.dump({"groups": [{"name": g, "rules": [{"alert": "Never", "expr": "nothing > 0"}]} for g in ("kept", "doomed")]}, f)
+        if done("rules", "apply", f.name, "--tenant", "shop"):
+            owed.append((f"{RULES}{name}/kept", 200))
+            if done("rules", "delete", name, "doomed", "--tenant", "shop"):
+                owed.append((f"{RULES}{name}/doomed", 404))
+        if done("tenant", "set", name, "max_series=77"):
+            if rng.random() < 0.5:
+                owed.append(("/admin/tenants/" + name, 200))
+            elif done("tenant", "delete", name, "--yes"):
+                owed.append(("/admin/tenants/" + name, 404))
+        for args in (("rules", "delete", "no" + name, "--tenant", "shop"), ("tenant", "delete", "no" + name, "--yes"), ("token", "revoke", "no" + name)):
+            run.claim("O14", not done(*args), f"{args[0]} {args[1]} fails for what does not exist")
+    for i in range(2):
+        load.every(f"operator{i}", 1, step)
+    for kind in ("kill", "pause-majority", "isolate", "kill-majority", "shatter"):
+        run.strike(c, kind)
+        time.sleep(5)
+    load.stop()
+    for path, status in owed:
+        run.claim("O14", c.nodes[0].call("GET", path, tenant="shop").status == status, "a change that a command reported is made")
+    look(shop, c.nodes[0])
