@@ -689,7 +689,7 @@ No second reader has checked this yet.
 `tidemark recover` now [needs every survivor's report](bug-l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
 `TestForceRevivesAGroupThatLostItsMajority` no longer asks the log which groups have lost their majority. That question, with "two of three are a majority", has moved to `internal/cluster/recovery`.
 
-The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. The test of L14 injects its read errors in the process, and no longer with strace.
+The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. That of L11 is now two, for tenants and for series. The test of L14 injects its read errors in the process, and no longer with strace.
 
 No second reader has checked this yet.
 

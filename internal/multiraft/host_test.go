@@ -508,7 +508,7 @@ func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 		remains, err := multiraft.Survey(3, memory)
 		require.NoError(t, err)
 		require.Equal(t, []rpc.NodeID{1, 2, 3}, remains[0].Members.Voters)
-		require.NoError(t, multiraft.Revive(3, memory, multiraft.Revival{Keep: []multiraft.Group{0}}))
+		require.NoError(t, multiraft.Revive(3, memory, multiraft.Revival{Keep: map[multiraft.Group][][]byte{0: nil}}))
 
 		c.start(3, memory.Crash(nil))
 		c.start(4, vfstest.NewMemory())

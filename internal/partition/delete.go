@@ -101,11 +101,16 @@ func (d *recentDeletions) has(id uint64) bool {
 func (r *Replica) DeleteTenant(ctx context.Context, id string, catalogVersion uint64) error {
 	// A write that is admitted from now on would follow the deletion in the log.
 	r.knownDeletions.note(id, catalogVersion)
-	entry, err := encodeEntry(kindDeleteTenant, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: catalogVersion})
+	entry, err := DeleteTenantEntry(id, catalogVersion)
 	if err == nil {
 		_, err = r.proposeAndWait(ctx, entry)
 	}
 	return err
+}
+
+// DeleteTenantEntry returns the log entry that Replica.DeleteTenant proposes.
+func DeleteTenantEntry(id string, catalogVersion uint64) ([]byte, error) {
+	return encodeEntry(kindDeleteTenant, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: catalogVersion})
 }
 
 func (r *Replica) applyDeleteTenant(body []byte) error {

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -110,7 +111,7 @@ func (s *survivor) read() error {
 	}
 	s.report = recovery.Report{
 		Cluster: saved.InitialCluster.Cluster.ID, Node: self, CopyVersion: saved.Version, LogVersion: s.logged.Version,
-		Members: saved.Members, Placements: saved.Placements, Replicas: replicas,
+		Members: saved.Members, Placements: saved.Placements, Replicas: replicas, Deletions: recovery.Deletions(s.saved, s.logged),
 	}
 	return nil
 }
@@ -171,7 +172,8 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 			return err
 		}
 	}
-	revival := multiraft.Revival{Restart: map[multiraft.Group][]byte{}, LastLife: plan.LastLife}
+	missed := plan.Missed(s.saved)
+	revival := multiraft.Revival{Keep: map[multiraft.Group][][]byte{}, Restart: map[multiraft.Group][]byte{}, LastLife: plan.LastLife}
 	for _, g := range slices.Sorted(maps.Keys(plan.Choices)) {
 		switch c := plan.Choices[g]; {
 		case c.Node != self:
@@ -185,10 +187,25 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 			}
 			revival.Restart[g] = state
 		default:
-			revival.Keep = append(revival.Keep, g)
+			entries, err := deletionEntries(missed[model.Partition(g)])
+			if err != nil {
+				return err
+			}
+			revival.Keep[g] = entries
 		}
 	}
 	return multiraft.Revive(self, s.logs, revival)
+}
+
+func deletionEntries(deletions []recovery.Deletion) (entries [][]byte, _ error) {
+	for _, d := range deletions {
+		entry, err := partition.DeleteTenantEntry(d.Tenant, d.Version)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
 }
 
 // restartCatalog returns the state with which the catalog's log begins again. That becomes this node's copy first, from which

@@ -4,6 +4,9 @@ package cluster
 
 import (
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -208,11 +211,7 @@ func TestADeletionReachesPartitionsThatTheCatalogHasForgotten(t *testing.T) {
 
 // Of five nodes, one is down while tenant a is deleted and its name is used again, and while b deletes its series.
 // The two other replicas of their partition are then lost. The catalog keeps its majority, and knows of the deletion.
-func TestRecoverBringsBackNothingThatWasDeleted(t *testing.T) {
-	t.Parallel()
-	if knownbug.Open(t, "L11", "deleted series are back") {
-		return
-	}
+func recoverFromBeforeDeletions(t *testing.T) *localcluster.Node {
 	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Partitions: 1})
 	replicas := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas
 	holders := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *localcluster.Node) bool { return !slices.Contains(replicas, n.ID()) })
@@ -234,9 +233,25 @@ func TestRecoverBringsBackNothingThatWasDeleted(t *testing.T) {
 
 	recoverWithout(t, lost, without(c.Nodes, lost...))
 	require.NoError(t, c.WaitReady(patiently(t)))
+	return n
+}
+
+func TestRecoverGivesALaterTenantNothingOfTheDeletedOne(t *testing.T) {
+	t.Parallel()
+	n := recoverFromBeforeDeletions(t)
 	assert.Zero(t, countPoints(t, n, "a", "cpu.load"), "the later tenant reads the earlier one's points")
-	assert.Equal(t, http.StatusNotFound, a.call("GET", "/api/v1/dashboards/private", "").status, "and its dashboard")
-	assert.Zero(t, countPoints(t, n, "b", "cpu.load"), "deleted series are back")
+	assert.Equal(t, http.StatusNotFound, team{t: t, id: "a", url: n.URL}.call("GET", "/api/v1/dashboards/private", "").status, "and its dashboard")
+	f := &feed{tenant: "a"}
+	f.write(t, n.URL)
+	f.check(t, n)
+}
+
+func TestRecoverBringsBackNoDeletedSeries(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L11", "deleted series are back") {
+		return
+	}
+	assert.Zero(t, countPoints(t, recoverFromBeforeDeletions(t), "b", "cpu.load"), "deleted series are back")
 }
 
 // Of four nodes, the three that hold the catalog's log are lost. The fourth has a whole copy of the catalog, and a
@@ -305,4 +320,57 @@ func recoverWithout(t *testing.T, lost, left []*localcluster.Node) {
 	for _, n := range left {
 		require.NoError(t, n.Start())
 	}
+}
+
+// A replica is down while the others merge a day's blocks, and delete the inputs from the bucket. Then they are lost,
+// and the partition is recovered from that replica. The bucket has every point all the time.
+func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "S6", "the replica had acknowledged these itself") {
+		return
+	}
+	root := t.TempDir()
+	// With this duration a "day" is 48 s, and is merged 8 s after its end.
+	const day, rounds = 48 * time.Second, 4
+	args := func(int) []string { return []string{"--bucket", "file://" + root, "--block-duration", "2s"} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
+	behind := c.Nodes[2]
+	writeHosts(t, behind, "a", "older", 10, time.Now().Add(-time.Hour))
+	awaitSealed(t, c.Nodes...)
+	time.Sleep(day - time.Duration(time.Now().UnixNano())%day)
+	for range rounds {
+		writeHosts(t, behind, "a", "m", 10, time.Now())
+		time.Sleep(3 * time.Second)
+	}
+	awaitSealed(t, c.Nodes...)
+	time.Sleep(8 * time.Second)
+	// This makes the replica take a snapshot, as it does every five minutes anyway.
+	require.Equal(t, http.StatusOK, call("GET", behind.URL+"/admin/backup/partitions/0", "").status)
+	require.Equal(t, 10*rounds, pointsIn(t, behind, "a", "m[1h]"))
+	before, _ := filepath.Glob(root + "/*/*/*.block")
+	behind.Kill()
+
+	eventually(t, func(t *assert.CollectT) {
+		require.True(t, slices.ContainsFunc(before, func(name string) bool { _, err := os.Stat(name); return err != nil }))
+	})
+	time.Sleep(2 * time.Second)
+	require.Equal(t, 10*rounds, pointsIn(t, c.Nodes[0], "a", "m[1h]"))
+	c.Kill()
+	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
+	writeHosts(t, behind, "a", "later", 1, time.Now())
+	time.Sleep(30 * time.Second)
+
+	restore := func(into *localcluster.Node) error {
+		out, err := exec.CommandContext(patiently(t), into.Command[0], "restore", "--from-bucket", "file://"+root, "--url", into.URL).CombinedOutput()
+		t.Logf("restoring into %s: %s", into.URL, out)
+		return err
+	}
+	assert.NoError(t, restore(start(t, 1).Nodes[0]), "the bucket has every point, so it must be possible to restore them")
+	_ = restore(behind) // What counts is the answer afterwards.
+	var points int
+	complete := comesTrue(30*time.Second, func() (complete bool) {
+		points, complete, _ = countOnce(behind, "a", "m[1h]")
+		return complete
+	})
+	assert.True(t, complete && points == 10*rounds, "%d points, complete: %t; the replica had acknowledged these itself", points, complete)
 }

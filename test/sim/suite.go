@@ -36,6 +36,15 @@ func Run(t *testing.T, rarePaths []string, play func(*testing.T, *World)) {
 	RunFewer(t, 1, rarePaths, play)
 }
 
+// RunSeed plays one seed, whatever the flags say, and ends the test if it fails.
+func RunSeed(t *testing.T, seed uint64, play func(*testing.T, *World)) {
+	w := newWorld(seed, nil)
+	play(t, w)
+	if w.err != nil {
+		t.Fatalf("seed %d: %v", seed, w.err)
+	}
+}
+
 // RunFewer is Run for a long story, of which it plays one seed for every so many that are asked for.
 func RunFewer(t *testing.T, oneFor uint64, rarePaths []string, play func(*testing.T, *World)) {
 	if *seed != 0 {

@@ -42,6 +42,8 @@ type Plan struct {
 	Replaced []rpc.NodeID
 	// LastLife is the highest Life of any replica.
 	LastLife uint64
+
+	deletions map[string]Deletion
 }
 
 // Settled reports whether the plan may be carried out. A partition that no survivor holds may be reset without the others' reports.
@@ -69,7 +71,12 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 	if err := p.check(); err != nil {
 		return Plan{}, err
 	}
-	plan := Plan{Choices: map[multiraft.Group]Choice{}}
+	plan := Plan{Choices: map[multiraft.Group]Choice{}, deletions: map[string]Deletion{}}
+	for _, r := range p.reports {
+		for id, d := range r.Deletions {
+			note(plan.deletions, id, d)
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(p.latest.Members)) {
 		switch m := p.latest.Members[id]; {
 		case p.isLost(id) || p.hasReport(id):

@@ -24,6 +24,8 @@ type Report struct {
 	Members     map[rpc.NodeID]catalog.Member         `json:"members"`
 	Placements  map[multiraft.Group]catalog.Placement `json:"placements"`
 	Replicas    map[multiraft.Group]multiraft.Remains `json:"replicas"`
+	// Deletions has the latest finished deletion of each tenant's name, as far as the node knows.
+	Deletions map[string]Deletion `json:"deletions,omitempty"`
 }
 
 // reportFile is a Report as the operator carries it between machines.

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -18,10 +19,10 @@ const termsPerLife = 1 << 20
 // also changes after a million elections. While it stays the same, the group's log has only been added to.
 func (s Status) Life() uint64 { return s.Term / termsPerLife }
 
-// Force makes this node the only voter of a group, and commits all of its log.
+// Force makes this node the only voter of a group, and commits all of its log, and then some more entries.
 // It is for a group whose majority is lost for good, and must come before the
 // node has been given any other input.
-func (n *Node) Force(g Group) {
+func (n *Node) Force(g Group, more [][]byte) {
 	r := n.replicas[g]
 	if r == nil || r.raft == nil {
 		return
@@ -29,10 +30,13 @@ func (n *Node) Force(g Group) {
 	// The leap in term outranks any election that the lost replicas may have held.
 	r.term += termsPerLife
 	r.vote = 0
-	r.commit = r.log.last + 1
-	r.members = quorum.Members{Index: r.commit, Voters: []rpc.NodeID{n.cfg.Self}}
-	r.log.append([]*pb.Entry{{Term: new(r.term), Index: new(r.commit)}})
-	r.saveEntries(r.commit)
+	first := r.log.last + 1
+	for _, data := range slices.Concat([][]byte{nil}, more) {
+		r.log.append([]*pb.Entry{{Term: new(r.term), Index: new(r.log.last + 1), Data: data}})
+	}
+	r.commit = r.log.last
+	r.members = quorum.Members{Index: first, Voters: []rpc.NodeID{n.cfg.Self}}
+	r.saveEntries(first)
 	r.saveState()
 	r.startRaft()
 }

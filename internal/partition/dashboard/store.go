@@ -6,7 +6,8 @@
 // Invariants:
 //   - A Store depends only on its entries. It decides conflicts and limits as it applies them, so of two changes
 //     that were made from the same version, exactly one succeeds.
-//   - Making the same change twice is not a conflict, so a call whose answer was lost can be repeated.
+//   - Making the same change twice is not a conflict, so a call whose answer was lost can be repeated. That holds
+//     even if another has been made in between.
 //   - A read reflects every change that was acknowledged before it began, or says that it may not.
 //
 // docs/formats/dashboards.md describes the encoding.
@@ -38,7 +39,18 @@ type Store struct {
 	mu      sync.RWMutex
 	tenants map[string]map[string]*Dashboard
 	total   int64
+	// recent has the latest conditional saves that were made. It changes no dashboard, only what a repeat is answered.
+	recent []save
 }
+
+// A save tells one request from another. Two that are alike to the millisecond may as well be one.
+type save struct {
+	tenant, id, etag, ifMatch string
+	at                        int64
+}
+
+// keptSaves covers the seconds for which a node repeats a call.
+const keptSaves = 64
 
 // CheckEntry returns the error that Store.Apply would return for an entry.
 func CheckEntry(entry []byte) error { return codec.UnmarshalStrict(entry, new(dashboardpb.Change)) }
@@ -59,14 +71,22 @@ func (s *Store) Apply(entry []byte, deletedTenants map[string]uint64) (dashboard
 	growth := size(c.Dashboard) - size(old)
 	switch {
 	case old.GetEtag() == c.Dashboard.GetEtag():
+	case c.IfMatch != nil && *c.IfMatch != old.GetEtag() && slices.Contains(s.recent, saveOf(&c)):
 	case c.IfMatch != nil && *c.IfMatch != old.GetEtag():
 		return dashboardpb.Outcome_OUTCOME_CONFLICT, nil
 	case c.MaxBytes > 0 && growth > 0 && s.bytes(c.Tenant)+growth > c.MaxBytes:
 		return dashboardpb.Outcome_OUTCOME_OVER_LIMIT, nil
 	default:
 		s.set(c.Tenant, c.Dashboard)
+		if c.IfMatch != nil && c.Dashboard.GetSavedAt() != 0 {
+			s.recent = append(s.recent[max(0, len(s.recent)+1-keptSaves):], saveOf(&c))
+		}
 	}
 	return dashboardpb.Outcome_OUTCOME_DONE, nil
+}
+
+func saveOf(c *dashboardpb.Change) save {
+	return save{c.Tenant, c.Dashboard.GetId(), c.Dashboard.GetEtag(), c.GetIfMatch(), c.Dashboard.GetSavedAt()}
 }
 
 func (s *Store) bytes(tenant string) (sum int64) {

@@ -46,6 +46,17 @@ func TestOfTwoChangesFromOneVersionOnlyTheFirstIsMade(t *testing.T) {
 	require.Equal(t, "first", s.All("a")[0].Title)
 }
 
+func TestASaveThatIsRepeatedAfterAnothersIsNoConflict(t *testing.T) {
+	var s Store
+	mine := &change{Tenant: "a", Dashboard: titled(t, "d", "mine"), IfMatch: new("")}
+	require.Equal(t, done, apply(t, &s, mine))
+	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "d", "theirs"), IfMatch: &mine.Dashboard.Etag}))
+	require.Equal(t, done, apply(t, &s, mine), "it was saved, though its answer was lost")
+	require.Equal(t, "theirs", s.All("a")[0].Title)
+	mine.Dashboard.SavedAt++
+	require.Equal(t, conflict, apply(t, &s, mine), "a later request is no repeat")
+}
+
 func TestATenantOverItsLimitCanStillShrink(t *testing.T) {
 	var s Store
 	const roomForTwo = 3 * overhead

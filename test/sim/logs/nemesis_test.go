@@ -224,7 +224,7 @@ func (w *world) calm() {
 		w.heal()
 	}
 	for _, n := range w.nodes {
-		n.untrustedDisk = false
+		n.untrustedDisk, n.copied = false, false
 	}
 }
 

@@ -27,6 +27,8 @@ type node struct {
 	pausedUntil, stalledUntil time.Duration
 	// untrustedDisk says that the nemesis has given it a disk that must not be trusted.
 	untrustedDisk bool
+	// copied says that the disk shows itself to be a copy.
+	copied bool
 }
 
 // process is one process, and the Env of its core.
@@ -60,7 +62,7 @@ func (n *node) start() {
 	l.core, err = core.Open(core.Config{
 		Self: n.id, FS: l.crashFS, Env: l, Now: func() time.Duration { return w.Now }, Limits: w.limits, Open: l.open,
 		Rand: rand.New(rand.NewPCG(w.Rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
-		Critical: func(g core.Group) bool { return g == 3 },
+		Critical: func(g core.Group) bool { return g == 3 }, Copied: n.copied,
 		Observe: func(e core.Event) {
 			w.Tell("node %d: %s", n.id, e)
 			w.reached(string(e))

@@ -64,6 +64,10 @@ func TestSimulationWithBytesLeftInTheCache(t *testing.T) {
 
 func (w *world) script() {
 	w.bootstrap()
+	w.stormsAndCalms()
+}
+
+func (w *world) stormsAndCalms() {
 	w.startClients()
 	for range 3 {
 		w.storm(5*time.Second + w.UpTo(15*time.Second))

@@ -1,0 +1,31 @@
+# P18: two drains at once left too few nodes, and a dashboard that was saved got 412
+
+## How it showed
+
+Two of four nodes were drained at once, through different nodes, and both calls succeeded. Separately, a node was cut off before it heard that a dashboard was saved. It tried again after another's save, and answered 412.
+
+## The cause
+
+The count of the remaining nodes was made before the change, outside the catalog's log. A repeated save was known only by the dashboard still being the same.
+
+## The fix
+
+From cluster version 3 the change says how many nodes must be left, and the catalog checks that as it applies it. Each replica remembers its last 64 conditional saves, and answers a repeat of one as done. Answering 503 to every conflict after an unanswered attempt would have hidden real conflicts for as long as one replica was silent.
+
+## The tests
+
+`TestTwoDrainsAtOnceDoNotLeaveTooFewNodes` in `test/cluster` repeats the first case, and `TestASaveThatIsRepeatedAfterAnothersIsNoConflict` in `partition/dashboard` has the entries of the second. Both were seen to fail without the fix. The random run that first showed the second was not repeated.
+
+## What it cost
+
+A new field in a change of the catalog. A replica that has just been opened from a snapshot remembers no saves, and can still answer 412 to a repeat.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+A later request with the same content must still be a conflict, and is.
+
+No second reader has attacked it yet.
