@@ -184,10 +184,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
 - [L15](bug-l15-a-catalog-without-replicas.md): `recover` said "Done", but could not revive a catalog whose replicas were all lost.
 - [L16](bug-l16-a-halted-partition-cannot-be-reset.md): the runbook's last resort for a halted partition was refused.
-- [L11](bug-l11-recover-brings-back-deletions.md), open: `recover` brings back what was deleted while the surviving replica was down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
 - [L18](bug-l18-the-smallest-messages-never-catch-up.md), open: with the smallest limits, a replica in the log's simulation may never catch up.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md), open: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
+- [L11](bug-l11-recover-brings-back-deletions.md): `recover` brought back deleted series, and gave a deleted tenant's data to a later one.
+- [L21](bug-l21-recover-brings-back-exemplars.md), open: `recover` brings back the exemplars of deleted series.
 
 ### Old copies of the catalog, and late calls
 

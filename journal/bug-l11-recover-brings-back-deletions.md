@@ -1,21 +1,35 @@
-# L11: `recover` brings back what was deleted while the surviving replica was down
+# L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A replica is down while series or a tenant are deleted, and the other two are then lost. After `recover` the series are back, and a later tenant of the name read the earlier one's points and dashboards. It was also found as P15. **The part about tenants is fixed,** and that about series is not.
+A replica was down while one tenant was deleted and its name used again, and while another deleted its series. The other two replicas were then lost. After `recover` the series were back, and the later tenant read the earlier one's points and dashboard, although the catalog had kept its majority. It was also found as P15.
 
 ## The cause
 
-A deletion is only in the partitions' logs, and nothing repeats one that was complete.
+A deletion that was complete lived only in the partitions' logs, and nothing repeated it.
 
-## The test
+## The fix
 
-`TestRecoverBringsBackNoDeletedSeries` in `test/cluster`. `TestRecoverGivesALaterTenantNothingOfTheDeletedOne` has the part that is fixed, and its assertions were seen to fail before.
+The survivors' [reports](bug-l4-recover-splits-a-partition.md) list the deletions that they know of. `recover` appends those that the kept replica lacks to its log, so they are applied before anything is read.
 
-## What was tried, and what is planned
+The catalog already knew when each name was deleted. It now also keeps each deletion of series, with its place in each partition's log, until every replica has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
 
-The survivors' reports now list the tenants' deletions that they know of. `recover` appends those that the kept replica's node has not seen finished to its log, so they are applied before anything is read. That misses a replica which lagged throughout a deletion while its node followed the catalog. No second reader has attacked it yet.
+## The tests
 
-Nothing outside the partitions records a deletion of series. The plan is for the catalog to keep each, with its index in each partition's log, until all replicas have it. That has not been tried. It cannot help where no survivor ran at the time, as in a cluster of three.
+`TestRecoverGivesALaterTenantNothingOfTheDeletedOne` and `TestRecoverBringsBackNoDeletedSeries` are the case that first showed it. Each half was seen to fail before its fix, and passes. `TestOnlyTheDeletionsThatTheKeptReplicaLacksAreRepeated` and `TestADeletionIsForgottenOnceNoReplicaLacksIt` test the two decisions.
+
+## What it cost
+
+A deletion of series makes one change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
+
+What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere. A tenant's is not repeated for a replica that lagged while its node heard of it. A repeated deletion of series leaves their exemplars, which is [L21](bug-l21-recover-brings-back-exemplars.md).
+
+## What failed first
+
+By reading, repeating every tenant's deletion would be wrong: a partition that was reset since has forgotten it, and would delete the later tenant. So those that the node had seen finished are left out.
+
+## How it was attacked
+
+The tests write to the same names afterwards, and require those points.
+
+No second reader has attacked it yet.

@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-Nothing beyond that test.
+A new mix of the fault test starts single nodes without their volumes under load, as `late-mount`, and passes.
 
 No second reader has attacked it yet.

@@ -39,6 +39,6 @@ Rebuilding a replica whenever a stale disk is found was the first idea, but one 
 
 ## How it was attacked
 
-The tests roll back with three and five replicas, idle and loaded, with the lagging node off, cut off or deaf, and with further restarts. 500 seeds of the log's simulation pass, and so do 125 of its new story `TestOldDisksBesideALaggingNode`. A virtual machine that is restored with its memory never starts, and was not tried.
+The tests roll back with three and five replicas, idle and loaded, with the lagging node off, cut off or deaf, and with further restarts. 500 seeds of the log's simulation pass, and so do 125 of its new story `TestOldDisksBesideALaggingNode`. So does a new mix of the fault test, with `hidden-relapse`. A virtual machine that is restored with its memory never starts, and was not tried.
 
 No second reader has attacked it yet.

@@ -136,7 +136,7 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintln(out,
 			"What may be gone: the points and alert state that they acknowledged without that node. That is the last")
 		fmt.Fprintln(out, "moments before the loss if it was healthy then, and everything since it failed if it was not.")
-		fmt.Fprintln(out, "Series that were deleted in that time come back, so delete them again.")
+		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor knows of them. Otherwise make them again.")
 	}
 	if len(r.Outdated) > 0 {
 		fmt.Fprintf(out, "These had already been moved off that node, so all that they have taken since is gone: %v\n", r.Outdated)

@@ -42,6 +42,7 @@ const (
 // WithoutSecrets returns the catalog as it goes into backups and buckets.
 func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot := c.Snapshot()
+	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
 	clear(snapshot.Tokens)
 	clear(snapshot.Deleted)
 	return snapshot

@@ -6,6 +6,8 @@
 // Deleting series is not atomic: if it fails, some partitions may have done their part, and the caller must repeat it.
 // Deleting a tenant is. It begins as one change of the catalog, which hides the tenant and keeps its name from being
 // used. The catalog's leader then tells the partitions for as long as it takes, and frees the name.
+//
+// The catalog also keeps each deletion of series until every replica has it, in case of a recovery from one that does not.
 package deletion
 
 import (
@@ -14,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,6 +26,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -73,6 +75,8 @@ type reply struct {
 	Committed bool `json:"committed"`
 	// ShardSize is the largest for which the partition has a fence of the tenant, or 0.
 	ShardSize int `json:"shard_size,omitempty"`
+	// At is how far its log had come.
+	At catalog.LogPosition `json:"at,omitzero"`
 }
 
 // New returns a Service, which answers other nodes at once.
@@ -93,7 +97,9 @@ func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, er
 	if _, follows := errors.AsType[*multiraft.NotLeader](err); follows {
 		return reply{}, nil
 	}
-	return reply{Committed: err == nil, ShardSize: replica.FencedShardSize(r.Tenant)}, err
+	status := replica.Status()
+	at := catalog.LogPosition{Term: status.Term, Index: status.Applied}
+	return reply{Committed: err == nil, ShardSize: replica.FencedShardSize(r.Tenant), At: at}, err
 }
 
 func (s *Service) propose(ctx context.Context, replica *partition.Replica, r request) error {
@@ -143,7 +149,12 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	d.ID = rand.Uint64()
-	if err := s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: d.Encode(), Generation: &t.Generation}); err != nil {
+	series := d.Encode()
+	committed, err := s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: series, Generation: &t.Generation})
+	if err == nil && s.cfg.Catalog.Versions().Current >= release.RecentDeletions {
+		err = s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &catalog.RecentDeletion{ID: d.ID, Series: series, Committed: committed}})
+	}
+	if err != nil {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
 	}
 	return nil
@@ -171,7 +182,7 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant) error {
-	if err := s.send(ctx, id, d.ShardSize, request{Tenant: id, CatalogVersion: d.Version}); err != nil {
+	if _, err := s.send(ctx, id, d.ShardSize, request{Tenant: id, CatalogVersion: d.Version}); err != nil {
 		return fmt.Errorf("tenant %s: %w", id, err)
 	}
 	return s.cfg.Catalog.Apply(ctx, catalog.Change{FinishDeletion: &catalog.FinishDeletion{Tenant: id, Version: d.Version}})
@@ -180,29 +191,31 @@ func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant
 // send has each of a tenant's partitions commit a request. The shard size is the one that the tenant should have, and
 // not its layout's: during a resharding, points reach the new partitions before the catalog has the new span.
 // The partitions may know of a still larger one, which the catalog has lost in a recovery.
-func (s *Service) send(ctx context.Context, id string, shardSize int, r request) error {
+func (s *Service) send(ctx context.Context, id string, shardSize int, r request) (map[model.Partition]catalog.LogPosition, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	cluster := s.cfg.Catalog.Cluster()
-	for done := 0; done < shardSize; {
-		partitions := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(shardSize)).Partitions()[done:]
-		fenced := make([]int, len(partitions))
+	committed := map[model.Partition]catalog.LogPosition{}
+	for len(committed) < min(shardSize, cluster.Partitions) {
+		partitions := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(shardSize)).Partitions()[len(committed):]
+		replies := make([]reply, len(partitions))
 		var all errgroup.Group
 		for i, p := range partitions {
 			own := r
 			own.Partition = p
-			all.Go(func() error {
-				answer, err := s.commit(ctx, own)
-				fenced[i] = answer.ShardSize
+			all.Go(func() (err error) {
+				replies[i], err = s.commit(ctx, own)
 				return err
 			})
 		}
 		if err := all.Wait(); err != nil {
-			return err
+			return nil, err
 		}
-		done, shardSize = shardSize, slices.Max(append(fenced, shardSize))
+		for i, p := range partitions {
+			committed[p], shardSize = replies[i].At, max(shardSize, replies[i].ShardSize)
+		}
 	}
-	return nil
+	return committed, nil
 }
 
 // commit asks all of a partition's replicas at once, so that a silent one delays nothing. Only the leader acts.

@@ -57,6 +57,12 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	return err
 }
 
+// DeleteSeriesEntry returns a log entry for an encoded deletion that no leader has prepared. It hides the same points, but their
+// series count as active until they would have ended anyway.
+func DeleteSeriesEntry(deletion []byte) []byte {
+	return append(newEntry(kindDeleteSeries, len(deletion)), deletion...)
+}
+
 func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {
 	entry, err := r.exemplars.DeletionEntry(ctx, d.Tenant, d.Selectors, d.MinT, d.MaxT)
 	if entry == nil {

@@ -99,6 +99,8 @@ const (
 	Reinstatement Version = 3
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.
 	CheckedDrains Version = 3
+	// RecentDeletions has the catalog keep each deletion of series until every replica has it.
+	RecentDeletions Version = 3
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

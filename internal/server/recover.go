@@ -112,6 +112,7 @@ func (s *survivor) read() error {
 	s.report = recovery.Report{
 		Cluster: saved.InitialCluster.Cluster.ID, Node: self, CopyVersion: saved.Version, LogVersion: s.logged.Version,
 		Members: saved.Members, Placements: saved.Placements, Replicas: replicas, Deletions: recovery.Deletions(s.saved, s.logged),
+		RecentDeletions: slices.Concat(s.saved.RecentDeletions, s.logged.RecentDeletions),
 	}
 	return nil
 }
@@ -187,7 +188,7 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 			}
 			revival.Restart[g] = state
 		default:
-			entries, err := deletionEntries(missed[model.Partition(g)])
+			entries, err := deletionEntries(c.MissedSeries, missed[model.Partition(g)])
 			if err != nil {
 				return err
 			}
@@ -197,8 +198,11 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 	return multiraft.Revive(self, s.logs, revival)
 }
 
-func deletionEntries(deletions []recovery.Deletion) (entries [][]byte, _ error) {
-	for _, d := range deletions {
+func deletionEntries(series [][]byte, tenants []recovery.Deletion) (entries [][]byte, _ error) {
+	for _, d := range series {
+		entries = append(entries, partition.DeleteSeriesEntry(d))
+	}
+	for _, d := range tenants {
 		entry, err := partition.DeleteTenantEntry(d.Tenant, d.Version)
 		if err != nil {
 			return nil, err

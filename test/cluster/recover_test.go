@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -220,6 +221,13 @@ func recoverFromBeforeDeletions(t *testing.T) *localcluster.Node {
 	a, b := team{t: t, id: "a", url: n.URL}, team{t: t, id: "b", url: n.URL}
 	(&feed{tenant: "a"}).write(t, n.URL)
 	(&feed{tenant: "b"}).write(t, n.URL)
+	now := time.Now().UnixMilli()
+	require.Equal(t, 2, post(n.URL, remoteWrite(prompb.TimeSeries{
+		Labels:    []prompb.Label{{Name: "__name__", Value: "cpu.load"}, {Name: "host", Value: "traced"}},
+		Samples:   []prompb.Sample{{Timestamp: now, Value: 1}},
+		Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "abc"}}, Timestamp: now, Value: 1}},
+	}), "X-Scope-OrgID", "b").status/100)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, b.call("GET", exemplarsOfLoad, "").body, "trace_id") })
 	a.must("PUT", "/api/v1/dashboards/private", `{"title": "Of the first tenant"}`)
 	time.Sleep(2 * time.Second)
 	behind.Kill()
@@ -236,6 +244,17 @@ func recoverFromBeforeDeletions(t *testing.T) *localcluster.Node {
 	return n
 }
 
+const exemplarsOfLoad = "/api/v1/query_exemplars?query=cpu.load"
+
+func TestRecoverBringsBackNoDeletedExemplars(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L21", "deleted exemplars are back") {
+		return
+	}
+	b := team{t: t, id: "b", url: recoverFromBeforeDeletions(t).URL}
+	require.NotContains(t, b.must("GET", exemplarsOfLoad, "").body, "trace_id", "deleted exemplars are back")
+}
+
 func TestRecoverGivesALaterTenantNothingOfTheDeletedOne(t *testing.T) {
 	t.Parallel()
 	n := recoverFromBeforeDeletions(t)
@@ -248,10 +267,12 @@ func TestRecoverGivesALaterTenantNothingOfTheDeletedOne(t *testing.T) {
 
 func TestRecoverBringsBackNoDeletedSeries(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L11", "deleted series are back") {
-		return
-	}
-	assert.Zero(t, countPoints(t, recoverFromBeforeDeletions(t), "b", "cpu.load"), "deleted series are back")
+	n := recoverFromBeforeDeletions(t)
+	assert.Zero(t, countPoints(t, n, "b", "cpu.load"), "deleted series are back")
+	f := &feed{tenant: "b"}
+	f.write(t, n.URL)
+	assert.Equal(t, feedSeries, countPoints(t, n, "b", "cpu.load"), "later points of those series")
+	eventually(t, func(t *assert.CollectT) { require.Empty(t, savedCatalog(t, n).RecentDeletions) })
 }
 
 // Of four nodes, the three that hold the catalog's log are lost. The fourth has a whole copy of the catalog, and a

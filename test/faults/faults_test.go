@@ -41,6 +41,7 @@ func mixes() []verify.Config {
 			Faults: kinds(fault.Kill, fault.Wipe, fault.Pause, fault.BucketDown, fault.BucketSlow, fault.BucketDamaged)},
 		{Seed: 11, BlockDuration: 2 * time.Second, Delete: true, Faults: kinds(fault.Kill, fault.KillAll, fault.OldDisk, fault.Deaf, fault.Reshard)},
 		{Seed: 29, Items: true, Faults: kinds(fault.WrongDate, fault.WrongDateAndKill)},
+		{Seed: 24, Faults: kinds(fault.HiddenRelapse, fault.LateMount)},
 		{Seed: 20, Items: true, Faults: kinds(fault.Kill, fault.KillAll, fault.Wipe, fault.Isolate, fault.ReceiverDown)},
 		{Seed: 25, Items: true, Delete: true, Faults: kinds(fault.LateCalls, fault.OldCatalog)},
 	}

@@ -106,6 +106,9 @@ type Change struct {
 	DeleteTenant   string          `json:"delete_tenant,omitempty"`
 	FinishDeletion *FinishDeletion `json:"finish_deletion,omitempty"`
 	PutPager       *Pager          `json:"put_pager,omitempty"`
+	// NoteDeletion adds a recent deletion, and ForgetDeletions has the IDs of those that every replica has.
+	NoteDeletion    *RecentDeletion `json:"note_deletion,omitempty"`
+	ForgetDeletions []uint64        `json:"forget_deletions,omitempty"`
 	// DeletePager is the ID of a tenant.
 	DeletePager string `json:"delete_pager,omitempty"`
 	// Revoke is the ID of a token.
@@ -204,6 +207,10 @@ func (s *state) apply(c Change) (err error) {
 		s.deleteTenant(c.DeleteTenant)
 	case c.FinishDeletion != nil:
 		s.finishDeletion(*c.FinishDeletion)
+	case c.NoteDeletion != nil:
+		s.noteDeletion(*c.NoteDeletion)
+	case c.ForgetDeletions != nil:
+		s.forgetDeletions(c.ForgetDeletions)
 	case c.Grant != nil:
 		s.Tokens[c.Grant.ID] = *c.Grant
 	case c.Revoke != "":

@@ -28,6 +28,8 @@ type Snapshot struct {
 	Tenants        map[string]TenantRecord       `json:"tenants"`
 	// Deleted holds the names whose tenant has been deleted, until there is another.
 	Deleted map[string]DeletedTenant `json:"deleted,omitempty"`
+	// RecentDeletions are those of series that some replica may lack, the oldest first.
+	RecentDeletions []RecentDeletion `json:"recent_deletions,omitempty"`
 	// RuleGroups holds each tenant's groups, sorted by namespace and name.
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`

@@ -1,11 +1,13 @@
 package recovery
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -56,6 +58,21 @@ func (p Plan) Missed(own catalog.Snapshot) map[model.Partition][]Deletion {
 		d.Tenant, d.ShardSize = id, max(d.ShardSize, own.Tenants[id].ShardSize, own.Deleted[id].ShardSize)
 		for _, partition := range tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(d.ShardSize)).Partitions() {
 			missed[partition] = append(missed[partition], d)
+		}
+	}
+	return missed
+}
+
+// missedSeries returns the deletions of series that a replica's log ends before. Their order does not matter, as no point comes between them.
+func (p planner) missedSeries(g multiraft.Group, kept multiraft.Remains) (missed [][]byte) {
+	seen := map[uint64]bool{}
+	for _, r := range p.reports {
+		for _, d := range r.RecentDeletions {
+			at := d.Committed[model.Partition(g)]
+			if !seen[d.ID] && cmp.Or(cmp.Compare(kept.LastTerm, at.Term), cmp.Compare(kept.Last, at.Index)) < 0 {
+				missed = append(missed, d.Series)
+			}
+			seen[d.ID] = true
 		}
 	}
 	return missed

@@ -27,6 +27,8 @@ type Choice struct {
 	Reset, FromCopy bool
 	// Outdated says that the group had already been moved off that node, and lacks all that it has taken since.
 	Outdated bool
+	// MissedSeries are the encoded deletions of series that the partition had committed, and that the replica lacks.
+	MissedSeries [][]byte
 }
 
 // A Plan is what the survivors do.
@@ -102,8 +104,9 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 		case len(holders) == 0:
 			plan.Beyond = append(plan.Beyond, g)
 		default:
-			id := newest(g, holders).Node
-			plan.Choices[g] = Choice{Node: id, Outdated: !slices.Contains(p.latest.Placements[g].Holders(), id)}
+			best := newest(g, holders)
+			outdated := !slices.Contains(p.latest.Placements[g].Holders(), best.Node)
+			plan.Choices[g] = Choice{Node: best.Node, Outdated: outdated, MissedSeries: p.missedSeries(g, best.Replicas[g])}
 		}
 		for _, r := range holders {
 			plan.LastLife = max(plan.LastLife, r.Replicas[g].Life)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -66,6 +67,18 @@ func TestEachGroupGoesOnFromOneNodeThatHasMost(t *testing.T) {
 			slices.Reverse(c.reports)
 		}
 	}
+}
+
+func TestOnlyTheDeletionsThatTheKeptReplicaLacksAreRepeated(t *testing.T) {
+	deletion := func(id byte, p model.Partition, term, index uint64) catalog.RecentDeletion {
+		return catalog.RecentDeletion{ID: uint64(id), Series: []byte{id}, Committed: map[model.Partition]catalog.LogPosition{p: {Term: term, Index: index}}}
+	}
+	kept, other := holder(1, 5, 0, ids{1, 3, 4}, 2, 10), report(2, 9, 0, ids{1, 3, 4})
+	kept.RecentDeletions = []catalog.RecentDeletion{deletion(1, 0, 2, 10), deletion(2, 0, 2, 11)}
+	other.RecentDeletions = []catalog.RecentDeletion{deletion(2, 0, 2, 11), deletion(3, 0, 3, 9), deletion(4, 1, 3, 99), deletion(5, 0, 1, 99)}
+	plan, err := Decide([]Report{kept, other}, ids{3, 4, 5}, nil)
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{{2}, {3}}, plan.Choices[0].MissedSeries)
 }
 
 func TestNothingIsForcedWithoutEverySurvivorsReport(t *testing.T) {

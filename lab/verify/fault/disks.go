@@ -39,6 +39,9 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 	case BitRot:
 		rot := func() error { return in.flipBit(disk, s.Pick) }
 		return in.during(ctx, s, f, kill, rot, start, ready, in.whole(ctx, ""))
+	case LateMount:
+		unmount := func() error { return os.Rename(disk, disk+".old") }
+		return in.during(ctx, s, f, kill, unmount, start, wait(ctx, s.For/4), kill, wipe, restore, start, ready, in.whole(ctx, ""))
 	case OldDisk:
 		return in.during(ctx, s, f, kill, save, start, ready, wait(ctx, s.For), kill, wipe, restore, start, ready, in.whole(ctx, ""))
 	}
@@ -54,6 +57,11 @@ func (in *Injector) onDisk(ctx context.Context, s Step, victims []int) error {
 		return in.during(ctx, s, f, fallBehind, wait(ctx, lag-time.Second/2),
 			in.pause(witness), kill, wipe, start, wait(ctx, lag), in.resume(witness),
 			in.ready(ctx, f.Nodes...), in.whole(ctx, ids[0]))
+	}
+	if s.Kind == HiddenRelapse {
+		return in.during(ctx, s, f, kill, save, start, ready, fallBehind, wait(ctx, lag-time.Second/2),
+			in.pause(witness), kill, wipe, restore, start, wait(ctx, lag), in.resume(witness),
+			in.ready(ctx, f.Nodes...), in.whole(ctx, ""))
 	}
 	// An old disk can be told only by a witness, so here that stays within the forgetful node's reach.
 	keepApart := in.ask(ctx, order{"cut_peers": ids[1:], "direction": "both", "seconds": 2 * lag.Seconds()}, witness)

@@ -41,7 +41,7 @@ func (in *Injector) onNodes(ctx context.Context, s Step, victims []int) error {
 		return in.catalogDown(ctx, s, victims)
 	case Outstay:
 		return in.outstay(ctx, s, victims)
-	case Wipe, Amnesia, OldDisk, Relapse, BitRot:
+	case Wipe, Amnesia, OldDisk, Relapse, HiddenRelapse, LateMount, BitRot:
 		return in.onDisk(ctx, s, victims)
 	}
 	o, nodes, err := in.order(ctx, s, victims)

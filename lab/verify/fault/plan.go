@@ -34,6 +34,9 @@ const (
 	Relapse Kind = "relapse"
 	BitRot  Kind = "bit-rot"
 
+	HiddenRelapse Kind = "hidden-relapse"
+	LateMount     Kind = "late-mount"
+
 	Isolate Kind = "isolate"
 	Deaf    Kind = "deaf"
 	Mute    Kind = "mute"
@@ -99,7 +102,7 @@ func Kinds(machines, endpoint bool) []Kind {
 func OnRequest(machines bool) []Kind {
 	if machines {
 		return []Kind{EditRules, Backup, Starve, RollingRestart, ZoneDown, CatalogDown, Outstay, WrongDate, WrongDateAndKill,
-			SlowReads, BucketDown, BucketSlow, BucketDamaged, OldCatalog, LateCalls}
+			SlowReads, BucketDown, BucketSlow, BucketDamaged, OldCatalog, LateCalls, HiddenRelapse, LateMount}
 	}
 	return []Kind{EditRules, Failover, OldCatalog, LateCalls}
 }

@@ -1,0 +1,61 @@
+package deletion
+
+import (
+	"context"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const forgetEvery = 5 * time.Second
+
+// ForgetRecent takes the deletions that every replica has out of the catalog, while this node leads that, until ctx ends.
+func (s *Service) ForgetRecent(ctx context.Context) error {
+	for c := s.cfg.Catalog; clock.Sleep(ctx, forgetEvery); {
+		// They are read first, so that the reports are from after each was committed.
+		recent := c.RecentDeletions()
+		if len(recent) == 0 || !s.cfg.Leading() {
+			continue
+		}
+		reports := statuspoll.Poll(ctx, s.cfg.Network, c.Members(), statuspoll.Request{})
+		if ids := everywhere(recent, c.Placements(), reports); ids != nil {
+			_ = c.Apply(ctx, catalog.Change{ForgetDeletions: ids}) // The next turn tries again.
+		}
+	}
+	return nil
+}
+
+// everywhere returns the IDs of the deletions that no replica lacks. A leader that is short of a deletion's place has been
+// recovered or reset since, so there it is enough that the replicas have caught up with the leader.
+func everywhere(recent []catalog.RecentDeletion, placements map[multiraft.Group]catalog.Placement, reports statuspoll.Result) (ids []uint64) {
+	type replica struct {
+		node  rpc.NodeID
+		group multiraft.Group
+	}
+	applied, groups := map[replica]uint64{}, reports.Groups()
+	for node, report := range reports {
+		for _, r := range report.Replicas {
+			applied[replica{node, r.Group}] = r.Applied
+		}
+	}
+	for _, d := range recent {
+		lacking := false
+		for p, at := range d.Committed {
+			g := multiraft.Group(p)
+			if is := groups[g]; is.Leader != 0 && is.Term > at.Term {
+				at.Index = min(at.Index, is.Applied)
+			}
+			for _, node := range placements[g].Holders() {
+				lacking = lacking || applied[replica{node, g}] < at.Index
+			}
+		}
+		if !lacking {
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
