@@ -241,6 +241,15 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good
 - [Y10](bug-y10-import-ended-a-wait.md): an import ended the wait for a sender whose node was lost
 - [C2](bug-c2-losses-piled-up.md): losses piled up until working out watermarks stopped all writes
+- [H8](bug-h8-new-series-behind-a-waiting-sender.md): new series behind a waiting sender were given up
+- [W7](bug-w7-new-series-in-a-backlog.md): new series in a backlog were given up while it was arriving
+- [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join
+- [W14](bug-w14-new-series-of-a-known-host.md): a new series of a known host was not awaited in that host's aggregate
+- [F11](bug-f11-hosts-of-a-stuck-relay.md): the other hosts of a stuck relay paged
+- [H9](bug-h9-hold-outlasted-the-retention.md): a hold that outlasted the retention paged falsely
+- [F4](bug-f4-balancer-lost-one-node.md): a node that the load balancer could not reach held nothing
+- [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one
+- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that keeps to a node which is cut off pages after one horizon (open)
 
 ### Rules and the pager
 

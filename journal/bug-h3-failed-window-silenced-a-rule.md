@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-We asked what happens if the failed window succeeds later, which led to the second paragraph of the fix.
+We asked what happens if the failed window succeeds later, which led to the second paragraph of the fix. `TestAnAlertThatIsPendingAcrossADoubtfulWindowWaits` pages falsely without it.
 
 No second reader has attacked it yet.

@@ -15,6 +15,7 @@ The state now moves on regardless, and remembers from when it lacks the series t
 ## The tests
 
 `TestEarlyPassesCostNoMoreInAnOldHold`. It fails on 18c2b0d, and passes now.
+`TestAHostPagesOnTimeAndAtTheSameCostAfterADayAndAWeek` has a host page within 20 s after ten minutes, a day and seven days of a hold. Each new window then cost 37, 28 and 28 evaluations.
 
 ## What it cost
 
@@ -26,6 +27,6 @@ Nothing.
 
 ## How it was attacked
 
-The simulation judges every early page against the truth.
+An alert with `keep_firing_for` whose end was uncertain still kept the state from moving on. The state now carries that too, which `TestAnAlertThatLingersDoesNotMakePassesCostMore` checks.
 
 No second reader has attacked it yet.

@@ -690,6 +690,19 @@ No second reader has checked this yet.
 `TestForceRevivesAGroupThatLostItsMajority` no longer asks the log which groups have lost their majority. That question, with "two of three are a majority", has moved to `internal/cluster/recovery`.
 
 The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. That of L11 is now two, for tenants and for series. The test of L14 injects its read errors in the process, and no longer with strace.
+The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. The test of L14 injects its read errors in the process, and no longer with strace.
+## A stuck sender holds wide alerts
+
+These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behind-a-waiting-sender.md) and [F11](bug-f11-hosts-of-a-stuck-relay.md). No check of false or missed pages was touched.
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| The classes of page delay, in `TestFleets` and `tidemark-lab verify` | An aggregate over hosts within 110 s, while another sender of its tenant fails | That page counts as blocked, which has no target. Every other page keeps its class |
+| `TestAlertsThatDoNotReadAStuckSenderPage` | That a service's sum page while a sender is stuck | That it wait, and page once the sender is mended. The sum of one healthy host is new, and must page during the hold |
+| `TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone`, without addresses | That the dead host page while the other is stuck | No page until that is mended, and then only the dead host's |
+| `TestAStuckSenderHoldsOnlySeriesThatCouldBeItsOwn`, another target that reports for itself | That it not wait, though it stopped at the same moment | That it wait. Three new cases must not: it stopped earlier, or later, or has another address |
+| Six outlooks in the watermark's scenarios | | The same, "with strangers" |
+| The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same for series with `job` and `instance` too. The ruler's tests now tag each series' sender as an intake would |
 
 No second reader has checked this yet.
 

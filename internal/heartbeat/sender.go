@@ -87,8 +87,9 @@ type Sender struct {
 	missed             string // how senders were turned away unidentified in this epoch
 	peers              map[rpc.NodeID]*peer
 	silent             map[rpc.NodeID]bool // nodes whose last call failed, though they may be running
-	waitedFor          []bool              // by partition
-	skew               int64               // how far most nodes say this clock is ahead, or zero
+	refusing           map[rpc.NodeID]refuser
+	waitedFor          []bool // by partition
+	skew               int64  // how far most nodes say this clock is ahead, or zero
 	// firstHeard and lastHeard are when any partition was seen to commit a heartbeat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, inTouch, ready bool
@@ -122,7 +123,7 @@ func NewSender(cfg SenderConfig) *Sender {
 	s := &Sender{
 		cfg: cfg, wake: wakeup.New(), changed: make(chan struct{}),
 		tracker: newTracker(cfg.Partitions), peers: map[rpc.NodeID]*peer{}, silent: map[rpc.NodeID]bool{},
-		waitedFor: make([]bool, cfg.Partitions),
+		refusing: map[rpc.NodeID]refuser{}, waitedFor: make([]bool, cfg.Partitions),
 	}
 	s.time.adopt(cfg.Clock.Now().UnixMilli(), s.mono())
 	cfg.Time.hasIntake.Store(true)
@@ -217,6 +218,16 @@ func (s *Sender) Missed(how string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.missed = how
+}
+
+// Deserted reports that the load balancer has stopped coming here. Unless it was told to stay
+// away, requests may be hanging on their way, and that is as if they had been turned away.
+func (s *Sender) Deserted() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ready && !s.leaving {
+		s.missed = "health checks and writes have stopped coming here together, so the load balancer may be unable to reach it"
+	}
 }
 
 // MarkLeaving reports that load balancers are being told to stay away. If that goes for every intake, watermarks stand still.

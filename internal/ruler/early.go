@@ -79,7 +79,8 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
-		Outlook: s.outlook, Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
+		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
+		AwaitsSiblings: s.cfg.allows(release.LastingWaits),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
 	}

@@ -27,7 +27,9 @@ type longHold struct {
 	*world
 	// atLimit gives the outlook of a sender that is stuck on max_series. Otherwise it is that of a lost node, or of a rate limit.
 	atLimit bool
-	windows atomic.Int64
+	// strangers adds that the sender may be holding series that have never been seen.
+	strangers bool
+	windows   atomic.Int64
 }
 
 func newLongHold(t *testing.T, atLimit bool) *longHold {
@@ -63,7 +65,7 @@ func (h *longHold) Outlooks(_ context.Context, tenants []*tenant.Tenant) []water
 	o.Lateness, o.Horizon = 15_000, 90_000
 	if h.atLimit && o.Tenant < o.Limit-o.Horizon {
 		o.Unseen = o.Limit
-		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: o.Tenant + 30_000}, NoHoles: true, Stuck: true}}
+		o.Troubles = []watermark.Trouble{{Span: watermark.Span{From: o.Tenant + 1, To: o.Tenant + 30_000}, NoHoles: true, Stuck: true, Strangers: h.strangers}}
 	}
 	return slices.Repeat([]watermark.Outlook{o}, len(tenants))
 }
@@ -105,37 +107,6 @@ func loadOf(host string, more ...string) model.Labels {
 	return model.FromStrings(append([]string{"__name__", "load", "host", host}, more...)...)
 }
 
-// Host a never misses a point, and breaches when the hold is so many hours old. 10,000 windows of 10 s are 27.8 hours.
-func TestAHostPagesAfterTenThousandHeldWindows(t *testing.T) {
-	for _, hours := range []int{27, 28} {
-		t.Run(fmt.Sprint(hours, " hours of a lost node or a rate limit"), func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				h, at := newLongHold(t, false), hours*secondsPerHour
-				h.scrape(loadOf("a"), at+secondsPerHour, at)
-				h.scrape(loadOf("b", "late", "yes"), at+secondsPerHour)
-				h.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
-				h.runTo(60)
-				h.fail("sender", true)
-				h.skipTo(at - 60)
-				assert.Contains(t, h.runTo(at+600), `High{host="a"} fires`)
-			})
-		})
-		t.Run(fmt.Sprint(hours, " hours at max_series, and a recorded series"), func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				h, at := newLongHold(t, true), hours*secondsPerHour
-				h.scrape(loadOf("a"), at+secondsPerHour, at)
-				h.scrape(loadOf("b", "late", "yes"), at+secondsPerHour)
-				h.load(`{name: r, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
-				h.load(`{name: g, interval: 10s, rules: [{alert: High, expr: peak > 5}]}`, 1)
-				h.runTo(60)
-				h.fail("sender", true)
-				h.skipTo(at - 60)
-				assert.Contains(t, h.runTo(at+600), `High{host="a"} fires`)
-			})
-		})
-	}
-}
-
 // For 20 s, host c has an old and a new "info" series, as in any rollout, and the join fails. Host a breaches an hour later.
 func TestAFailedWindowDoesNotSilenceAHeldRule(t *testing.T) {
 	for _, held := range []bool{false, true} {
@@ -158,28 +129,96 @@ func TestAFailedWindowDoesNotSilenceAHeldRule(t *testing.T) {
 	}
 }
 
-// The work of early passes must not grow with the age of the hold, since every tenant of a lost node does it at once.
-func TestEarlyPassesCostNoMoreInAnOldHold(t *testing.T) {
-	for _, atLimit := range []bool{true, false} {
-		t.Run(fmt.Sprint("at max_series: ", atLimit), func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				h := newLongHold(t, atLimit)
-				h.scrape(loadOf("a"), 7*secondsPerHour)
-				h.scrape(loadOf("b", "late", "yes"), 7*secondsPerHour)
-				h.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
-				h.runTo(60)
-				h.fail("sender", true)
-				cost := func(from int) int64 {
-					h.skipTo(from)
-					h.runTo(from + 60)
-					h.windows.Store(0)
-					h.runTo(from + 1860)
-					return h.windows.Load() / 180
-				}
-				young, old := cost(300), cost(6*secondsPerHour)
-				t.Logf("windows evaluated for each new one: %d in the first half hour, and %d after six hours", young, old)
-				require.Less(t, old, 2*young)
-			})
-		})
-	}
+// A host gets a second disk at 100 s. Its series is in a request of its own, which is refused, as one of a Prometheus's shards can be.
+func TestANewSeriesOfAKnownHostIsAwaited(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`free{host="a",job="node",instance="a",disk="1"} 0-110=9 110-900=1` + "\n" + `free{host="a",job="node",instance="a",disk="2",late="yes"} 100-900=9`)
+		w.load(`{name: g, interval: 10s, rules: [{alert: Full, expr: 'sum by (host) (free) < 5'}]}`, 0)
+		w.runTo(95)
+		w.fail("sender", true)
+		pages := w.runTo(150)
+		w.fail("sender", false)
+		assert.Empty(t, pages+w.runTo(400), "a false page")
+	})
+}
+
+// newStrangersHold loads a group, and holds its tenant from 60 s on for a sender that may have strangers.
+func newStrangersHold(t *testing.T, series, rule string) *longHold {
+	h := newLongHold(t, true)
+	h.strangers = true
+	h.send(series)
+	h.load(`{name: g, interval: 10s, rules: [`+rule+`]}`, 0)
+	require.Empty(t, h.runTo(60))
+	h.fail("sender", true)
+	return h
+}
+
+// One host is added behind the waiting sender, and another sender's host dies. Only the second is absent.
+func TestOnlyAnotherSendersHostIsAbsentDuringAHold(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newStrangersHold(t, `expected{host="dead"} 0-2000=1
+			up{host="dead"} 0-400=1
+			expected{host="new"} 300-2000=1
+			up{host="new",late="yes"} 300-2000=1`, `{alert: Down, expr: 'expected unless on (host) last_over_time(up[30s])'}`)
+		pages := h.runTo(480)
+		assert.Contains(t, pages, `Down{host="dead"} fires`)
+		pages += h.runTo(900)
+		h.fail("sender", false)
+		pages += h.runTo(1200)
+		assert.NotContains(t, pages, `host="new"`, "a false page")
+		assert.NotContains(t, pages, `Down{host="dead"} resolved`)
+	})
+}
+
+// The exporter of limits moves to the waiting sender, and the load is over its limit throughout.
+func TestAJoinWaitsForAStrangerThatMayHaveReplacedItsPartner(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newStrangersHold(t, `load{host="a",service="web"} 0-100=1 100-2000=9
+			limit{instance="old",service="web"} 0-400=5
+			limit{instance="new",service="web",late="yes"} 410-2000=5`, `{alert: Over, expr: 'load > on (service) group_left last_over_time(limit[15s])'}`)
+		pages := h.runTo(300)
+		assert.Contains(t, pages, "fires")
+		pages += h.runTo(900)
+		h.fail("sender", false)
+		assert.NotContains(t, pages+h.runTo(1200), `service="web"} resolved`, "a false resolution")
+	})
+}
+
+// The join fails early for want of the waiting sender's point. With that, the failed windows show host a dipping, which resets its "for".
+func TestAnAlertThatIsPendingAcrossADoubtfulWindowWaits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newStrangersHold(t, `load{host="a"} 0-100=1 100-150=9 150-160=1 160-240=9 240-2000=1
+			load{host="c"} 0-2000=1
+			build{host="a",version="1"} 0-2000=1
+			build{host="c",version="1",late="yes"} 0-100=1 100-2000=0
+			build{host="c",version="2"} 0-140=0 140-170=1 170-2000=0`,
+			`{alert: High, for: 90s, expr: 'load * on (host) group_left (version) (build > 0) > 5'}`)
+		pages := h.runTo(600)
+		h.fail("sender", false)
+		assert.NotContains(t, pages+h.runTo(900), "High", "a false page")
+	})
+}
+
+func TestALongHoldIsAnnouncedWithItsRemedy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newStrangersHold(t, `load{host="b",late="yes"} 0-2000=1`, `{alert: High, expr: load > 5}`)
+		require.Contains(t, h.runTo(500), delayedAlert)
+		require.NotContains(t, h.runTo(1900), "resolved")
+		h.heardMu.Lock()
+		defer h.heardMu.Unlock()
+		require.Contains(t, h.remedy, "Raise the limit")
+	})
+}
+
+// Host a's alert ends during the hold, which cannot be certain while strangers might keep it firing.
+func TestAnAlertThatLingersDoesNotMakePassesCostMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newStrangersHold(t, `load{host="a"} 0-100=1 100-150=9 150-2000=1
+			load{host="c"} 0-1500=1 1500-2000=9`, `{alert: High, expr: load > 5, keep_firing_for: 30s}`)
+		h.runTo(1300)
+		h.windows.Store(0)
+		require.Contains(t, h.runTo(1600), `High{host="c"} fires`)
+		require.Less(t, h.windows.Load()/30, int64(60), "windows evaluated for each new one")
+	})
 }

@@ -175,6 +175,7 @@ type alertmanagers struct {
 	destinations []string
 
 	heardMu sync.Mutex
+	remedy  string // of the latest TidemarkAlertsDelayed
 	firing  map[string]time.Time
 	heard   []event
 	// stragglers are requests that were given up, but are still on their way.
@@ -213,6 +214,7 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		case firing && name == delayedAlert && !wasFiring:
 			w.firing[key] = a.StartsAt
 			w.heard = append(w.heard, event{key, "fires: " + a.Annotations["cause"]})
+			w.remedy = a.Annotations["remedy"]
 		case firing && name != delayedAlert && !since.Equal(a.StartsAt):
 			w.firing[key] = a.StartsAt
 			text := "fires from " + w.format(a.StartsAt.UnixMilli())

@@ -201,6 +201,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		}
 		s.work.window = rules.NewWindow(s.rulesInForce(), state, s.tenantGroups.graph(), s.external())
 	}
+	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
@@ -294,6 +295,15 @@ func (s *step) lastReady(state *rulestate.Group) int64 {
 		last = window
 	}
 	return last
+}
+
+func (s *step) expiry() rules.Expiry {
+	retention := s.tenant.Settings.Retention()
+	if retention <= 0 {
+		return rules.Expiry{}
+	}
+	now := s.outlook.Limit + s.tenant.Settings.Lateness().Milliseconds()
+	return rules.Expiry{Before: now - retention.Milliseconds(), OnTime: s.outlook.Limit - s.wait() - slack.Milliseconds()}
 }
 
 // options returns those for one of the step's queries. A group's rules share one probe, until one of them writes.

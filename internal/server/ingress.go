@@ -5,8 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/intake"
@@ -17,14 +21,37 @@ import (
 // assembleIngress starts this intake's part in watching the load balancer.
 func (n *node) assembleIngress() *ingress.Monitor {
 	monitor := ingress.New(ingress.Config{
-		Intakes: func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
-		Probe:   probeOf(n.cfg.ExternalURL),
-		Seed:    n.catalog.Cluster().Seed,
-		Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Intakes:  func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
+		Probe:    probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
+		Deserted: func() { n.sender.Deserted() },
+		Seed:     n.catalog.Cluster().Seed,
+		Network:  n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	n.tasks = append(n.tasks, monitor.Run)
+	n.tasks = append(n.tasks, monitor.Run, n.probeRefusingNodes)
 	n.checked = monitor.Checked
 	return monitor
+}
+
+// probeRefusingNodes asks the intakes that refuse this node's connections whether they are ready for senders all the same,
+// as they are behind a firewall that rejects only the traffic between nodes.
+func (n *node) probeRefusingNodes(ctx context.Context) error {
+	const every, timeout = 5 * time.Second, 2 * time.Second
+	for clock.Sleep(ctx, every) {
+		refusing := n.sender.Refusing()
+		if len(refusing) == 0 {
+			continue
+		}
+		round, cancel := context.WithTimeout(ctx, timeout)
+		var probes sync.WaitGroup
+		for _, m := range n.catalog.Members() {
+			if probe := probeOf(m.URL, n.sender.SeenServing); probe != nil && m.Has(catalog.Intake) && slices.Contains(refusing, m.ID) {
+				probes.Go(func() { probe(round) })
+			}
+		}
+		probes.Wait()
+		cancel()
+	}
+	return nil
 }
 
 // livingMembers returns the members that have a role, leaving out those that the catalog lists as dead.
@@ -38,11 +65,12 @@ func (n *node) livingMembers(role catalog.Role) (ids []rpc.NodeID) {
 }
 
 // probeOf returns a function that reports whether any node answers at externalURL, or nil if that is empty.
-func probeOf(externalURL string) func(context.Context) bool {
+// If that node is ready, it tells serving which it is.
+func probeOf(externalURL string, serving func(rpc.NodeID)) func(context.Context) bool {
 	if externalURL == "" {
 		return nil
 	}
-	target, _ := url.JoinPath(externalURL, "/-/ready") // Config.check has parsed it.
+	target, _ := url.JoinPath(externalURL, "/-/ready") // An address that does not parse fails every probe.
 	// Each probe has a connection of its own, since an old one may outlive the load balancer's listener.
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
 	return func(ctx context.Context) bool {
@@ -55,7 +83,11 @@ func probeOf(externalURL string) func(context.Context) bool {
 			return false
 		}
 		_ = response.Body.Close()
-		return response.Header.Get("X-Tidemark-Node") != ""
+		node := response.Header.Get("X-Tidemark-Node")
+		if id, err := rpc.ParseID(node); err == nil && response.StatusCode == http.StatusOK {
+			serving(id)
+		}
+		return node != ""
 	}
 }
 

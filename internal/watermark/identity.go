@@ -30,8 +30,8 @@ const (
 // names reports whether the request had points of a series' target.
 func (id Identity) names(e Evidence) bool { return id.Targets == OneTarget && id.Target == e.Target }
 
-// mayHaveSent reports whether a series could be this sender's. Addresses decide that
-// if both are known. Otherwise only a target that reports for itself can be ruled out.
+// mayHaveSent reports whether a series could have been in this sender's request. Addresses decide that
+// if both are known. Otherwise only a target that has always come alone can be ruled out.
 func (id Identity) mayHaveSent(e Evidence) bool {
 	switch {
 	case id.names(e):
@@ -40,6 +40,12 @@ func (id Identity) mayHaveSent(e Evidence) bool {
 		return id.Address == e.Sender.Address()
 	}
 	return id.Targets != OneTarget || !e.Sender.SelfReported()
+}
+
+// mayBeQueued reports whether a series could be waiting behind this sender's request. A relay may send each target
+// alone, so only addresses can rule that out.
+func (id Identity) mayBeQueued(e Evidence) bool {
+	return id.Address == 0 || e.Sender.Address() == 0 || id.mayHaveSent(e)
 }
 
 // Common returns the identity that stands for both senders.

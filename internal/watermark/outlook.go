@@ -25,6 +25,10 @@ type Trouble struct {
 	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
 	// They could be of any host or instance but another sender's: see Outlook.Vouches.
 	Strangers bool
+	// Retried says that the request seems to have been stored since, so that its series have all been seen.
+	Retried bool
+	// Siblings, if a rule sets it, says that a series is of use only together with the others of its target: see Outlook.WithSiblings.
+	Siblings bool
 	// Via, unless it is zero, says that the sender knows only the intake with this address.
 	Via uint32
 }
@@ -97,6 +101,16 @@ func (o Outlook) WithRefused(more []Refusal) Outlook {
 	return o
 }
 
+// WithSiblings returns the outlook for a rule that aggregates the series of a target. A scraper sends those in several
+// requests, so one that is new may be in a request that has failed, while the known ones have all arrived.
+func (o Outlook) WithSiblings() Outlook {
+	o.Troubles = slices.Clone(o.Troubles)
+	for i := range o.Troubles {
+		o.Troubles[i].Siblings = !o.Troubles[i].NoHoles && !o.Troubles[i].Retried
+	}
+	return o
+}
+
 // withRefusals lists each pattern once, since all of a tenant's partitions know the same ones.
 func withRefusals(known, more []Refusal) []Refusal {
 	known = slices.Clone(known)
@@ -141,7 +155,7 @@ func (s *State) Outlook(t Terms) Outlook {
 	}
 	o := Outlook{Tenant: limit, Unseen: limit, Limit: limit, Lateness: t.Lateness, Horizon: t.Horizon}
 	for _, trouble := range s.troubles[t.Tenant] {
-		o = o.Merge(trouble.outlook(t, limit))
+		o = o.Merge(trouble.outlook(t, limit, s.lasts()))
 	}
 	for l, extended := range s.lossesHolding(t) {
 		o = o.Merge(l.outlook(t, s.Clock(), extended))
@@ -149,8 +163,8 @@ func (s *State) Outlook(t Terms) Outlook {
 	return o
 }
 
-// outlook returns what the trouble alone makes of a tenant's outlook.
-func (t *trouble) outlook(terms Terms, limit int64) Outlook {
+// outlook returns what the trouble alone makes of a tenant's outlook. Only a lasting one can tell of strangers and retries.
+func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	mark := t.from.watermark(terms)
 	horizonAgo := limit - terms.Horizon
 	awaitsRetry := t.kind == Failed && !t.request.retried
@@ -174,6 +188,10 @@ func (t *trouble) outlook(terms Terms, limit int64) Outlook {
 	default: // One sender's trouble delays the whole tenant by a horizon at most.
 		o.Unseen = max(mark, horizonAgo)
 	}
+
+	// After that, only the alerts that this sender's new series could change go on waiting.
+	o.Troubles[0].Retried = lasting && t.request.retried
+	o.Troubles[0].Strangers = lasting && o.Unseen > mark && (awaitsRetry || t.kind == Backlog)
 
 	if t.kind == Refused || awaitsRetry {
 		o.Refusal = t.origin.sender + " (" + t.origin.reason + ")"
@@ -226,11 +244,13 @@ func (o *Outlook) Append(b []byte) []byte {
 	})
 }
 
-// The flags of a trouble. Only a partition at release.LastingWaits sets any but the first.
+// The flags of a trouble. All but the first came with release.LastingWaits.
 const (
 	flagStuck = 1 << iota
 	flagStrangers
 	flagVia
+	flagSiblings
+	flagRetried
 )
 
 func (t *Trouble) appendFlags(b []byte) []byte {
@@ -241,6 +261,12 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 	if t.Strangers {
 		flags |= flagStrangers
 	}
+	if t.Retried {
+		flags |= flagRetried
+	}
+	if t.Siblings {
+		flags |= flagSiblings
+	}
 	if t.Via == 0 {
 		return append(b, flags)
 	}
@@ -249,11 +275,13 @@ func (t *Trouble) appendFlags(b []byte) []byte {
 
 func (t *Trouble) readFlags(r *codec.Reader) {
 	flags := r.Byte()
-	if flags >= flagVia<<1 {
+	if flags >= flagRetried<<1 {
 		r.Fail("a trouble with the unknown flags %#x", flags)
 	}
 	t.Stuck = flags&flagStuck != 0
 	t.Strangers = flags&flagStrangers != 0
+	t.Retried = flags&flagRetried != 0
+	t.Siblings = flags&flagSiblings != 0
 	if flags&flagVia != 0 {
 		t.Via = r.Uint32()
 	}

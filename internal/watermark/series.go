@@ -88,10 +88,29 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		return o.recordedSeries(e, spacing)
 	case o.awaitsEarlierPoints(e, spacing):
 		return o.Tenant, true
+	case len(e.Times) == 0 && !o.Vouches(e):
+		return min(o.Unseen, o.Strangers()), false // It may be written only now and then.
 	case len(e.Times) == 0:
 		return o.Unseen, false
 	}
-	return o.firstOpenGap(e, spacing)
+	watermark, awaited = o.firstOpenGap(e, spacing)
+	return min(watermark, o.siblingsOf(e)), awaited
+}
+
+// siblingsOf returns the watermark of the series of the same target that have never been seen, if the reader asks for those.
+// A target that reports for itself sends its new series with its old ones, unless a failed request of its own says otherwise.
+func (o *Outlook) siblingsOf(e Evidence) int64 {
+	mark := o.Limit
+	for _, t := range o.Troubles {
+		switch {
+		case !t.Siblings || !t.mayConcern(e) || (e.Sender.SelfReported() && !t.Identity.names(e)):
+		case t.Strangers:
+			mark = min(mark, t.From-1)
+		default:
+			mark = min(mark, max(t.From-1, o.Unseen))
+		}
+	}
+	return max(mark, o.Tenant)
 }
 
 // awaitsEarlierPoints reports whether a sender is expected to bring points from before a series' first.
@@ -183,7 +202,8 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	for _, t := range o.Troubles {
 		// A sender that has just been pointed at another node may send its newest points first.
 		justMoved := t.Via != 0 && !g.silent() && g.To >= o.Limit-o.Horizon
-		if !(t.mayConcern(e) || justMoved) || (t.NoHoles && !g.silent()) {
+		queued := t.Stuck && g.silent() && t.Identity.mayBeQueued(e)
+		if !(t.mayConcern(e) || justMoved || queued) || (t.NoHoles && !g.silent()) {
 			continue
 		}
 		dueBy := g.dueBy
@@ -191,7 +211,7 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 			dueBy = g.after + lookBack // It is on the roll, however seldom it is sent.
 		}
 		span := t.Span
-		if t.Stuck && g.silent() {
+		if t.Stuck && g.silent() && t.mayConcern(e) {
 			span = t.stoppedIn(e, o.Horizon)
 		}
 		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.

@@ -14,7 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// One sender is stuck at the series limit, which holds its tenant for good. Only the alerts that read it may wait.
+// One sender is stuck at the series limit, which holds its tenant for good. Only the alerts that read it may wait,
+// and the aggregate of a service, of which it may be holding new series.
 func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 	t.Parallel()
 	c := start(t, 3)
@@ -64,6 +65,7 @@ func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 	made := call("POST", base+"/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
 		{alert: Host, expr: load_value > 0},
 		{alert: Service, expr: sum by (service) (load_value) > 0},
+		{alert: Own, expr: sum by (host) (load_value) > 0},
 		{alert: Silent, expr: 'absent_over_time(load_value{host="stuck"}[2s])'},
 		{alert: FewInBurst, expr: count(burst_value) < 300}]}`)
 	require.Equal(t, http.StatusAccepted, made.status, made.body)
@@ -80,8 +82,10 @@ func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 		return names
 	}
 	time.Sleep(time.Until(time.UnixMilli(highAt)))
-	eventually(t, func(t *assert.CollectT) { require.Contains(t, firing(t), "Service") })
-	require.Equal(t, []string{"Host", "Service"}, firing(t))
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, firing(t), "Host") })
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, firing(t), "Own") })
+	time.Sleep(time.Until(time.UnixMilli(highAt).Add(12 * time.Second))) // That is over a horizon and a lateness.
+	require.Equal(t, []string{"Host", "Own"}, firing(t))
 	require.Less(t, markOf(t, c.Nodes[1], "default").Watermark, float64(stuckAt)/1000)
 
 	ask := func(t require.TestingT, expr string) (mark int64, warnings string) {
@@ -106,5 +110,6 @@ func TestAlertsThatDoNotReadAStuckSenderPage(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		require.Greater(t, markOf(t, c.Nodes[1], "default").Watermark, float64(highAt)/1000+5)
 	})
-	require.Equal(t, []string{"Host", "Service"}, firing(t))
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, firing(t), "Service") })
+	require.Equal(t, []string{"Host", "Own", "Service"}, firing(t))
 }

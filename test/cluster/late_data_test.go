@@ -3,17 +3,52 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
 )
+
+// The load is over its limit throughout. At 10 s the exporter of limits gets a new instance, whose series max_series refuses until 35 s.
+func TestARefusedSeriesIsAwaitedInAJoin(t *testing.T) {
+	t.Parallel()
+	r := startScrapeRig(t, 1, `{"lateness_seconds": 3, "retry_horizon_seconds": 8}`)
+	r.sender(0, func(at int64) []prompb.TimeSeries {
+		return []prompb.TimeSeries{r.point(at, 9, "load", "host", "a", "service", "web")}
+	})
+	r.sender(0, func(at int64) []prompb.TimeSeries {
+		limit := func(v float64, instance string) prompb.TimeSeries {
+			return r.point(at, v, "limit", "instance", instance, "service", "web")
+		}
+		switch {
+		case at < 10_000:
+			return []prompb.TimeSeries{limit(5, "old")}
+		case at == 10_000:
+			return []prompb.TimeSeries{limit(staleValue(), "old"), limit(5, "new")}
+		}
+		return []prompb.TimeSeries{limit(5, "new")}
+	})
+	r.put(`{name: g, interval: 1s, rules: [{alert: Over, expr: 'load > on (service) group_left limit'}]}`)
+	r.until(8)
+	r.set(`{"max_series": 1}`)
+	r.until(35)
+	require.Contains(t, fmt.Sprint(markOf(t, r.node, "default").HeldBy), "max_series")
+	r.set(`{"max_series": 1000}`)
+	r.until(55)
+	require.Contains(t, r.pages(), "Over fires")
+	assert.NotContains(t, r.pages(), "Over resolved", "a false resolution")
+}
 
 // An exporter that gives its own timestamps freezes at 10 s. Its scraper goes on sending the last point, and every request is accepted.
 func TestAPointThatIsSentAgainAndAgainHoldsNothing(t *testing.T) {
@@ -27,6 +62,36 @@ func TestAPointThatIsSentAgainAndAgainHoldsNothing(t *testing.T) {
 	mark := markOf(t, r.node, "default")
 	assert.Greater(t, int64(mark.Watermark*1000)-r.began, int64(50_000), "%v", mark.HeldBy)
 	assert.Contains(t, r.pages(), "Frozen fires", "a missed page")
+}
+
+// The node is down from 10 s to 40 s. At 30 s a pod moves from one machine to another, with no gap. The first machine's
+// agent sends its backlog at once, and the second's at twice real time, without any failure.
+func TestANewSeriesInABacklogIsAwaited(t *testing.T) {
+	t.Parallel()
+	r := startScrapeRig(t, 1, `{"lateness_seconds": 3, "retry_horizon_seconds": 5}`)
+	r.sender(0, func(at int64) []prompb.TimeSeries {
+		scrape := []prompb.TimeSeries{r.point(at, 1, "up", "instance", "first", "job", "node")}
+		if at < 30_000 {
+			scrape = append(scrape, r.point(at, 1, "up", "instance", "old", "job", "api"))
+		} else if at == 30_000 {
+			scrape = append(scrape, r.point(at, staleValue(), "up", "instance", "old", "job", "api"))
+		}
+		return scrape
+	})
+	r.sender(scrapeEvery/2*time.Millisecond, func(at int64) []prompb.TimeSeries {
+		scrape := []prompb.TimeSeries{r.point(at, 1, "up", "instance", "second", "job", "node")}
+		if at >= 29_000 {
+			scrape = append(scrape, r.point(at, 1, "up", "instance", "new", "job", "api"))
+		}
+		return scrape
+	})
+	r.put(`{name: g, interval: 1s, rules: [{alert: NoAPI, expr: 'absent(up{job="api"})', for: 3s}]}`)
+	r.until(10)
+	r.node.Kill()
+	r.until(40)
+	require.NoError(t, r.node.Restart(patiently(t)))
+	r.until(r.now()/1000 + 40)
+	assert.Empty(t, r.pages(), "a false page")
 }
 
 // The power goes at 10 s. The node is back at once, and the load balancer at 45 s. The host is high from 25 s to 30 s.
@@ -62,4 +127,79 @@ func TestABalancerThatReturnsAfterTheNodesIsWaitedFor(t *testing.T) {
 	r.until(70)
 	assert.NotContains(t, r.pages(), "NoData", "a false page")
 	assert.Contains(t, r.pages(), "High fires", "a missed page")
+}
+
+// Host a never misses a point. Another sender is stuck on max_series from 10 s to 70 s.
+func TestAHoldThatOutlastsTheRetentionPagesNobody(t *testing.T) {
+	t.Parallel()
+	for name, days := range map[string]string{"a retention of a day": "1", "a retention of 35 s": "0.0004"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startScrapeRig(t, 1, `{"lateness_seconds": 3, "retry_horizon_seconds": 8, "retention_days": `+days+`}`)
+			r.sender(0, func(at int64) []prompb.TimeSeries { return []prompb.TimeSeries{r.point(at, 9, "load", "host", "a")} })
+			// This sender repeats a request until it is taken or rejected for good, as all do.
+			r.tasks.Go(func() {
+				for at := int64(10_000); at < 100_000; {
+					if at <= r.now() && post(r.writeURL, remoteWrite(r.point(at, 1, "extra", "host", "b"))).status < 500 {
+						at += scrapeEvery
+						continue
+					}
+					select {
+					case <-r.done:
+						return
+					case <-time.After(50 * time.Millisecond):
+					}
+				}
+			})
+			r.until(3)
+			r.put(`{name: g, interval: 1s, rules: [{alert: Gone, expr: 'absent_over_time(load{host="a"}[3s])'}]}`)
+			r.until(8)
+			r.set(`{"max_series": 1}`)
+			r.until(70)
+			r.set(`{"max_series": 1000}`)
+			r.until(100)
+			require.Empty(t, markOf(t, r.node, "default").HeldBy)
+			assert.NotContains(t, r.pages(), "Gone", "a false page")
+		})
+	}
+}
+
+// A load balancer checks the node, and brings it one host's points. For 14 s it cannot reach it, and the requests hang.
+func TestANodeThatTheBalancerCannotReachHoldsItsTenants(t *testing.T) {
+	t.Parallel()
+	var cut sync.RWMutex
+	var target atomic.Pointer[url.URL]
+	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		cut.RLock()
+		defer cut.RUnlock()
+		httputil.NewSingleHostReverseProxy(target.Load()).ServeHTTP(w, request)
+	}))
+	t.Cleanup(balancer.Close)
+	r := startScrapeRig(t, 3, `{"lateness_seconds": 8, "retry_horizon_seconds": 20}`)
+	node, err := url.Parse(r.node.URL)
+	require.NoError(t, err)
+	target.Store(node)
+	r.writeURL = balancer.URL
+	r.sender(0, func(at int64) []prompb.TimeSeries { return []prompb.TimeSeries{r.point(at, 1, "load", "host", "a")} })
+	// The other nodes go on being checked and written to, so the cluster as a whole sees no outage.
+	repeat := func(request func()) {
+		r.tasks.Go(func() {
+			for clock.Sleep(t.Context(), scrapeEvery*time.Millisecond) {
+				request()
+			}
+		})
+	}
+	repeat(func() { call("GET", balancer.URL+"/-/ready", "") })
+	repeat(func() {
+		call("GET", r.nodes[1].URL+"/-/ready", "")
+		call("POST", r.nodes[1].URL+"/api/v2/write", "other up=1")
+	})
+	r.until(15)
+	r.put(`{name: g, interval: 1s, rules: [{alert: Gone, expr: 'absent_over_time(load[2s])'}]}`)
+	r.until(30)
+	cut.Lock()
+	r.until(44)
+	cut.Unlock()
+	r.until(75)
+	assert.Empty(t, r.pages(), "a false page")
 }

@@ -5,6 +5,7 @@ package cluster
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -119,3 +121,5 @@ func (r *scrapeRig) sender(rest time.Duration, scrape func(at int64) []prompb.Ti
 		}
 	})
 }
+
+func staleValue() float64 { return math.Float64frombits(value.StaleNaN) }

@@ -110,6 +110,12 @@ func TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone(t *testing.T) {
 			team := startTeam(t, 5*time.Second, c.part, c.forwardedFor)
 			team.stuck[0].Store(true)
 			team.dead[1].Store(true)
+			if !c.forwardedFor {
+				// The stuck sender could be a relay, with the other host's points in its queue.
+				time.Sleep(4 * teamHorizon)
+				require.Empty(t, team.paged())
+				team.stuck[0].Store(false)
+			}
 			await(t, "the dead host's page", func() bool { return len(team.paged()) > 0 })
 			time.Sleep(3 * teamHorizon)
 			require.Equal(t, []string{"team Silent1"}, team.paged())

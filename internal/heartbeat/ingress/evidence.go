@@ -188,12 +188,19 @@ func (e *evidence) sign() string {
 	case answers:
 		return ""
 	}
-	for _, checker := range e.checkers {
-		if e.overdue(checker) && e.allStoppedWith(checker) {
-			return "health checks and all writes stopped at the same moment"
-		}
+	if e.checksStopped() {
+		return "health checks and all writes stopped at the same moment"
 	}
 	return ""
+}
+
+func (e *evidence) checksStopped() bool {
+	for _, checker := range e.checkers {
+		if e.overdue(checker) && e.allStoppedWith(checker) {
+			return true
+		}
+	}
+	return false
 }
 
 // allStoppedWith reports whether some tenant has been missed ever since a checker was, and none has written since.

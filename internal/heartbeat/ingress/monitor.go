@@ -52,6 +52,8 @@ type Config struct {
 	Intakes func() []rpc.NodeID
 	// Probe reports whether a node of the cluster answers through the load balancer. It is nil if the address is not known.
 	Probe func(context.Context) bool
+	// Deserted, if it is set, is called when the load balancer seems unable to reach this one intake.
+	Deserted func()
 	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
 	Seed    uint64
 	Network rpc.Caller
@@ -81,7 +83,7 @@ type Monitor struct {
 // New returns a Monitor that sees no outage until Run.
 func New(cfg Config) *Monitor {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	m := &Monitor{cfg: cfg, open: map[*Request]struct{}{}, refused: map[uint64]bool{}}
+	m := &Monitor{cfg: cfg, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, signs: watermark.Ingress{Unvisited: true}}
 	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -151,12 +153,16 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
+	own := desertion{seen: newEvidence()}
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()
 		observers := intakes[:min(len(intakes), observerCount)]
 		isObserver := slices.Contains(observers, self)
 		r, failed := m.endInterval()
 		m.observe(r, failed, isObserver)
+		if own.begins(r) && m.cfg.Deserted != nil {
+			m.cfg.Deserted()
+		}
 		for _, observer := range observers {
 			if observer != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
 				calls.Go(func() { m.send(ctx, observer, r) })

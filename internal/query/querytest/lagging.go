@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// Lagging finds the series that lag by an outlook, as the nodes of a cluster do if none has been written late. Without an outlook there are none.
+// Lagging finds the series that lag by an outlook, as the nodes of a cluster do if each has come alone, and none late. Without an outlook there are none.
 func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.Labels) bool) (lagging []query.LaggingSeries) {
 	if o == nil {
 		return nil
@@ -25,6 +25,7 @@ func Lagging(o *watermark.Outlook, selected promql.Matrix, recorded func(labels.
 			}
 		}
 		evidence := watermark.Evidence{Times: times, IsStale: func(i int) bool { return stale[i] }, Recorded: recorded(s.Metric)}
+		evidence.Sender = model.SenderTag(0).For([]model.Series{{Labels: model.FromPrometheus(s.Metric)}})
 		mark, awaited := o.Series(evidence)
 		if vouches := !awaited && o.Vouches(evidence); mark < o.Limit || vouches {
 			lagging = append(lagging, query.LaggingSeries{Labels: model.FromPrometheus(s.Metric), Watermark: mark, Awaited: awaited, Vouches: vouches})

@@ -35,8 +35,11 @@ type EarlyPass struct {
 	Graph    *Graph
 	External External
 	Outlook  watermark.Outlook
+	Expiry   Expiry
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64
+	// AwaitsSiblings says that every node understands watermark.Outlook.WithSiblings.
+	AwaitsSiblings bool
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
 	// OnlyAlerts keeps recording rules from writing ahead.
@@ -162,6 +165,9 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 		return watermark.Outlook{}, false
 	}
 	o := e.Outlook
+	if e.AwaitsSiblings && r.analysis.aggregatesSources() {
+		o = o.WithSiblings()
+	}
 	if !slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
 		return o, true
 	}

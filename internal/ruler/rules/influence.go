@@ -22,7 +22,7 @@ import (
 //
 // A series that has never been seen has no labels to compare. It cannot change an output that is made from
 // one series, but it can change an aggregate. The exception is an aggregate of one source, since a source's
-// new series come in the same requests as its old ones.
+// new series come from the same sender as its old ones. Those show whether that sender has had any trouble.
 
 // exposure is how far an output depends on the series of one selector that have never been seen.
 type exposure uint8
@@ -75,6 +75,8 @@ type influence struct {
 	// kept are the labels on which a series agrees with every output that it can change.
 	kept     labelFilter
 	exposure exposure
+	// partner says that the series is matched by only some of its labels, so that another could take its place.
+	partner bool
 }
 
 func (in influence) selects(ls model.Labels) bool {
@@ -89,7 +91,12 @@ func (in influence) couldReach(pattern, output model.Labels) bool {
 			return false
 		}
 	}
-	return in.exposure != unexposed
+	return in.exposure != unexposed || in.isReplaceable(output)
+}
+
+// isReplaceable reports whether an output's partner in a join could be replaced by a series of another host.
+func (in influence) isReplaceable(output model.Labels) bool {
+	return in.partner && !in.namesHost(output)
 }
 
 // namesHost reports whether the selector or an output names a host or an instance. A pod will not do, since it may move to another sender.
@@ -208,6 +215,7 @@ func (a *analysis) walkBinary(n *parser.BinaryExpr, in influence) {
 	} else {
 		matched.kept = own.kept.without(m.MatchingLabels...)
 	}
+	matched.partner = in.partner || m.On || len(m.MatchingLabels) > 0
 	if n.Op.IsSetOperator() && (m.On || len(m.MatchingLabels) > 0) {
 		matched.exposure = max(matched.exposure, aggregated)
 	}
@@ -258,6 +266,13 @@ func (a *analysis) withoutNamed(f labelFilter, arg parser.Expr) labelFilter {
 		return f
 	}
 	return f.without(name.Val)
+}
+
+// aggregatesSources reports whether the rule has outputs that are safe from unseen series only because they name a source.
+func (a analysis) aggregatesSources() bool {
+	return slices.ContainsFunc(a.influences, func(in influence) bool {
+		return in.exposure != unexposed && in.safe(func(string) bool { return true })
+	})
 }
 
 // reach returns the latest watermark that any output of the rule can have.
@@ -328,6 +343,10 @@ func (w outputWatermarks) of(output model.Labels) int64 {
 		}
 		// A stranger could change any aggregate or absence, but for that of a host which is known to be another sender's.
 		if !in.safe(has) && !(w.vouched[i][key] && in.namesHost(output)) {
+			mark = min(mark, w.strangers)
+		}
+		// It could also have taken the place of a partner that has a gap.
+		if w.vouched[i][key] && in.isReplaceable(output) {
 			mark = min(mark, w.strangers)
 		}
 		for _, refused := range w.outlook.Refused {

@@ -31,31 +31,6 @@ var (
 	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
 )
 
-// A base is the state from which a replay starts.
-//
-// At first that is the group's committed state. But one sender can hold a tenant for hours, and replaying them all for
-// each new window would cost ever more. So a replay leaves behind its state as of settleAfter ago, for the next to start
-// from. That state is right for every output whose series did not lag. The others stay undecided until a replay starts afresh.
-type base struct {
-	// next is the first window that the state does not include.
-	next    int64
-	alerts  map[string]rulestate.Alert
-	outputs map[string]struct{}
-	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
-	lagging map[string]int64
-	refused []watermark.Refusal
-	// vouching are the labels of the series that vouched for an absence in those windows.
-	vouching map[string]struct{}
-	// unseen and strangers are the outlook's watermarks for series that had never been seen, which the state therefore lacks.
-	unseen, strangers int64
-	// doubtful is the latest of those windows that failed while some series lagged, or zero. It may succeed once they have arrived.
-	doubtful int64
-	// troubles are the starts of the troubles in those windows.
-	troubles []int64
-	// replayedAt is the outlook's limit when a replay last started from the committed state.
-	replayedAt int64
-}
-
 // A replay is one rule's part of an EarlyPass.
 type replay struct {
 	*EarlyPass
@@ -79,25 +54,6 @@ type replay struct {
 	doubtful int64
 	// lingering has the window of each alert's first end that is not certain.
 	lingering map[string]int64
-}
-
-// chooseBase takes the latest base that will do.
-func (e *replay) chooseBase() {
-	b := e.progress.base
-	switch {
-	case b == nil, b.next <= e.State.Next:
-		e.base = e.committedBase()
-	case e.outlook.Recorded != 0:
-		// A base cannot serve a rule that reads recorded series, since nothing shows when one of those has gained a past.
-		e.base = e.committedBase()
-	case e.refreshDue(b):
-		// A replay from the start may be over a query limit by now. Then only the outputs of lagging series have to wait.
-		b.replayedAt = e.outlook.Limit
-		e.base = e.committedBase()
-		e.fallback = b
-	default:
-		e.base = b
-	}
 }
 
 // span returns the windows to evaluate. There are none if the last is before the first.
@@ -126,7 +82,8 @@ func (e *replay) fillBatch(ctx context.Context, replays []*replay) error {
 	for _, r := range replays {
 		s := r.span()
 		o := r.sinceBase()
-		same := o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded && o.Irreplaceable == own.Irreplaceable
+		same := o.Tenant == own.Tenant && o.Unseen == own.Unseen && o.Recorded == own.Recorded && o.Irreplaceable == own.Irreplaceable &&
+			slices.Equal(o.Troubles, own.Troubles)
 		if !r.batched && s.first <= s.last && same {
 			r.batched = true
 			spans = append(spans, s)
@@ -194,30 +151,6 @@ func (e *replay) inPieces(ctx context.Context) error {
 	}
 }
 
-func (e *replay) committedBase() *base {
-	committed := e.State.Rule(e.rule.Key)
-	return &base{
-		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs,
-		unseen: math.MaxInt64, strangers: math.MaxInt64, replayedAt: e.outlook.Limit,
-	}
-}
-
-// refreshDue reports whether the lagging series of a base are due another look. The longer the replay, the rarer, so its share of the cost stays the same.
-func (e *replay) refreshDue(b *base) bool {
-	pause := max(settleAfter/3, (b.next-e.State.Next)/20)
-	// The end of a trouble is news, though. Its series go on catching up for some minutes.
-	if slices.ContainsFunc(b.troubles, func(from int64) bool {
-		return !slices.ContainsFunc(e.outlook.Troubles, func(t watermark.Trouble) bool { return t.From == from })
-	}) {
-		e.progress.hurryUntil = e.outlook.Limit + 2*settleAfter
-	}
-	if e.outlook.Limit < e.progress.hurryUntil {
-		pause = settleAfter / 6
-	}
-	lacksSeries := len(b.lagging)+len(b.refused) > 0 || min(b.unseen, b.strangers) < b.next+e.Wait
-	return lacksSeries && e.outlook.Limit-b.replayedAt >= pause
-}
-
 // fromBase evaluates the windows from the base on, and leaves a later base if all went well.
 func (e *replay) fromBase(ctx context.Context) error {
 	s := e.span()
@@ -248,7 +181,9 @@ func (e *replay) fromBase(ctx context.Context) error {
 	outlook.Unseen = min(outlook.Unseen, b.unseen)
 	e.marks = e.rule.analysis.watermarks(&outlook, lagging)
 	e.marks.strangers = min(e.marks.strangers, b.strangers)
-	next := e.baseAt(min(e.lastBehind(settled), evaluated)+e.Group.Interval.Milliseconds(), b, lagging)
+	// A base stays behind Unseen while that is only a horizon late, so that it need not remember any lack.
+	upTo := max(min(e.Outlook.Unseen, settled), settled-e.Outlook.Horizon)
+	next := e.baseAt(min(e.lastBehind(upTo), evaluated)+e.Group.Interval.Milliseconds(), b, lagging)
 
 	if e.rule.Recording {
 		err = e.record(ctx, found.windows, b, next)
@@ -265,34 +200,6 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return errUnfinished
 	}
 	return err
-}
-
-// baseAt returns the base that precedes a window, but for its alerts and outputs.
-func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries) *base {
-	b := &base{next: max(window, from.next), lagging: map[string]int64{}, vouching: map[string]struct{}{}, doubtful: from.doubtful, replayedAt: from.replayedAt}
-	needed := b.next - e.Group.Interval.Milliseconds() + e.Wait
-	for _, d := range lagging {
-		if mark, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
-			b.lagging[string(d.Labels)] = d.Watermark
-		}
-		if d.Vouches {
-			b.vouching[string(d.Labels)] = struct{}{}
-		}
-	}
-	b.unseen, b.strangers = math.MaxInt64, math.MaxInt64
-	if e.marks.outlook.Unseen <= needed {
-		b.unseen = e.marks.outlook.Unseen
-	}
-	if e.marks.strangers <= needed {
-		b.strangers = e.marks.strangers
-	}
-	for _, t := range e.outlook.Troubles {
-		if t.From < needed {
-			b.troubles = append(b.troubles, t.From)
-		}
-	}
-	b.refused = slices.DeleteFunc(slices.Clone(e.marks.outlook.Refused), func(r watermark.Refusal) bool { return r.Watermark > needed })
-	return b
 }
 
 func (e *replay) window(i int) int64 { return e.base.next + int64(i)*e.Group.Interval.Milliseconds() }
@@ -335,6 +242,7 @@ func (e *replay) passesOver(window int64, next *base) bool {
 func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next *base) error {
 	committed := e.State.Rule(e.rule.Key)
 	e.lingering = map[string]int64{}
+	maps.Copy(e.lingering, from.lingering)
 	alerts := map[string]rulestate.Alert{}
 	maps.Copy(alerts, from.alerts)
 	op := rulestate.Early{Group: e.State.ID, Revision: e.State.Revision, Expect: e.State.Next, Rule: e.rule.Key}
@@ -343,6 +251,10 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 			next.alerts = maps.Clone(alerts)
 		}
 		if e.window(i) < committed.Since || e.passesOver(e.window(i), next) {
+			continue
+		}
+		if e.Expiry.covers(e.rule, e.window(i)) {
+			alerts = stillFiring(alerts)
 			continue
 		}
 		found, err := e.advance(ctx, alerts, vector, e.window(i))
@@ -361,11 +273,8 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 	if next.next == e.window(len(windows)) {
 		next.alerts = alerts
 	}
-	for _, window := range e.lingering {
-		if window < next.next {
-			*next = *from
-		}
-	}
+	next.lingering = maps.Clone(e.lingering)
+	maps.DeleteFunc(next.lingering, func(_ string, window int64) bool { return window >= next.next })
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, committed)
 	if len(op.Transitions) > 0 {
@@ -455,6 +364,9 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		if out.at == next.next {
 			next.outputs = maps.Clone(outputs)
 		}
+		if e.Expiry.covers(e.rule, out.at) {
+			continue
+		}
 		if e.passesOver(out.at, next) {
 			if e.doubtful != 0 {
 				return fault{errDoubtfulWindow} // Readers would take the hole for final.
@@ -473,7 +385,7 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		}
 		for _, point := range out.batch() {
 			if e.decided(point.Labels, out.at) {
-				recorded[string(point.Labels)] = out.at
+				recorded[string(point.Labels)] = max(out.at, e.progress.recorded[string(point.Labels)])
 				if out.at > e.progress.recorded[string(point.Labels)] {
 					batch = append(batch, point)
 				}

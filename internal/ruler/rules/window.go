@@ -72,6 +72,7 @@ type Window struct {
 	group    *Group
 	state    *rulestate.Group
 	external External
+	expiry   Expiry
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -265,6 +266,9 @@ func size(c rulestate.Change) (n int) {
 }
 
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
+	if w.expiry.covers(r, out.at) {
+		return r.passOver(before, out), nil
+	}
 	// A recording rule goes on with what there is, since its series would otherwise end.
 	suspended, shortInput := w.checkInputs(r)
 	if suspended {

@@ -40,8 +40,11 @@ func (c *Checker) class(e world.Episode) delay.Class {
 		return delay.Arrived
 	}
 	reads := c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})
-	if slices.ContainsFunc(reads, func(host int) bool { return c.w.Hosts[host].Faulty && !c.delivered(host, e.Fires) }) {
-		return delay.Blocked
+	// An aggregate over several hosts also waits for the new series that a failing sender may be holding.
+	for host := range c.w.Hosts {
+		if c.w.Hosts[host].Faulty && (len(reads) > 1 || slices.Contains(reads, host)) && !c.delivered(host, e.Fires) {
+			return delay.Blocked
+		}
 	}
 	if e.Rule != world.Breach && e.Rule != world.Sustained {
 		return delay.Doubtful

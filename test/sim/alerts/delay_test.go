@@ -185,7 +185,8 @@ func (t *team) live(end time.Duration) {
 func (a *truth) class(window int64) delay.Class {
 	agents := a.reads()
 	blocks := func(a *agent) bool { return a.faulty() && !a.delivered(window) }
-	if slices.ContainsFunc(agents, blocks) {
+	// An aggregate over several hosts also waits for the new series that a failing sender of its tenant may be holding.
+	if slices.ContainsFunc(agents, blocks) || (len(agents) > 1 && slices.ContainsFunc(agents[0].agents, blocks)) {
 		return delay.Blocked
 	}
 	source := agents[0]

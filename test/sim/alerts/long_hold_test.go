@@ -168,6 +168,42 @@ func TestARelapseDoesNotEndALongWait(t *testing.T) {
 	}
 }
 
+// A pod of the second service is replaced by one whose points wait in the sender of host a1, so the service is never thin.
+// This is what a wait for known series alone gets wrong.
+func TestNewSeriesBehindAWaitingSenderAreAwaited(t *testing.T) {
+	t.Parallel()
+	replace := func(w *world, fleet *team, home *node) *agent {
+		old := fleet.agents[6]
+		pod := settleAt(fleet.addPod(old.service), home)
+		w.After(20*sec, func() { old.ended, old.marksStale = true, true })
+		return pod
+	}
+	t.Run("it knows only a lost node", func(t *testing.T) {
+		t.Parallel()
+		playLongHold(t, 2, func(w *world, fleet *team) {
+			w.nodes[0].kill(true)
+			w.Pass(13 * time.Minute)
+			replace(w, fleet, w.nodes[0])
+			w.Pass(3 * time.Minute)
+			w.nodes[0].start()
+			w.Pass(5 * time.Minute)
+			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+		})
+	})
+	t.Run("it retries a request that max_series refuses", func(t *testing.T) {
+		t.Parallel()
+		playLongHold(t, 2, func(w *world, fleet *team) {
+			fleet.agents[1].refused, fleet.fullUntil = true, w.Now+10*time.Minute
+			w.Pass(6 * time.Minute)
+			pod := replace(w, fleet, w.nodes[1])
+			pod.restUntil = fleet.fullUntil // Its points are queued behind that request.
+			w.After(pod.restUntil-w.Now, pod.send)
+			w.Pass(9 * time.Minute)
+			w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+		})
+	})
+}
+
 // retireFirstNode stops node 1 for good. All hosts used it, and move on at once, as behind a balancer of connections. One pod had ended 30 s before.
 func retireFirstNode(w *world, fleet *team, marksStale bool) {
 	for _, a := range fleet.agents {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -132,5 +133,35 @@ func TestABalancerThatKeepsCrashingPagesNobody(t *testing.T) {
 			w.balancerDownUntil = w.Now + 2700*ms
 			w.Pass(3900 * ms)
 		}
+	})
+}
+
+// A relay forwards each host's points in a request of their own, in order. One host's request is refused
+// for max_series, and the others wait behind it. No X-Forwarded-For is set.
+func TestTheOtherHostsOfAStuckRelayAreAwaited(t *testing.T) {
+	t.Parallel()
+	const stuck = 4 * time.Minute
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		fleet := w.teams[0]
+		first := fleet.agents[1]
+		first.refused, fleet.fullUntil = true, w.Now+stuck
+		w.Pass(10 * sec) // By now its request has been refused, and what was ahead of it has been sent.
+		cutOffSenders(w, stuck-10*sec)
+		w.Pass(stuck)
+	})
+}
+
+// The senders have been taking the nodes in turn. Then one node is cut off from the others, and they keep trying only that one.
+func TestSendersThatKeepToANodeWhichIsCutOffAreAwaited(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "P14", "early watermark") {
+		return
+	}
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.pinned = true
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+3*time.Minute)
+		}
+		w.Pass(3 * time.Minute)
 	})
 }

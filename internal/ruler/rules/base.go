@@ -1,0 +1,108 @@
+package rules
+
+import (
+	"math"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A base is the state from which a replay starts.
+//
+// At first that is the group's committed state. But one sender can hold a tenant for hours, and replaying them all for
+// each new window would cost ever more. So a replay leaves behind its state as of settleAfter ago, for the next to start
+// from. That state is right for every output whose series did not lag. The others stay undecided until a replay starts afresh.
+type base struct {
+	// next is the first window that the state does not include.
+	next    int64
+	alerts  map[string]rulestate.Alert
+	outputs map[string]struct{}
+	// lagging, by labels, and refused are the series that were incomplete in earlier windows.
+	lagging map[string]int64
+	refused []watermark.Refusal
+	// vouching are the labels of the series that vouched for an absence in those windows.
+	vouching map[string]struct{}
+	// unseen and strangers are the outlook's watermarks for series that had never been seen, which the state therefore lacks.
+	unseen, strangers int64
+	// lingering is as in a replay, for those windows.
+	lingering map[string]int64
+	// doubtful is the latest of those windows that failed while some series lagged, or zero. It may succeed once they have arrived.
+	doubtful int64
+	// troubles are the starts of the troubles in those windows.
+	troubles []int64
+	// replayedAt is the outlook's limit when a replay last started from the committed state.
+	replayedAt int64
+}
+
+// chooseBase takes the latest base that will do.
+func (e *replay) chooseBase() {
+	b := e.progress.base
+	switch {
+	case b == nil, b.next <= e.State.Next:
+		e.base = e.committedBase()
+	case e.outlook.Recorded != 0:
+		// A base cannot serve a rule that reads recorded series, since nothing shows when one of those has gained a past.
+		e.base = e.committedBase()
+	case e.refreshDue(b):
+		// A replay from the start may be over a query limit by now. Then only the outputs of lagging series have to wait.
+		b.replayedAt = e.outlook.Limit
+		e.base = e.committedBase()
+		e.fallback = b
+	default:
+		e.base = b
+	}
+}
+
+func (e *replay) committedBase() *base {
+	committed := e.State.Rule(e.rule.Key)
+	return &base{
+		next: e.State.Next, alerts: committed.Alerts, outputs: committed.Outputs,
+		unseen: math.MaxInt64, strangers: math.MaxInt64, replayedAt: e.outlook.Limit,
+	}
+}
+
+// refreshDue reports whether the lagging series of a base are due another look. The longer the replay, the rarer, so its share of the cost stays the same.
+func (e *replay) refreshDue(b *base) bool {
+	pause := max(settleAfter/3, (b.next-e.State.Next)/20)
+	// The end of a trouble is news, though. Its series go on catching up for some minutes.
+	if slices.ContainsFunc(b.troubles, func(from int64) bool {
+		return !slices.ContainsFunc(e.outlook.Troubles, func(t watermark.Trouble) bool { return t.From == from })
+	}) {
+		e.progress.hurryUntil = e.outlook.Limit + 2*settleAfter
+	}
+	if e.outlook.Limit < e.progress.hurryUntil {
+		pause = settleAfter / 6
+	}
+	lacksSeries := len(b.lagging)+len(b.refused)+len(b.lingering) > 0 || min(b.unseen, b.strangers) < b.next+e.Wait
+	return lacksSeries && e.outlook.Limit-b.replayedAt >= pause
+}
+
+// baseAt returns the base that precedes a window, but for its alerts and outputs.
+func (e *replay) baseAt(window int64, from *base, lagging []query.LaggingSeries) *base {
+	b := &base{next: max(window, from.next), lagging: map[string]int64{}, vouching: map[string]struct{}{}, doubtful: from.doubtful, replayedAt: from.replayedAt}
+	needed := b.next - e.Group.Interval.Milliseconds() + e.Wait
+	for _, d := range lagging {
+		if mark, known := b.lagging[string(d.Labels)]; d.Watermark <= needed && (!known || d.Watermark < mark) {
+			b.lagging[string(d.Labels)] = d.Watermark
+		}
+		if d.Vouches {
+			b.vouching[string(d.Labels)] = struct{}{}
+		}
+	}
+	b.unseen, b.strangers = math.MaxInt64, math.MaxInt64
+	if e.marks.outlook.Unseen <= needed {
+		b.unseen = e.marks.outlook.Unseen
+	}
+	if e.marks.strangers <= needed {
+		b.strangers = e.marks.strangers
+	}
+	for _, t := range e.outlook.Troubles {
+		if t.From < needed {
+			b.troubles = append(b.troubles, t.From)
+		}
+	}
+	b.refused = slices.DeleteFunc(slices.Clone(e.marks.outlook.Refused), func(r watermark.Refusal) bool { return r.Watermark > needed })
+	return b
+}
