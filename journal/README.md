@@ -250,6 +250,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F4](bug-f4-balancer-lost-one-node.md): a node that the load balancer could not reach held nothing
 - [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that keeps to a node which is cut off pages after one horizon (open)
+- [F13](bug-f13-short-absence-short-wait.md): after a short absence of a node, senders get less than their retry horizon (open)
+- [F14](bug-f14-failure-at-every-try.md): a sender that meets a new failure at every try is given up (open)
+- [F15](bug-f15-series-not-tied-to-their-sender.md): four kinds of series are not tied to the failing sender that holds them (open)
+- [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hides an outage of the load balancer after a restart of the cluster (open)
 
 ### Rules and the pager
 

@@ -29,6 +29,6 @@ Nothing.
 
 ## How it was attacked
 
-We tried an outage of two hours before it, after which every series is older than the look back, and a cluster that has never had a write. One case is left: a tenant that writes straight to a node ends this sign, since it then looks just like a wrong address.
+We tried an outage of two hours before it, after which every series is older than the look back, and a cluster that has never had a write. One case is left, as [F16](bug-f16-direct-writer-after-a-start.md): a tenant that writes straight to a node ends this sign, since it then looks just like a wrong address.
 
 No second reader has attacked it yet.

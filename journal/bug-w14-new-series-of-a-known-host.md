@@ -29,6 +29,6 @@ The next version also waited for a request whose retry had been stored, and `aba
 
 ## How it was attacked
 
-One case is left. A target that reports for itself may split its series over requests, of which Tidemark refuses one without noting whose it was. Nothing tells that from the usual agent, which sends all in one.
+One case is left, in [F15](bug-f15-series-not-tied-to-their-sender.md). A target that reports for itself may split its series over requests, of which Tidemark refuses one without noting whose it was. Nothing tells that from the usual agent, which sends all in one.
 
 No second reader has attacked it yet.

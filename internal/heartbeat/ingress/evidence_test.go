@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const sec = time.Second
@@ -196,4 +198,14 @@ func TestProbesThatFailNowAndThen(t *testing.T) {
 		}
 		assert.Equal(t, c.flaps, f.flaps(now), name)
 	}
+}
+
+// The load balancer is back five minutes after the nodes, and one tenant of four writes straight to a node.
+func TestOneDirectWriterDoesNotHideAnOutageAfterAStart(t *testing.T) {
+	if knownbug.Open(t, "F16", "the outage goes unnoticed") {
+		return
+	}
+	behind := sender{every: 5 * sec, silentUntil: start}
+	edges := outages(&sender{every: sec, silentUntil: start}, several(3, behind), several(1, sender{every: sec}))
+	require.NotEmpty(t, edges, "the outage goes unnoticed")
 }
