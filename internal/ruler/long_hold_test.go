@@ -48,18 +48,6 @@ func (h *longHold) attach() {
 	}
 }
 
-// skipTo passes time without the schedulers, which is quick. They then know what new leaders know.
-func (h *longHold) skipTo(second int) {
-	for _, n := range h.nodes {
-		n.stop()
-	}
-	time.Sleep(time.Until(time.UnixMilli(h.epoch + int64(second)*1000)))
-	for i := range nodes {
-		h.start(i)
-	}
-	h.attach()
-}
-
 func (h *longHold) Outlooks(_ context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
 	o := h.outlook()
 	o.Lateness, o.Horizon = 15_000, 90_000

@@ -6,12 +6,25 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 )
+
+// skipTo passes time without the schedulers, which is quick. They then know what new leaders know.
+func (h *longHold) skipTo(second int) {
+	for _, n := range h.nodes {
+		n.stop()
+	}
+	time.Sleep(time.Until(time.UnixMilli(h.epoch + int64(second)*1000)))
+	for i := range nodes {
+		h.start(i)
+	}
+	h.attach()
+}
 
 // Host a never misses a point, and breaches when the hold is so many hours old. 10,000 windows of 10 s are 27.8 hours.
 func TestAHostPagesAfterTenThousandHeldWindows(t *testing.T) {
