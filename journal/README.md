@@ -188,7 +188,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L18](bug-l18-the-smallest-messages-never-catch-up.md), open: with the smallest limits, a replica in the log's simulation may never catch up.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md), open: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
 - [L11](bug-l11-recover-brings-back-deletions.md): `recover` brought back deleted series, and gave a deleted tenant's data to a later one.
-- [L21](bug-l21-recover-brings-back-exemplars.md), open: `recover` brings back the exemplars of deleted series.
+- [L21](bug-l21-recover-brings-back-exemplars.md): `recover` brought back the exemplars of deleted series.
 
 ### Old copies of the catalog, and late calls
 

@@ -22,11 +22,11 @@ The catalog already knew when each name was deleted. It now also keeps each dele
 
 A deletion of series makes one change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
 
-What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere. A tenant's is not repeated for a replica that lagged while its node heard of it. A repeated deletion of series leaves their exemplars, which is [L21](bug-l21-recover-brings-back-exemplars.md).
+What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere. A tenant's is not repeated for a replica that lagged while its node heard of it.
 
 ## What failed first
 
-By reading, repeating every tenant's deletion would be wrong: a partition that was reset since has forgotten it, and would delete the later tenant. So those that the node had seen finished are left out.
+By reading, repeating every tenant's deletion would be wrong: a partition that was reset since has forgotten it, and would delete the later tenant. So those that the node had seen finished are left out. The first fix also left the exemplars, which is [L21](bug-l21-recover-brings-back-exemplars.md).
 
 ## How it was attacked
 

@@ -1,19 +1,31 @@
-# L21: `recover` brings back the exemplars of deleted series
+# L21: `recover` brought back the exemplars of deleted series
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A replica is down while series are deleted, and `recover` later goes on from it. The points stay deleted, but `/api/v1/query_exemplars` returns their exemplars again, with the series' labels.
+We met it in the fix of [L11](bug-l11-recover-brings-back-deletions.md). After a recovery the deleted points stayed gone, but `/api/v1/query_exemplars` returned their exemplars again.
 
 ## The cause
 
-The fix of [L11](bug-l11-recover-brings-back-deletions.md) appends the deletion to the stopped node's log. Exemplars are deleted by an entry of their own, which names each series, and only a running leader can make that.
+Exemplars are deleted by an entry of their own, which names each series, and only a running leader can make that.
 
-## The test
+## The fix
 
-`TestRecoverBringsBackNoDeletedExemplars` in `test/cluster`.
+`recover` appends an entry of a new kind, which matches the exemplars as it is applied.
 
-## What was tried, and what is planned
+## The tests
 
-Nothing has been tried. An entry that deletes exemplars by selectors would do, and is a new format.
+`TestRecoverBringsBackNoDeletedExemplars` in `test/cluster` is the case that first showed it. It was seen to fail without the fix, and passes.
+
+## What it cost
+
+A new kind of entry, from cluster version 3.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+Nothing beyond that test.
+
+No second reader has attacked it yet.

@@ -16,4 +16,4 @@ The survivor's list names blocks that are gone. Their points are in the merged b
 
 ## What was tried, and what is planned
 
-`restore --from-bucket` now goes on past the missing blocks, so the points can be brought back. The answers stay marked until an operator has [given up](../docs/storage.md#giving-up-a-lost-block) those blocks. Dropping them without being asked would make answers complete before the restore. The plan is for the survivor to adopt the merged block, which has not been tried.
+`restore --from-bucket` now goes on past the missing blocks, so the points can be brought back. The answers stay marked until an operator has [given up](../docs/storage.md#giving-up-a-lost-block) those blocks. We ran both steps after the test's story, and the answer was then complete, with all 40 points. Dropping them without being asked would make answers complete before the restore. The plan is for the survivor to adopt the merged block, which has not been tried.

@@ -51,7 +51,7 @@ func CheckEntry(entry []byte) (err error) {
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.CutEntry))
 	case kindBlocks:
 		_, err = block.DecodeList(in.Rest())
-	case kindDeleteSeries:
+	case kindDeleteSeries, kindRepeatedDeletion:
 		_, err = shard.DecodeDeletion(in.Rest())
 	case kindDeleteTenant:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.DeleteTenantEntry))

@@ -57,10 +57,24 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	return err
 }
 
-// DeleteSeriesEntry returns a log entry for an encoded deletion that no leader has prepared. It hides the same points, but their
-// series count as active until they would have ended anyway.
-func DeleteSeriesEntry(deletion []byte) []byte {
-	return append(newEntry(kindDeleteSeries, len(deletion)), deletion...)
+// RepeatedDeletionEntry returns a log entry for an encoded deletion that no leader has prepared, as in a recovery. It hides the same
+// points, but their series count as active until they would have ended anyway. It needs release.RecentDeletions.
+func RepeatedDeletionEntry(deletion []byte) []byte {
+	return append(newEntry(kindRepeatedDeletion, len(deletion)), deletion...)
+}
+
+// applyRepeatedDeletion matches the exemplars itself, which a leader otherwise does beforehand.
+func (r *Replica) applyRepeatedDeletion(body []byte) error {
+	d, err := shard.DecodeDeletion(body)
+	if err != nil {
+		return err
+	}
+	r.shard.Delete(d)
+	entry, err := r.exemplars.DeletionEntry(context.Background(), d.Tenant, d.Selectors, d.MinT, d.MaxT)
+	if entry == nil {
+		return err
+	}
+	return r.exemplars.Apply(entry)
 }
 
 func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error {

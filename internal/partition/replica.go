@@ -46,6 +46,7 @@ const (
 	kindUsage
 	kindExemplars
 	kindPager
+	kindRepeatedDeletion
 )
 
 // Replica is one node's copy of a partition.
@@ -229,6 +230,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyBlocks(in.Rest())
 	case kindDeleteSeries:
 		err = r.applyDeleteSeries(in.Rest())
+	case kindRepeatedDeletion:
+		err = r.applyRepeatedDeletion(in.Rest())
 	case kindDeleteTenant:
 		err = r.applyDeleteTenant(in.Rest())
 	case kindDashboard:

@@ -200,7 +200,7 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 
 func deletionEntries(series [][]byte, tenants []recovery.Deletion) (entries [][]byte, _ error) {
 	for _, d := range series {
-		entries = append(entries, partition.DeleteSeriesEntry(d))
+		entries = append(entries, partition.RepeatedDeletionEntry(d))
 	}
 	for _, d := range tenants {
 		entry, err := partition.DeleteTenantEntry(d.Tenant, d.Version)

@@ -248,9 +248,6 @@ const exemplarsOfLoad = "/api/v1/query_exemplars?query=cpu.load"
 
 func TestRecoverBringsBackNoDeletedExemplars(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L21", "deleted exemplars are back") {
-		return
-	}
 	b := team{t: t, id: "b", url: recoverFromBeforeDeletions(t).URL}
 	require.NotContains(t, b.must("GET", exemplarsOfLoad, "").body, "trace_id", "deleted exemplars are back")
 }
