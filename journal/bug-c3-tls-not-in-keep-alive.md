@@ -14,7 +14,7 @@ The sum counts those buffers.
 
 ## The tests
 
-`TestAgentsWithTLSTakeTurnsBeforeAWriteIsEvicted` in `api/conntrack` failed without the fix. Its twin without TLS passed before too.
+`TestAgentsWithTLSTakeTurnsBeforeAWriteIsEvicted` in `api/conntrack` failed without the fix. Its twin without TLS passed before too. The first case was run again, and no write failed.
 
 ## What it cost
 

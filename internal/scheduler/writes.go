@@ -49,7 +49,9 @@ func (s *Scheduler) AdmitWrite(ctx context.Context, tenant string, backfill bool
 // request for each core, all tenants together twice that, and the tenant whose decoding has lately taken least goes first.
 func (s *Scheduler) BeginDecoding(ctx context.Context, tenant string, backfill bool, maxWait time.Duration) (Decoding, error) {
 	permit, err := s.decoding.Acquire(ctx, Claim{
-		Flow: Flow{Tenant: tenant, Background: backfill}, Limit: int64(s.Cores()), MaxWait: max(maxWait, turnLength), cost: costPerWrite,
+		Flow: Flow{Tenant: tenant, Background: backfill}, Limit: int64(s.Cores()), cost: costPerWrite,
+		// The writes that wait here have been admitted already, so one tenant may have the whole queue.
+		MaxWait: max(maxWait, turnLength), MaxWaiting: maxWaiting,
 	})
 	return Decoding{permit, s.clock.Mono()}, err
 }
