@@ -10,7 +10,7 @@ A request is charged for what it keeps. The list of the dropped series' labels s
 
 ## The fix
 
-A series that has too many labels keeps only enough to be named in the error. A list that has grown long all the same is let go after decoding. And a request is charged for what its buffers grew by, if that is more than its contents account for.
+A series that has too many labels keeps only enough to be named in the error. A list that has grown long all the same is let go after decoding. And a request is charged for its buffers, if they are larger than its contents account for. Only those of up to 128 KiB that it took from the pool are free.
 
 ## The tests
 
@@ -26,6 +26,6 @@ The first fix only let the list go. Its test then found 260 kB more, in the buff
 
 ## How it was attacked
 
-We followed that up with a series whose one label has 8 MB. It left 8 MB held and 8 kB charged, which led to the last part of the fix.
+We followed that up with a series whose one label has 8 MB. It left 8 MB held and 8 kB charged, which led to the last part of the fix. That first charged only what the buffers had grown by, and the same request, sent again, found them in the pool and held them for nothing.
 
 No second reader has attacked it yet.

@@ -69,8 +69,11 @@ func TestWhatADroppedSeriesTookIsChargedWhileItIsHeld(t *testing.T) {
 		series[0].Labels = append(series[0].Labels, prompb.Label{Name: "long", Value: strings.Repeat("x", long)})
 		var held atomic.Int64
 		c.change(func() { c.onCommit = func(model.Partition) { held.Store(c.nodes[0].memory.Writes.Used()) } })
-		c.post("team", series).is(t, 400, "max_label_bytes")
-		require.Greater(t, held.Load(), int64(long))
+		// The later requests find that buffer in the pool, and need not grow it.
+		for range 5 {
+			c.post("team", series).is(t, 400, "max_label_bytes")
+			require.Greater(t, held.Load(), int64(long))
+		}
 	})
 }
 

@@ -35,6 +35,8 @@ const (
 	// initialBodyBytes is reserved for a body before any of it has arrived. The reservation grows with the bytes that
 	// come, so a slow sender cannot tie up memory by announcing a large body.
 	initialBodyBytes = 16 << 10
+	// maxFreeBufferBytes is what the buffers of a job for the smallest requests grow to in ordinary use.
+	maxFreeBufferBytes = 128 << 10
 )
 
 // A Request is one write from a sender.
@@ -436,7 +438,11 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 // decode fills the job's builder, and resizes its reservation to what the request needs from now on.
 func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	j.base = len(plain)
-	reused := j.builder.Capacity()
+	// Small buffers that come from the pool are free, or every small write would be charged for the largest before it.
+	free := j.builder.Capacity()
+	if free > maxFreeBufferBytes {
+		free = 0
+	}
 	err := j.builder.Decode(r.Decoder, plain, in.rulesFor(r, j.reserve))
 	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
 	if err != nil {
@@ -445,8 +451,10 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	if metadata := j.builder.Metadata; len(metadata) > 0 {
 		r.newMetadata = in.metadata.Note(r.tenant, metadata)
 	}
-	// Sorting and encoding take about as much memory again as the decoded series. What dropped series made the buffers grow by is held too.
-	return j.resize(requestOverhead + max(2*j.builder.Size(), j.builder.Capacity()-reused))
+	// Sorting and encoding take about as much memory again as the decoded series. The buffers may be larger still, after
+	// dropped series or an earlier request. That is no reason to call this one too large.
+	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
+	return j.resize(requestOverhead + max(2*j.builder.Size(), buffers))
 }
 
 func (in *Intake) release(j *job) {
