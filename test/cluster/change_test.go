@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"testing"
@@ -57,6 +58,28 @@ func TestASingleNodeGrowsAndIsThenRemoved(t *testing.T) {
 	require.Empty(t, stateOf(t, rest[0], first.ID()))
 	require.Equal(t, http.StatusConflict, call("DELETE", rest[0].URL+"/admin/nodes/"+rest[1].ID(), "").status)
 	f.check(t, rest...)
+}
+
+// Operators take "up" as leave to stop the next node. The partitions are copied 16 at a time, with pauses between.
+func TestNewcomersAreUpOnlyOnceEveryPartitionHasItsReplicas(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 64})
+	first := c.Nodes[0]
+	brief, cancel := context.WithCancel(t.Context())
+	cancel()
+	for range 2 {
+		_, _ = c.Add(brief) // It is not ready yet.
+	}
+	eventually(t, func(t *assert.CollectT) {
+		nodes := decode[[]nodeStatus](t, call("GET", first.URL+"/admin/nodes", ""))
+		require.Len(t, nodes, 3)
+		for _, n := range nodes {
+			require.Equal(t, "up", n.State)
+		}
+	})
+	for _, p := range decode[[]partitionStatus](t, call("GET", first.URL+"/admin/partitions", "")) {
+		require.Len(t, p.Replicas, 3, "all nodes are up")
+	}
 }
 
 func TestADeadNodeIsRebuiltElsewhereAndMayReturn(t *testing.T) {

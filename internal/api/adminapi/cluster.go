@@ -133,8 +133,15 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		byID[m.ID] = &nodes[i]
 	}
 	groups := reports.Groups()
+	// Moves are planned a few at a time, so a group may still lack replicas while none is on its way.
+	replicas := s.catalog.Cluster().Replicas
 	for g, want := range s.catalog.Placements() {
 		voters := s.voters(want, groups[g])
+		if len(want.Voters) < replicas {
+			for i, m := range members {
+				nodes[i].needed = nodes[i].needed || (m.Has(catalog.Storage) && !slices.Contains(want.Voters, m.ID))
+			}
+		}
 		for _, id := range want.Holders() {
 			if n := byID[id]; n != nil {
 				n.count(g, want, voters, groups[g].Leader)

@@ -149,7 +149,7 @@ func (j *policy) moves(v view) (moves []catalog.Move) {
 			Replicas: v.cluster.Replicas, Voters: want.Voters, Load: loads[id], Leaderless: is.Leader == 0,
 		}
 		if id == catalog.Group {
-			g.Replicas = catalogReplicas(inService)
+			g.Replicas, g.Urgent = catalogReplicas(inService), true
 		}
 		if want.Moving && !g.Leaderless {
 			g.Arriving = slices.DeleteFunc(slices.Clone(want.Voters), func(id rpc.NodeID) bool {

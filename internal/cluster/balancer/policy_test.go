@@ -56,6 +56,22 @@ func TestASilentNodeLosesItsReplicasOnlyOnceItIsDead(t *testing.T) {
 	require.Equal(t, catalog.Active, j.members(v, time.Second)[0].SetState.To)
 }
 
+// Nothing can join, or replace a lost node, without the catalog. So it must not be the last group that is copied.
+func TestTheCatalogIsAmongTheFirstGroupsThatAGrowingClusterCopies(t *testing.T) {
+	v := healthy(t, 3)
+	alone, err := InitialCluster(v.members[:1], 512, 3)
+	require.NoError(t, err)
+	v.cluster, v.placements = alone.Cluster, catalog.InitialSnapshot(alone).Placements
+	for g, voters := range alone.Voters {
+		v.groups[g] = statuspoll.Group{Leader: voters[0], Replica: statuspoll.Replica{Voters: voters}}
+	}
+	planned := map[multiraft.Group][]rpc.NodeID{}
+	for _, m := range newPolicy(time.Minute).moves(v) {
+		planned[m.Group] = m.Voters
+	}
+	require.ElementsMatch(t, []rpc.NodeID{1, 2, 3}, planned[catalog.Group])
+}
+
 func TestSilencesDoNotAddUp(t *testing.T) {
 	v, j := healthy(t, 3), newPolicy(10*time.Minute)
 	for range 3 {
