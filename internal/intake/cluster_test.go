@@ -207,7 +207,7 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 	return t, ok
 }
 
-func (c *cluster) Confirm(context.Context) bool { return true }
+func (c *cluster) ConfirmPatiently(context.Context) bool { return true }
 
 func (c *cluster) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
 	if c.lookUp > 0 {

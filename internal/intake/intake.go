@@ -289,7 +289,9 @@ func (in *Intake) confirmSettings(ctx context.Context, r *request, restsOnSettin
 	if !restsOnSettings {
 		return nil
 	}
-	if !in.writer.catalog.Confirm(ctx) {
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	if !in.writer.catalog.ConfirmPatiently(ctx) {
 		return limits.Refuse(limits.Unavailable, 2*time.Second,
 			"some points are beyond the settings that this node has for tenant %s, and it cannot reach the catalog to see whether those still hold", r.Tenant)
 	}

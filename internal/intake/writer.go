@@ -28,7 +28,7 @@ type Catalog interface {
 	limits.Placement
 	Version() uint64
 	Tenant(id string) (*tenant.Tenant, bool)
-	Confirm(ctx context.Context) bool
+	ConfirmPatiently(ctx context.Context) bool
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }

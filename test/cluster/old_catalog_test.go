@@ -89,6 +89,21 @@ func TestAWriteThatTheSettingsAllowGetsNo400(t *testing.T) {
 	}
 }
 
+// The node hears nothing from the catalog for two seconds, as in an election. Other writes wait that out.
+func TestAnElectionInTheCatalogRefusesNoWriteAndMarksNoSettings(t *testing.T) {
+	t.Parallel()
+	node := start(t, 3).Nodes[0]
+	m := team{t, node.URL, "a"}
+	m.must("POST", "/api/v2/write", "load value=1")
+
+	cutFromCatalog(t, node, 2)
+	a := m.call("POST", "/api/v2/write", "load value=2\nload value=3 1")
+	assert.Equal(t, http.StatusBadRequest, a.status, "a write with a point beyond the retention: %s", a.body)
+
+	cutFromCatalog(t, node, 2)
+	assert.Empty(t, m.must("GET", "/api/v1/status/tenant", "").header.Get("X-Tidemark-Stale"), "the settings are marked")
+}
+
 // The token is first used after its revocation's 204. The node takes it while it is cut off, and makes the change once it is back.
 func TestARevokedTokenChangesNothingOnceTheNodeIsBack(t *testing.T) {
 	t.Parallel()

@@ -34,6 +34,8 @@ type Catalog struct {
 	syncs   coalescer
 	// unconfirmedUntil is the reading of the monotonic clock before which Confirm does not try.
 	unconfirmedUntil atomic.Int64
+	// inOutage says that the last Sync found no majority in all of changeTimeout.
+	inOutage atomic.Bool
 	// encodings keep many nodes that ask for the whole catalog from each costing a copy of it.
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.

@@ -27,7 +27,7 @@ const (
 	attemptTimeout = 1500 * time.Millisecond
 	// changeTimeout is how long a change or a Sync is tried in all.
 	changeTimeout = 8 * time.Second
-	// Confirm waits for confirmTimeout, and does not try again for confirmPause if that was in vain.
+	// Confirm waits for confirmTimeout, and does not try again for confirmPause if that was in vain, unless a Sync succeeds.
 	confirmTimeout, confirmPause = 500 * time.Millisecond, 2 * time.Second
 
 	snapshotTimeout = 30 * time.Second
@@ -135,9 +135,14 @@ func (c *Catalog) sendChange(ctx context.Context, leader rpc.NodeID, entry []byt
 // Sync returns once this copy has every change that was complete when it was called.
 func (c *Catalog) Sync(ctx context.Context) error {
 	_, err := c.syncs.join(ctx, func() ([]byte, error) {
-		return nil, c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
+		err := c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 			return c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
 		})
+		c.inOutage.Store(err != nil)
+		if err == nil {
+			c.unconfirmedUntil.Store(0)
+		}
+		return nil, err
 	})
 	return err
 }
@@ -156,6 +161,15 @@ func (c *Catalog) Confirm(ctx context.Context) bool {
 		c.unconfirmedUntil.Store(int64(c.cfg.Clock.Mono() + confirmPause))
 	}
 	return err == nil
+}
+
+// ConfirmPatiently is Confirm for a caller whose other course is to refuse or to mark its answer. It waits out an
+// election, and is as brief as Confirm only once a Sync has failed altogether.
+func (c *Catalog) ConfirmPatiently(ctx context.Context) bool {
+	if c.inOutage.Load() {
+		return c.Confirm(ctx)
+	}
+	return c.Sync(ctx) == nil
 }
 
 // JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
