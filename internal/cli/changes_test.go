@@ -47,6 +47,21 @@ func TestDeletingAGroupWithADotInItsPathLeavesTheNamespace(t *testing.T) {
 	}
 }
 
+// The tenant does not exist, and the node finds the catalog again only after the command has asked for it.
+func TestADeletionThatCouldNotLookItsTenantUpIsNoSuccess(t *testing.T) {
+	for lookUp, succeeds := range map[int]bool{http.StatusServiceUnavailable: false, http.StatusForbidden: true} {
+		node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet {
+				w.WriteHeader(lookUp)
+			}
+		})
+		for _, line := range []string{"tenant delete typo --yes", "delete --tenant typo up --yes"} {
+			out := runAt(t, node, line)
+			require.Equal(t, succeeds, strings.Contains(out, " deleted."), out)
+		}
+	}
+}
+
 func TestAnEmptyBoundDoesNotWidenADeletion(t *testing.T) {
 	node := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { t.Errorf("it sent %s", r.URL) })
 	for _, flag := range []string{"--start=", "--end="} {

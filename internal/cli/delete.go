@@ -43,7 +43,7 @@ func deleteCommand(c *invocation) *cobra.Command {
 		if !yes {
 			return c.previewDeletion(form)
 		}
-		if err := c.missingTenant("/api/v1/status/tenant"); err != nil {
+		if err := c.findTenant("/api/v1/status/tenant"); err != nil {
 			return err
 		}
 		if _, err := c.send(http.MethodPost, "/api/v1/admin/tsdb/delete_series?"+form.Encode(), nil); err != nil {
@@ -58,14 +58,18 @@ func deleteCommand(c *invocation) *cobra.Command {
 	return cmd
 }
 
-// missingTenant returns the cluster's answer if that is that a tenant does not exist. Deleting from one succeeds, which
-// would hide a typing mistake. Other failures do not count, since a token that may delete need not be allowed to read.
-func (c *invocation) missingTenant(path string) error {
-	_, err := c.send(http.MethodGet, path, nil)
-	if refusal, ok := errors.AsType[*client.Refusal](err); ok && refusal.Status == http.StatusNotFound {
+// findTenant fails if a tenant does not exist, or the cluster cannot tell. Deleting from none succeeds, which would
+// hide a typing mistake. A 403 does not count, since a token that may delete need not be allowed to read.
+func (c *invocation) findTenant(path string) error {
+	if _, err := c.send(http.MethodGet, path, nil); !hasStatus(err, http.StatusForbidden) {
 		return err
 	}
 	return nil
+}
+
+func hasStatus(err error, status int) bool {
+	refusal, ok := errors.AsType[*client.Refusal](err)
+	return ok && refusal.Status == status
 }
 
 func (c *invocation) previewDeletion(form url.Values) error {
@@ -98,8 +102,11 @@ func deleteTenantCommand(c *invocation) *cobra.Command {
 		if !yes {
 			return c.previewTenantDeletion(path)
 		}
-		// The request is sent in any case, since it may finish an earlier deletion.
-		missing := c.missingTenant(path)
+		missing := c.findTenant(path)
+		if missing != nil && !hasStatus(missing, http.StatusNotFound) {
+			return missing
+		}
+		// The request is sent even if there is no tenant, since it may finish an earlier deletion.
 		if _, err := c.send(http.MethodDelete, path, nil); err != nil || missing != nil {
 			return cmp.Or(err, missing)
 		}
