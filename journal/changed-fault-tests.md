@@ -717,11 +717,17 @@ The [second checker](../test/promises/README.md) came into the project as it was
 | Stories | Change | Why |
 |---|---|---|
 | `recover-five`, `recover-behind`, `recover-stale`, `recover-choice`, `recover-reset` | Each survivor writes a report, and `recover` is given them all. Every `recover` must now exit with 0, which three of them did not ask | The command [requires the reports](bug-l4-recover-splits-a-partition.md) |
-| `recover-reset` | `--reset` is given on both survivors, and not on one | With reports, every survivor takes the same flags |
+| `recover-reset` | `--reset` is given on both survivors, and not on one. An empty node that could not join is no survivor | With reports, every survivor takes the same flags. `recover` refuses an empty folder, which the story used to pass over |
 | `grow`, `grow-wipe`, `alone` | The single node is restarted with a `--join` as soon as the newcomers have started. The wait before the kill or the wipe counts from then | It [refuses newcomers](bug-l12-a-node-that-began-alone.md) until it has one |
 | `alone` | That `--join` is taken away again before the node loses its disk. The new `alone-joined` keeps it | The story is about a node without one |
 | All | The receiver answers 400 to a request with the word "poison", and also stands in for Slack | For the new `pager-trouble`. No other story sends either |
 
-The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy` and `commands`.
+The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy` and `commands`. Three of them were wrong in their first run:
+
+| Story | Change | Why |
+|---|---|---|
+| `failing-rule` | It waits until the group has been evaluated past the failure, and then judges both the pages and the error | It looked while the tenant was held. The rule had then been evaluated only early, and had not failed yet |
+| `commands` | Its rule files name their namespace | It took the namespace to be the file's name, where it is the file's path |
+| `transfer` | The nodes are restarted by the story's own thread, and the command runs in the other | A node is killed when the thread that started it ends |
 
 No second reader has checked this yet.

@@ -3,7 +3,7 @@ import json, subprocess, time
 from cluster import now, until
 from judge import millis
 from load import RULES, Load, Tenant, key, stamp
-from steps import ms, recorded, sure
+from steps import ask, ms, recorded, sure
 from stories import QUICK, story
 
 
@@ -160,9 +160,11 @@ def failing_rule(run):
     for kind in ("kill", "kill-all", "pause"):
         run.strike(c, kind)
     run.claim("R12", until(lambda: {("h0", False), ("h1", True)} <= told("Sound") or time.sleep(1), 240), "the rest of a failing rule's group goes on")
+    group = lambda: ask(shop, node, "rules")["data"]["groups"][0]
+    assert until(lambda: group()["tidemark"].get("evaluated_through", 0) > times["swap"] + 4 or time.sleep(1), 240), "the group never caught up"
     time.sleep(10)
     run.claim("R12", told("Failing") == {("h0", True)}, "a failing rule's alerts neither fire nor resolve")
-    shown = c.must("GET", "/api/v1/rules", tenant="shop").json()["data"]["groups"][0]["rules"]
+    shown = group()["rules"]
     run.claim("R12", [r["health"] for r in shown] == ["err", "ok"] and shown[0]["lastError"], "a failing rule shows its error")
     load.stop()
 

@@ -127,7 +127,9 @@ def expiry(run):
         if a.ok:
             shown = [round(t * 1000) for r in a.json()["data"]["result"] for t, _ in r["values"]]
             run.claim("D8", {t for t in sent if t > a.t1 * 1000 - DAY + 1000} <= set(shown), "a point is returned until it has passed its retention")
-            run.claim("D8", min(shown, default=sent[-1]) > a.t0 * 1000 - DAY - 1000, "a point is not returned once it has passed its retention")
+            overdue = a.t0 - (min(shown, default=sent[-1]) + DAY) / 1000
+            run.record.add("overdue", seconds=overdue, node=a.node.name)
+            run.claim("D8", overdue < 1, "a point is not returned once it has passed its retention")
     load.every("reader", 0.3, read)
     for kind in ("kill", "pause", "wipe", "isolate", "kill-all"):
         run.strike(c, kind)
@@ -150,8 +152,8 @@ def transfer(run):
                 c.command(node, *args, timeout=seconds)
             except subprocess.TimeoutExpired:
                 run.record.add("interruption", args=args)
-        wait = together(lambda: run.strike(c, "kill-majority"))
-        run.claim("D19", until(lambda: c.command(node, *args).returncode == 0, 120), f"an {verb} carries on after an interruption")
+        wait = together(lambda: run.claim("D19", until(lambda: c.command(node, *args).returncode == 0, 120), f"an {verb} carries on after an interruption"))
+        run.strike(c, "kill-majority")
         wait()
     everything = lambda t: ask(t, node, "query", query="old_total[10d]", time=end / 1000)["data"]
     source.read(node, "points", {}, start, end)

@@ -403,7 +403,7 @@ def commands(run):
         name = f"x{next(load.serial)}"
         done = lambda *args: c.command(load.any(rng), *args).returncode == 0
         with open(f"{run.dir}/{name}.yaml", "w") as f:
-            json.dump({"groups": [{"name": g, "rules": [{"alert": "Never", "expr": "nothing > 0"}]} for g in ("kept", "doomed")]}, f)
+            json.dump({"namespace": name, "groups": [{"name": g, "rules": [{"alert": "Never", "expr": "nothing > 0"}]} for g in ("kept", "doomed")]}, f)
         if done("rules", "apply", f.name, "--tenant", "shop"):
             owed.append((f"{RULES}{name}/kept", 200))
             if done("rules", "delete", name, "doomed", "--tenant", "shop"):
