@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -92,4 +93,21 @@ func TestALeaderThatMissedALongerLatenessPagesNobody(t *testing.T) {
 	feedFor(t, f, m.url, func() bool { return time.Since(back) > 30*time.Second })
 
 	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a false page")
+}
+
+// The point expires 20 seconds after it is written, and the retention never changes.
+func TestAnExpiredPointIsNotReturnedWithoutTheCatalog(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "P23", "an expired point in a complete answer") {
+		return
+	}
+	node := start(t, 3).Nodes[0]
+	m := team{t, node.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
+	m.must("POST", "/api/v2/write", fmt.Sprint("load x=1 ", time.Now().Add(20*time.Second-24*time.Hour).UnixNano()))
+	const query = "/api/v1/query?query=load_x[2d]&partial_response=false"
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, m.call("GET", query, "").body, `"result":[]`) })
+
+	cutFromCatalog(t, node, 600)
+	assert.NotContains(t, m.call("GET", query, "").body, `"values"`, "an expired point in a complete answer")
 }

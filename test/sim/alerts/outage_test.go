@@ -165,3 +165,15 @@ func TestSendersThatKeepToANodeWhichIsCutOffAreAwaited(t *testing.T) {
 		w.Pass(3 * time.Minute)
 	})
 }
+
+// The senders' way to the load balancer is cut for a minute, while its health checks go on. There is only one tenant.
+func TestALoneTenantWhoseSendersReachNothingPagesNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "P16", "early watermark") {
+		return
+	}
+	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
+		cutOffSenders(w, time.Minute)
+		w.Pass(time.Minute)
+	})
+}

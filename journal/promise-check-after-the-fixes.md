@@ -1,0 +1,3 @@
+# The promise check after the fixes
+
+The runs are still going on, and will be listed here.
