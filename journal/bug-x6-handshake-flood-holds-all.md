@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-We tried a load balancer's address and a rush behind NAT, which the test still does. A tenant that floods with whole handshakes, each ending in its token, looks like that rush, and still holds everyone's missing-data alerts. So does a flood from very many addresses. [Known limits](../docs/known-limits.md) says so.
+We tried a load balancer's address and a rush behind NAT, which the test still does. With fifteen heavy tests on four cores, the node once reported that it might have missed anyone, three seconds into the flood. It had probably not yet signed enough handshakes to call the address wasteful. That held every tenant once, and the page came after 83 s. A tenant that floods with whole handshakes, each ending in its token, looks like that rush, and still holds everyone's missing-data alerts. So does a flood from very many addresses. [Known limits](../docs/known-limits.md) says so.
 
 No second reader has attacked it yet.
