@@ -313,6 +313,17 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D4: a backup that was killed and run again said success, and could not be restored](bug-d4-late-upload.md)
 - [D5: a restore from the bucket succeeded with less, if a listing was short](bug-d5-short-listing.md)
 - [S9: on a single node, one flipped bit and a backup took the partition down](bug-s9-only-replica-taken-down.md)
+- [D7: sealing stopped for good after a leader had gone back to an older list](bug-d7-sealing-stops-after-going-back.md)
+- [D8: a replica that was refilled from a node with the wrong bucket lacked its blocks](bug-d8-refilled-from-a-wrong-bucket.md)
+- [D9: a copy that was seconds old overwrote the newer dashboards in the bucket](bug-d9-copy-that-is-seconds-old.md)
+- [D10: a restore from the bucket took an older list if the listing lagged](bug-d10-lagging-listing.md)
+- [D11: a killed backup's late manifest hid the run that came after it](bug-d11-late-manifest.md)
+- [D12: a former leader's late PUT set the bucket's copy back if its clock was ahead](bug-d12-late-put-with-a-clock-ahead.md)
+- [D13: a node whose bucket is a copy of the right one seals where no other looks](bug-d13-a-copy-of-the-bucket.md) (open)
+- [D14: a restore that is killed leaves the limits lifted](bug-d14-killed-restore.md) (open)
+- [D15: a lost block stops the alerts that share a group with a rule that reads it](bug-d15-lost-block-stops-a-group.md) (open)
+- [D16: a later tenant of a name inherited a deleted one's record of loss](bug-d16-later-tenant-inherits-a-loss.md)
+- [D17: a verbatim write could store a histogram that no query can show](bug-d17-verbatim-zero-bucket.md)
 
 ### Clocks
 

@@ -32,4 +32,4 @@ Nothing. A first sketch copied every batch while it read the log; the scanner no
 
 The test fails the sync of a batch within a segment, and of one that opens a segment. We read the other places that sync a file: a snapshot's files and blocks are written under new names at each attempt. A failed sync of a folder was not tried.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on ext4 over loop devices, and it passed in all four forms, as did the Go test of the download. The swap of buffers in the scanner was read, and nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 The test keeps the shortage up for ten minutes, checks that trimming resumes, and then cuts the power.
 
-No second reader has attacked it yet.
+A second reader ran the Go test again as it was written, and it passed. The code was read, and nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a number comes from the clock and from the listing, so a wrong clock alone cannot put an old save on top. A late PUT from a former leader whose clock is ahead could.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. The late PUT from a clock that is ahead was then shown by a test, as [D12](bug-d12-late-put-with-a-clock-ahead.md), and is fixed. The numbers no longer come from the clock.

@@ -28,4 +28,4 @@ Nothing.
 
 By reading, the manifest still has one name. If the killed run's lands late, the backup is that run's, which is whole but older. That is why its files are not deleted.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. The late manifest gave a short restore with status 0 on real processes. That is [D11](bug-d11-late-manifest.md), which is fixed.

@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a listing that hides only the newest list, in the minute before the one before it is deleted, is not noticed. It gives the partition as it was one list earlier.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. A listing that lagged gave a short restore with status 0 on real processes. That is [D10](bug-d10-lagging-listing.md), which is fixed.

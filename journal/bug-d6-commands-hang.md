@@ -28,4 +28,4 @@ Nothing.
 
 The first test of a frozen node no longer reached the deadline, since that node is known to be down and is never asked. The third test freezes it after the backup has been told that it is up. A stalled upload was not tried, and a hung folder cannot be helped.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again as they were written, and they passed. A proxy then never answered the first upload of a backup, which succeeded after a minute.

@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a copy that is only seconds old, or that takes more writes in its first ten seconds than it had missed, passes the recorded index before it saves, and is not noticed.
 
-No second reader has attacked it yet.
+A second reader reproduced that on real processes, as [D9](bug-d9-copy-that-is-seconds-old.md), which is fixed. The first case of the old copy passed as it was written. That of the rehearsal no longer ran, because a copy now refuses to start beside its original. It passes once the copy has [another secret](changed-fault-tests.md#storage-backups-and-imports).

@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a wrong checksum that an earlier build recorded is replaced at the next snapshot.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. The code was read, and nothing else was tried.

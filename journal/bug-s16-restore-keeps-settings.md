@@ -28,4 +28,4 @@ Nothing.
 
 The test that a restore never shortens a retention still passes.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again as they were written, and they passed. The code was read, and nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 A list that has no points under the name is not reported.
 
-No second reader has attacked it yet.
+A second reader put the old rule back, and saw the test fail. Nothing was tried on real processes.

@@ -32,4 +32,4 @@ Nothing.
 
 Giving up a block that is not lost is refused. A backup of the tenant that had the points exits with 3, and so does its restore.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again as they were written. Three passed. That of the rule group still fails, and is now the open bug [D15](bug-d15-lost-block-stops-a-group.md). By reading only, the garbage that is collected while a block is missing cannot be what that block was made of, also after a recovery or under a new ID.

@@ -28,4 +28,4 @@ Nothing.
 
 The test also restores into a cluster that takes the short retention, and demands status 3 and the count.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. The reader also weighed status 3 for a cluster that is older than its retention, and kept it. No evidence tells a backup that is a little old from one that is too old, the count is true, and the message says how to keep the points.

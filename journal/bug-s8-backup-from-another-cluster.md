@@ -28,4 +28,4 @@ Asking the nodes that are down last made the first test pass without the check, 
 
 With a stranger that names its cluster, one that does not, and one that refuses the token.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. The code was read, and nothing else was tried.

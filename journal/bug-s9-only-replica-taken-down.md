@@ -30,4 +30,4 @@ At first a damaged block on the only replica still made every backup fail until 
 
 The first test goes on to give the block up and take a backup. The test of sealing restarts the shard, and reads the lost series before and after its loss.
 
-No second reader has attacked it yet.
+A second reader ran the two first cases on real processes again as they were written, and they passed. With the record of loss switched off, the test of sealing failed for both kinds of file. Deleting a tenant that shared a record found [D16](bug-d16-later-tenant-inherits-a-loss.md).

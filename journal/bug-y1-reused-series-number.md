@@ -28,4 +28,4 @@ Nothing.
 
 We read the case of a point that comes before any record of its number. It is not given to a later series of that number, but reported, as in [Y2](bug-y2-unnamed-points.md).
 
-No second reader has attacked it yet.
+A second reader ran the Go tests that first showed it again as they were written, and 300 random folders against Prometheus's own database. All passed. The reader of the log was read, and nothing else was tried.

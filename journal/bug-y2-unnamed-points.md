@@ -28,4 +28,4 @@ Nothing.
 
 Numbers that Prometheus gave up when it moved their series to a block are not counted, and `TestADeletionInABlockOfStaleSeriesHolds` checks that.
 
-No second reader has attacked it yet.
+A second reader ran the Go tests that first showed it again as they were written, and 300 random folders against Prometheus's own database. All passed. The reader of the log was read, and nothing else was tried.

@@ -30,4 +30,4 @@ Nothing.
 
 Only by the two tests. A tenant that is deleted while an import runs was not tried.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. Nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 In a trial of these rules, 11 of 2,490 random folders still differed from Prometheus, each with deletions and by one out-of-order point, against 31 before. `TestARandomFolderGivesWhatPrometheusAnswers` is such a trial, and 2 of its first 600 seeds differed in that way. In both, an out-of-order point had been deleted, and Prometheus answered with it again after a restart, while the import left it out. The test now allows for that, and for nothing else.
 
-No second reader has attacked it yet.
+A second reader ran the Go tests that first showed it again as they were written, and 300 random folders against Prometheus's own database. All passed. The reader of the log was read, and nothing else was tried.

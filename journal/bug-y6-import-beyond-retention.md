@@ -28,4 +28,4 @@ Nothing.
 
 With a gap of 65 days, and with a `--match` that no old point passes, which must exit with 0.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again as they were written, and they passed. Nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 Only by that test, which now demands success and not merely an end.
 
-No second reader has attacked it yet.
+A second reader ran the first case again as it was written, and it passed. Nothing else was tried.

@@ -627,6 +627,17 @@ The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `No
 | The tests of S9 and S10 | They wait for a write or a complete answer for the usual three minutes, not one minute or 30 s | Tests do not assert how long real time took. Without the fixes those never come |
 | The tests of D6 and Y7 | They demand success within three minutes, not an end within seven or three. Y7's tenant has `max_query_seconds` of 10 | Stricter, and short enough for CI |
 | Y2's and D5's tests | They demand the message, and that the rest is loaded or the status is 3, where any failure would do | Stricter |
+| S12's `TestARehearsalDoesNotBreakARestoreFromTheBucket`, and `TestACopyOfAClusterOnTheSameBucketIsNoticed` | The copy has another cluster secret, as the documents now ask | With the same secret it finds its original running, and refuses to start |
+| `TestAStartFromAnOldDiskKeepsTheNewerDashboards` | The copy's log is longer than the saved index, and only its term began before that | Stricter: that is bug D9 |
+| `TestSimulationWithBytesLeftInTheCache` in `test/sim/logs` | New, beside `TestSimulation`, with which it shares its faults. A failed sync leaves the machine running | The old one cuts the power with every failed sync, and so could not meet bug D1 |
+
+A second reader checked the rows above the last three, and the simulation. The change of S5's rule group was less strict: the first case also demands an alert that needs nothing of the lost block, which is not wrong.
+It is back as `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, and marked as [D15](bug-d15-lost-block-stops-a-group.md). The others are as strict about what is promised, and every other first case on
+real processes that the table names also passes as it was written. The new mode of the simulation draws no random number unless it is switched on, so the old seeds are as they were.
+The first two of the last three rows are the reader's own changes.
+
+No second reader has checked this yet.
+
 ## Waits that end on evidence
 
 These demanded that a wait end while its sign lasted, which is bug [F2](bug-f2-waits-ended-on-a-timer.md). None had its timing, load or seeds changed.

@@ -55,6 +55,8 @@ const (
 type Manifest struct {
 	Format int       `json:"format"`
 	Began  time.Time `json:"began"`
+	// Attempt counts the runs in this place that came as far as their manifest. It is 0 before release.TaggedArchives.
+	Attempt int `json:"attempt,omitempty"`
 	// Tenant is set in a backup of one tenant.
 	Tenant   string           `json:"tenant,omitempty"`
 	Catalog  catalog.Snapshot `json:"catalog"`
@@ -126,11 +128,10 @@ type Options struct {
 
 // Take backs a cluster up into a store that holds no backup yet.
 func Take(ctx context.Context, from client.Cluster, to Store, o Options, progress Progress) (m Manifest, err error) {
-	if r, err := to.open(ctx, manifestName); err == nil {
-		_ = r.Close()
-		return m, errors.New("there is a backup there already; give each backup a place of its own")
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if taken, err := to.has(ctx, manifestName); err != nil {
 		return m, err
+	} else if taken {
+		return m, errors.New("there is a backup there already; give each backup a place of its own")
 	}
 	m = Manifest{Format: formatVersion, Began: time.Now(), Tenant: o.Tenant}
 	switch {
@@ -226,26 +227,56 @@ func (c *byteCounter) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func attemptName(attempt int) string { return fmt.Sprintf("manifest.%d.json", attempt) }
+
+// save first gives the manifest a name that no earlier run has finished writing. If the store carries out a
+// killed run's last request late, a restore thus finds that a later run has taken its place.
 func (m Manifest) save(ctx context.Context, to Store) error {
+	names := []string{manifestName}
+	for taken := m.Catalog.Versions.Current >= release.TaggedArchives; taken; {
+		m.Attempt++
+		names = []string{attemptName(m.Attempt), manifestName}
+		var err error
+		if taken, err = to.has(ctx, names[0]); err != nil {
+			return err
+		}
+	}
 	data, err := json.Marshal(m)
 	if err == nil {
 		data, err = json.Marshal(manifestFile{crc32.ChecksumIEEE(data), data})
 	}
-	if err == nil {
-		err = retry(ctx, func() error { return to.put(ctx, manifestName, bytes.NewReader(data)) })
+	for _, name := range names {
+		if err == nil {
+			err = retry(ctx, func() error { return to.put(ctx, name, bytes.NewReader(data)) })
+		}
 	}
 	return err
 }
 
-func loadManifest(ctx context.Context, from Store) (m Manifest, err error) {
-	r, err := from.open(ctx, manifestName)
+// loadManifest returns that of the last run.
+func loadManifest(ctx context.Context, from Store) (Manifest, error) {
+	m, err := readManifest(ctx, from, manifestName)
+	for attempt := m.Attempt + 1; err == nil; attempt++ {
+		later, err := readManifest(ctx, from, attemptName(attempt))
+		if errors.Is(err, fs.ErrNotExist) {
+			return m, nil
+		} else if err != nil {
+			return m, err
+		}
+		m = later
+	}
+	return m, err
+}
+
+func readManifest(ctx context.Context, from Store, name string) (m Manifest, err error) {
+	r, err := from.open(ctx, name)
 	if err != nil {
 		return m, fmt.Errorf("there is no finished backup there: %w", err)
 	}
 	defer r.Close()
 	var s manifestFile
 	if err := json.NewDecoder(r).Decode(&s); err != nil || crc32.ChecksumIEEE(s.Manifest) != s.CRC32 {
-		return m, fmt.Errorf("%s is damaged", manifestName)
+		return m, fmt.Errorf("%s is damaged", name)
 	}
 	return decodeManifest(s.Manifest)
 }

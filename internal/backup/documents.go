@@ -27,8 +27,12 @@ type documents struct {
 type origin struct {
 	// Life is that of the partition's log.
 	Life uint64 `json:"life"`
-	// Index is how far that log was committed. Within one life it falls only if the cluster goes on from an old copy of its disks.
+	// Index is how far that log was committed. A later leader's term begins after it, unless the cluster goes on from an old copy of its disks.
 	Index uint64 `json:"index,omitempty"`
+	// Saver is a random number for the process that saved them.
+	Saver uint64 `json:"saver,omitempty"`
+	// termStart is where that leader's term began in the log.
+	termStart uint64
 	// Generations has those of the tenants, unless they are 0.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Versions has each dashboard's, by dashboardKey.
@@ -95,7 +99,7 @@ func (d documents) count() (n int) {
 // the only one of what the partition lacks or has in an older version. That stays until the partition changes it.
 func (d documents) orphans(own documents) documents {
 	from := cmp.Or(d.Origin, new(origin))
-	sameLife := d.Origin != nil && from.Life == own.Origin.Life && from.Index <= own.Origin.Index
+	sameLife := d.Origin != nil && from.Life == own.Origin.Life && (from.Saver == own.Origin.Saver || from.Index < own.Origin.termStart)
 	orphans := newDocuments(own.Origin.Life)
 	orphans.Origin.Generations = from.Generations
 	for tenant, texts := range d.Dashboards {

@@ -40,12 +40,17 @@ func TestACopyKeepsOnlyWhatAResetOrARecoveryTookFromThePartition(t *testing.T) {
 
 func TestAStartFromAnOldDiskKeepsTheNewerDashboards(t *testing.T) {
 	stored, old := newDocuments(0), newDocuments(0)
-	stored.Origin.Index, old.Origin.Index = 90, 40
+	stored.Origin.Saver, stored.Origin.Index = 1, 90
+	old.Origin.Saver, old.Origin.termStart, old.Origin.Index = 2, 40, 100
 	stored.setDashboard("a", "changed", json.RawMessage("2"), version{SavedAt: 2})
 	stored.setDashboard("a", "added", json.RawMessage("3"), version{SavedAt: 3})
 	old.setDashboard("a", "changed", json.RawMessage("1"), version{SavedAt: 1})
 	old.add(stored.orphans(old))
 	require.Equal(t, stored.Dashboards, old.Dashboards)
+
+	successor := newDocuments(0)
+	successor.Origin.Saver, successor.Origin.termStart = 2, 91
+	require.Zero(t, stored.orphans(successor).count(), "a later leader of the same log has seen them deleted")
 }
 
 func TestALaterTenantGetsNothingOfAListThatDoesNotSayWhoseItIs(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -44,6 +45,7 @@ func (s DocumentSaver) Run(ctx context.Context) error {
 	// saved has only the partitions that this node led at the last round, since another leader may have saved the others.
 	var saved map[*partition.Replica]savedCopy
 	var failing bool
+	process := rand.Uint64()
 	for clock.Sleep(ctx, saveInterval) {
 		current := map[*partition.Replica]savedCopy{}
 		generations := s.Catalog.Generations()
@@ -59,7 +61,7 @@ func (s DocumentSaver) Run(ctx context.Context) error {
 			if known && last.holdings.equal(s.holdingsOf(r, generations)) && s.stillWanted(last.orphans).count() == last.orphans.count() {
 				continue
 			}
-			if next, err := s.save(ctx, r, generations, last.origin); err != nil {
+			if next, err := s.save(ctx, r, process, generations, last.origin); err != nil {
 				failure = err
 			} else {
 				current[r] = next
@@ -119,7 +121,7 @@ func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]u
 }
 
 // save replaces a partition's copy. last is the origin of the one that this node last saved, if it has.
-func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generations map[string]uint64, last *origin) (savedCopy, error) {
+func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process uint64, generations map[string]uint64, last *origin) (savedCopy, error) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	record := documentsRecord(s.Catalog.Cluster().ID, r.ID())
@@ -133,12 +135,16 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generatio
 	if err != nil {
 		return savedCopy{}, err
 	}
+	status := r.Status()
+	if !status.Leading {
+		return savedCopy{}, errors.New("this node no longer leads the partition")
+	}
 	h := s.holdingsOf(r, generations)
-	docs, err := h.documents(r.Status().Life())
+	docs, err := h.documents(status.Life())
 	if err != nil {
 		return savedCopy{}, err
 	}
-	docs.Origin.Index = index
+	docs.Origin.Index, docs.Origin.Saver, docs.Origin.termStart = index, process, status.TermStart
 	orphans := stored.orphans(docs)
 	if stored.Origin == nil {
 		orphans.Origin.Generations = generations
@@ -159,7 +165,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, generatio
 	if err != nil {
 		return savedCopy{}, err
 	}
-	return saved, record.write(ctx, s.Bucket, data, s.Catalog.Versions().Current)
+	return saved, record.write(ctx, s.Bucket, data, index, s.Catalog.Versions().Current)
 }
 
 // stillWanted leaves out the documents of tenants and pagers that have been deleted, and silences that have ended.

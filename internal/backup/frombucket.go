@@ -89,7 +89,8 @@ func (s CatalogSaver) save(ctx context.Context, first bool) error {
 		return err
 	}
 	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
-	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: WithoutSecrets(s.Catalog)})
+	snapshot := WithoutSecrets(s.Catalog)
+	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: snapshot})
 	// A recovery stops every node, so only a leader's first save can follow one.
 	if err == nil && first {
 		err = s.keepWhatWasLost(ctx, record, data)
@@ -97,7 +98,7 @@ func (s CatalogSaver) save(ctx context.Context, first bool) error {
 	if err != nil {
 		return err
 	}
-	return record.write(ctx, s.Bucket, data, s.Catalog.Versions().Current)
+	return record.write(ctx, s.Bucket, data, snapshot.Version, s.Catalog.Versions().Current)
 }
 
 // keepWhatWasLost copies the saved catalog to a name of its own, if the cluster has since been recovered and
@@ -218,7 +219,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 		return err
 	}
 	folder := blockstore.PartitionFolder(cluster, p)
-	objects, err := r.from.List(ctx, folder)
+	objects, err := r.objectsIn(ctx, folder)
 	if err != nil {
 		return err
 	}
@@ -239,6 +240,20 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 		}
 	}
 	return nil
+}
+
+// objectsIn lists a partition's folder, and adds the list that was saved last, which a listing may not show yet.
+func (r *bucketRestore) objectsIn(ctx context.Context, folder string) ([]string, error) {
+	latest, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, block.LatestListPointer))
+	if isOutage(err) {
+		return nil, err
+	}
+	objects, err := r.from.List(ctx, folder)
+	// Earlier releases wrote no pointer.
+	if len(latest) > 0 {
+		objects = append(objects, string(latest))
+	}
+	return objects, err
 }
 
 // readLists returns the last list of each of a partition's lives, the newest first.

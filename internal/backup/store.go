@@ -52,6 +52,16 @@ func (s Store) open(ctx context.Context, name string) (io.ReadCloser, error) {
 	return s.bucket.Get(ctx, path.Join(s.folder, name), 0, bucket.ToTheEnd)
 }
 
+func (s Store) has(ctx context.Context, name string) (bool, error) {
+	r, err := s.open(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, r.Close()
+}
+
 const (
 	// readAttempts is how many requests in a row may bring nothing of an object.
 	readAttempts = 3

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -36,15 +35,15 @@ func documentsRecord(cluster uint64, p model.Partition) changingRecord {
 	return changingRecord{path.Join(blockstore.ClusterFolder(cluster), name), path.Join(blockstore.ClusterFolder(cluster), "versions", name)}
 }
 
-func (r changingRecord) versionName(number int64) string {
+func (r changingRecord) versionName(number uint64) string {
 	return fmt.Sprintf("%s/%020d", r.versions, number)
 }
 
 // numbers returns those of the versions in the bucket, the highest last.
-func (r changingRecord) numbers(ctx context.Context, b bucket.Bucket) (numbers []int64, _ error) {
+func (r changingRecord) numbers(ctx context.Context, b bucket.Bucket) (numbers []uint64, _ error) {
 	names, err := b.List(ctx, r.versions)
 	for _, name := range names {
-		if number, err := strconv.ParseInt(name, 10, 64); err == nil {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
 			numbers = append(numbers, number)
 		}
 	}
@@ -66,7 +65,8 @@ func (r changingRecord) read(ctx context.Context, b bucket.Bucket) ([]byte, erro
 	return bucket.ReadRecord(ctx, b, r.name)
 }
 
-func (r changingRecord) write(ctx context.Context, b bucket.Bucket, data []byte, current release.Version) error {
+// write saves the content as of a position in its subject's log.
+func (r changingRecord) write(ctx context.Context, b bucket.Bucket, data []byte, position uint64, current release.Version) error {
 	if current < release.VersionedRecords {
 		return bucket.WriteRecord(ctx, b, r.name, data)
 	}
@@ -74,10 +74,11 @@ func (r changingRecord) write(ctx context.Context, b bucket.Bucket, data []byte,
 	if err != nil {
 		return err
 	}
-	// The time puts it above a request that is still on its way, and the listing above what a wrong clock has left.
-	number := time.Now().UnixMicro()
-	if len(earlier) > 0 {
-		number = max(number, earlier[len(earlier)-1]+1)
+	// The position puts it above any request that is still on its way, whatever the clocks say. A log that has
+	// gone back, as in a recovery, adds its position to the highest number, which keeps that order.
+	number := position
+	if len(earlier) > 0 && earlier[len(earlier)-1] > position {
+		number += earlier[len(earlier)-1]
 	}
 	if err := bucket.WriteRecord(ctx, b, r.versionName(number), data); err != nil {
 		return err
@@ -85,8 +86,8 @@ func (r changingRecord) write(ctx context.Context, b bucket.Bucket, data []byte,
 	if err := bucket.WriteRecord(ctx, b, r.name, data); err != nil {
 		return err
 	}
-	for _, number := range earlier {
-		if err := b.Delete(ctx, r.versionName(number)); err != nil {
+	for _, lower := range slices.DeleteFunc(earlier, func(n uint64) bool { return n == number }) {
+		if err := b.Delete(ctx, r.versionName(lower)); err != nil {
 			return err
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -48,9 +49,34 @@ type Claim struct {
 // NewClaim returns a claim that has yet to be written. The store must have a bucket.
 func (s *Store) NewClaim(node rpc.NodeID, place string) *Claim {
 	return &Claim{
-		store: s, object: path.Join(ClusterFolder(s.cfg.Cluster), "nodes", node.String()),
+		store: s, object: s.claimObject(node),
 		token: append(binary.LittleEndian.AppendUint64(nil, rand.Uint64()), place...),
 	}
+}
+
+func (s *Store) claimObject(node rpc.NodeID) string {
+	return path.Join(ClusterFolder(s.cfg.Cluster), "nodes", node.String())
+}
+
+// ConfirmShared returns nil if the bucket has another replica's claim, or if the partition has no other
+// replica. A folder whose mount is missing has only this node's claim.
+func (s *Store) ConfirmShared(ctx context.Context, p model.Partition) error {
+	others := s.otherReplicas(p)
+	switch {
+	case !s.HasBucket():
+		return fmt.Errorf("%w: %v", ErrUnavailable, errNoBucket)
+	case len(others) == 0:
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var err error
+	for _, id := range others {
+		if _, err = bucket.ReadRecord(ctx, s.cfg.Bucket, s.claimObject(id)); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: no other replica is known to use this node's bucket; check that every node has the same --bucket: %v", ErrUnavailable, err)
 }
 
 // Renew reports whether the node may delete objects until the next renewal.

@@ -194,14 +194,17 @@ func (w syncingWriter) Write(p []byte) (int, error) {
 	return n, err
 }
 
+func (s *Store) otherReplicas(p model.Partition) []rpc.NodeID {
+	if s.cfg.Network == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(s.cfg.Replicas(p)), func(id rpc.NodeID) bool { return id == s.cfg.Network.Self() })
+}
+
 func (b *Block) peers() []source {
 	var sources []source
-	if cfg := &b.store.cfg; cfg.Network != nil {
-		for _, id := range cfg.Replicas(b.partition.id) {
-			if id != cfg.Network.Self() {
-				sources = append(sources, b.peer(id))
-			}
-		}
+	for _, id := range b.store.otherReplicas(b.partition.id) {
+		sources = append(sources, b.peer(id))
 	}
 	rand.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return sources

@@ -229,7 +229,7 @@ func (f *finder) searchIndexesOnce(p *selectedShard, missed *misses, searched ma
 			continue
 		}
 		index, err := b.open()
-		if err == nil && b.LossRecord {
+		if err == nil && b.LossRecord && !p.tombstones.haveDeletedTenant(b.Meta, t.number) {
 			err = checkUnknownLoss(index, t.number)
 		}
 		if err == nil {

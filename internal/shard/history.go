@@ -151,7 +151,7 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	next := sh.acquire(logged)
 	sh.adopting.release()
 	sh.adopting = next
-	if err := next.confirmUploads(ctx, served); err != nil {
+	if err := sh.confirmUploads(ctx, next, served); err != nil {
 		return err
 	}
 	for _, b := range next.blocks {
@@ -178,17 +178,23 @@ func (sh *Shard) adopt(ctx context.Context) error {
 }
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's
-// word is not enough: it may have another bucket, or this node may have none yet.
-func (h *history) confirmUploads(ctx context.Context, earlier *history) error {
+// word is not enough: it may have another bucket, or this node may have none yet. Nor is the leader's own upload, until
+// it knows that others use that bucket, since they may be refilled from its snapshot.
+func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error {
 	confirmed := map[string]bool{}
 	for _, m := range earlier.Blocks {
 		confirmed[m.Name] = earlier.InBucket
 	}
-	for _, b := range h.blocks {
-		if h.InBucket && !confirmed[b.Name] {
-			if err := b.bytes.ConfirmUpload(ctx); err != nil {
-				return err
-			}
+	unseen := slices.DeleteFunc(slices.Clone(h.blocks), func(b *sealedBlock) bool { return confirmed[b.Name] })
+	if !h.InBucket || len(unseen) == 0 {
+		return nil
+	}
+	if err := sh.store.cfg.ConfirmBucket(ctx, sh.partition); err != nil {
+		return err
+	}
+	for _, b := range unseen {
+		if err := b.bytes.ConfirmUpload(ctx); err != nil {
+			return err
 		}
 	}
 	return nil

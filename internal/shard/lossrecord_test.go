@@ -16,7 +16,7 @@ import (
 // The shard is a partition's only replica, so nothing repairs it. One bit flips in a file of the last hour.
 func TestOneDamagedPageDoesNotStopSealing(t *testing.T) {
 	for _, kind := range []fileKind{chunkFiles, indexFiles} {
-		t.Run(kind.String(), func(t *testing.T) { testSealingAroundDamage(t, withADamagedPage(t, kind, true)) })
+		t.Run(kind.String(), func(t *testing.T) { testSealingAroundDamage(t, withADamagedPage(t, kind, true, "a")) })
 	}
 }
 
@@ -59,19 +59,21 @@ func testSealingAroundDamage(t *testing.T, sh *Shard) {
 }
 
 func TestNoLossIsRecordedWhileAnotherReplicaMayHaveThePoints(t *testing.T) {
-	sh := withADamagedPage(t, chunkFiles, false)
+	sh := withADamagedPage(t, chunkFiles, false, "a")
 	sh.Cut(1)
 	_, err := sh.Compact(t.Context(), start, publishing(t, sh))
 	require.ErrorIs(t, err, ErrDamaged)
 	require.Zero(t, sh.served.Sealed)
 }
 
-// withADamagedPage returns a shard with one point of tenant a, and a flipped bit in its only file of a kind.
-func withADamagedPage(t *testing.T, kind fileKind, onlyReplica bool) *Shard {
+// withADamagedPage returns a shard with one point of each tenant, and a flipped bit in its only file of a kind.
+func withADamagedPage(t *testing.T, kind fileKind, onlyReplica bool, tenants ...string) *Shard {
 	root := t.TempDir()
 	blocks, dir := newBlockStore(t, vfs.OS(root), nil)
 	sh := openShard(t, New(Config{Blocks: blocks, MayRecordLoss: func(model.Partition) bool { return onlyReplica }}), 0, dir, nil)
-	sh.Append("a", Origin{At: start}, []model.Series{point("a", start, 1, "__name__", "m")})
+	for _, tenant := range tenants {
+		sh.Append(tenant, Origin{At: start}, []model.Series{point(tenant, start, 1, "__name__", "m")})
+	}
 	if kind == indexFiles {
 		sh.Forget(start + 2*hour)
 	}
@@ -89,4 +91,23 @@ func publishing(t *testing.T, sh *Shard) Proposer {
 		sh.Publish(decodeList(t, list))
 		return nil
 	}
+}
+
+// The record stays for another tenant, which had series on the same page.
+func TestALaterTenantDoesNotInheritADeletedOnesLoss(t *testing.T) {
+	sh := withADamagedPage(t, indexFiles, true, "a", "other")
+	sh.Cut(1)
+	settleBlocks(t, sh, start+hour)
+	sh.Append("a", Origin{At: start + 24*hour}, []model.Series{point("a", start+24*hour, 1, "__name__", "m")})
+	snapshotNow(t, sh)
+	_, err := query(t, sh.store, everything("a"))
+	require.ErrorAs(t, err, new(*Unreadable))
+
+	sh.DeleteTenant("a")
+	sh.Append("a", Origin{At: start + 25*hour}, []model.Series{point("a", start+25*hour, 1, "__name__", "m")})
+	got, err := query(t, sh.store, everything("a"))
+	require.NoError(t, err)
+	require.Len(t, got, 1)
+	_, err = query(t, sh.store, everything("other"))
+	require.ErrorAs(t, err, new(*Unreadable))
 }

@@ -48,7 +48,10 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 	h.ServedBlocks = served.Encode()
 	h.Tombstones = stones.toProto()
 	state := appendHeader(nil, h)
-	return sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state)))
+	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
+		return err
+	}
+	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))
 }
 
 // A SavedList is what SaveList has written.

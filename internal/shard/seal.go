@@ -58,7 +58,10 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		return false, notOpen(sh.partition)
 	case behind && err == nil && logged.MayReplace(c.served.List):
 		return true, nil // Another version has just been applied.
-	case behind && logged.InBucket && !errors.Is(err, blockstore.ErrNotInBucket):
+	case behind && err == nil && c.served.InBucket:
+		// An earlier leader went back to a list that is older than the served one, and did not seal again.
+		err = c.fork()
+	case behind && logged.InBucket && err != nil && !errors.Is(err, blockstore.ErrNotInBucket):
 		return false, err
 	case behind && logged.InBucket:
 		err = c.sealAgain()

@@ -82,6 +82,8 @@ type Config struct {
 	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
 	// dropped unless it does, so none expires by a retention that is older than its write.
 	ConfirmRetention func(context.Context) bool
+	// ConfirmBucket fails unless this node's bucket is known to be that of the partition's other replicas too.
+	ConfirmBucket func(context.Context, model.Partition) error
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
 	// MayRecordLoss reports whether a partition may be sealed without pages that fail their checksums, with a
@@ -125,6 +127,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.ConfirmRetention == nil {
 		cfg.ConfirmRetention = func(context.Context) bool { return true }
+	}
+	if cfg.ConfirmBucket == nil {
+		cfg.ConfirmBucket = func(context.Context, model.Partition) error { return nil }
 	}
 	if cfg.Damaged == nil {
 		cfg.Damaged = func(model.Partition, error) {}

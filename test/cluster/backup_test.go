@@ -179,12 +179,24 @@ func TestABackupDoesNotTakeDownAnOnlyReplica(t *testing.T) {
 // A backup is killed while the server is slow to complete one upload, and is run again. The server then completes the first.
 func TestABackupThatWasKilledAndRunAgainCanBeRestored(t *testing.T) {
 	t.Parallel()
+	testLateUpload(t, func(r *http.Request) bool { return r.Method == "POST" && r.URL.Query().Has("uploadId") })
+}
+
+func TestAKilledBackupsLateManifestDoesNotHideTheNextRun(t *testing.T) {
+	t.Parallel()
+	testLateUpload(t, func(r *http.Request) bool {
+		return r.Method == "POST" && r.URL.Query().Has("uploadId") && strings.HasSuffix(r.URL.Path, "/manifest.json")
+	})
+}
+
+// testLateUpload kills a backup at the first request that is late, and has the server carry that out after a second run.
+func testLateUpload(t *testing.T, isLate func(*http.Request) bool) {
 	s := startProxiedS3(t, "")
 	n, f := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0], &feed{tenant: "a"}
 	f.write(t, n.URL)
 	held := make(chan func() *httptest.ResponseRecorder, 1)
 	s.set(func(_ http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
-		if r.Method != "POST" || !r.URL.Query().Has("uploadId") {
+		if !isLate(r) {
 			return false
 		}
 		held <- forward

@@ -315,7 +315,7 @@ func TestACopyOfAClusterOnTheSameBucketIsNoticed(t *testing.T) {
 	disk := filepath.Join(t.TempDir(), "disk")
 	require.NoError(t, original.SaveDisk(disk))
 	require.NoError(t, original.Restart(t.Context()))
-	copied := start(t, 1, "--bucket", address).Nodes[0]
+	copied := start(t, 1, "--bucket", address, "--cluster-secret", "the-secret-of-the-copy").Nodes[0]
 	copied.Stop()
 	require.NoError(t, copied.RestoreDisk(disk))
 	require.NoError(t, copied.Restart(t.Context()))

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -111,6 +112,24 @@ func TestOneLostBlockDoesNotStopARuleGroupForGood(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, giveUp(t, name, c.Nodes...))
 	require.Eventually(t, func() bool { return strings.Contains(a.call("GET", "/api/v1/alerts", "").body, "firing") }, 90*time.Second, time.Second)
 	require.Equal(t, 3, pointsIn(t, n, "a", "old[7d]"))
+}
+
+// The alert reads nothing of the lost block, and nobody gives that up.
+func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "D15", "the alert has not fired") {
+		return
+	}
+	c, _, _, lostAt := loseABlock(t)
+	n := c.Nodes[0]
+	writeHosts(t, n, "a", "old", 3, lostAt)
+	a := team{t, n.URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
+	a.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
+  {record: weekly, expr: "count_over_time(old[7d])"},
+  {alert: Always, expr: "vector(1)"}]}`)
+	require.Eventually(t, func() bool { return strings.Contains(a.call("GET", "/api/v1/alerts", "").body, "firing") }, 90*time.Second, time.Second,
+		"the alert has not fired")
 }
 
 // The operator adds nodes, so that the data has more copies.

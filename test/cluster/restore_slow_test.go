@@ -93,6 +93,34 @@ func TestAnOldCopyOfAClusterOverwritesNothingNewerInTheBucket(t *testing.T) {
 	assert.Contains(t, a.call("GET", dashboardPath, "").body, "newer")
 }
 
+// The disk is copied just before a dashboard is changed and another added. The copy's log soon grows longer than the original's was.
+func TestACopyThatIsSecondsOldOverwritesNoNewerDashboard(t *testing.T) {
+	t.Parallel()
+	bucket := t.TempDir()
+	args := func(int) []string { return []string{"--bucket", "file://" + bucket} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: args}).Nodes[0]
+	a := team{t, n.URL, "a"}
+	a.must("PUT", dashboardPath, `{"title":"older"}`)
+	n.Stop()
+	disk := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, n.SaveDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	a.must("PUT", dashboardPath, `{"title":"newer"}`)
+	a.must("PUT", dashboardPath+"2", `{"title":"added"}`)
+	awaitObject(t, bucket+"/*/documents/0000", "added")
+
+	n.Kill()
+	require.NoError(t, n.RestoreDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	for range 200 {
+		writeHosts(t, n, "a", "m", 1, time.Now())
+	}
+	a.must("PUT", dashboardPath+"3", `{"title":"of the copy"}`)
+	saved := awaitObject(t, bucket+"/*/documents/0000", "of the copy")
+	assert.Contains(t, saved, "newer")
+	assert.Contains(t, saved, "added")
+}
+
 // A copy runs briefly on the original's bucket, as for a rehearsal. The operator stops it and deletes the marker, as
 // the runbook says. The original then merges that day's blocks, and deletes the inputs.
 func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
@@ -103,6 +131,8 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	original := clustertest.Start(t, cfg).Nodes[0]
 	copied := clustertest.Start(t, cfg).Nodes[0]
 	copied.Stop()
+	// With the original's secret, the copy would find it running and refuse to start.
+	copied.Command = append(copied.Command, "--cluster-secret", "the-secret-of-the-rehearsal")
 	team{t, original.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Down, expr: m == 0}]}`)
 	writeHosts(t, original, "a", "older", 10, time.Now().Add(-time.Hour))
 	time.Sleep(day - time.Duration(time.Now().UnixNano())%day)
@@ -250,6 +280,32 @@ func TestARestoreFromTheBucketDoesNotSucceedWithLess(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The listing lags: it shows an earlier list, which is about to be deleted, and nothing that came after that.
+func TestARestoreFindsTheLatestListThoughTheListingLags(t *testing.T) {
+	t.Parallel()
+	s := startProxiedS3(t, versitygw)
+	c := startOnS3(t, s, 1)
+	var listings sync.Map
+	s.set(func(w http.ResponseWriter, r *http.Request, forward func() *httptest.ResponseRecorder) bool {
+		if r.URL.Query().Has("list-type") {
+			listings.Store(r.URL.RawQuery, forward())
+		}
+		return false
+	})
+	(&feed{tenant: "a"}).write(t, c.Nodes[0].URL)
+	awaitRestorable(t, s, "100 points")
+	s.set(func(w http.ResponseWriter, r *http.Request, _ func() *httptest.ResponseRecorder) bool {
+		earlier, seen := listings.Load(r.URL.RawQuery)
+		if seen {
+			relayPart(w, earlier.(*httptest.ResponseRecorder), 1)
+		}
+		// The earlier list stays, however long the test takes.
+		return seen || r.Method == "DELETE"
+	})
+	writeHosts(t, c.Nodes[0], "a", "later", 100, time.Now())
+	awaitRestorable(t, s, "200 points")
 }
 
 // One answer stops halfway and its connection stays open. Every other request is served. The

@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -15,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -127,6 +130,34 @@ func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
 	shell{node: n}.run(t, "backup "+place, 0)
 	shell{node: n}.run(t, "restore --url "+refusing(t, n, "/api/v1/write", http.StatusForbidden)+" "+place, 1)
 	require.Contains(t, call("GET", n.URL+"/admin/tenants/a", "").body, `"max_series":4321`)
+}
+
+func TestARestoreThatIsKilledLeavesNoLimitLifted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "D14", "the limit after the kill") {
+		return
+	}
+	n := start(t, 1).Nodes[0]
+	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
+	writeHosts(t, n, "a", "m", 1, time.Now())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+	ctx, kill := context.WithCancel(t.Context())
+	defer kill()
+	target, _ := url.Parse(n.URL)
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/api/v1/write" {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+			return
+		}
+		_, _ = io.Copy(io.Discard, r.Body)
+		kill()
+		<-r.Context().Done()
+	}))
+	defer front.Close()
+	cmd, _ := commandOn(ctx, t, n, nil, "restore --url "+front.URL+" "+place)
+	require.Error(t, cmd.Run())
+	require.Contains(t, call("GET", n.URL+"/admin/tenants/a", "").body, `"max_series":4321`, "the limit after the kill")
 }
 
 func TestARestoreGoesOnPastWhatTheClusterRefuses(t *testing.T) {

@@ -47,7 +47,10 @@ func (b *Builder) validate(h *histogram.FloatHistogram) error {
 	}
 	shape := *h
 	shape.Count = 0
-	shape.ZeroCount = 0
+	// Custom buckets have no zero bucket, but a rule's arithmetic can turn its count into NaN.
+	if !h.UsesCustomBuckets() || math.IsNaN(h.ZeroCount) {
+		shape.ZeroCount = 0
+	}
 	shape.PositiveBuckets = make([]float64, len(h.PositiveBuckets))
 	shape.NegativeBuckets = make([]float64, len(h.NegativeBuckets))
 	return shape.Validate()

@@ -86,6 +86,25 @@ func TestAFloatHistogramsCountNeedNotMatch(t *testing.T) {
 	require.NoError(t, b.Invalid())
 }
 
+// Prometheus's code panics on a zero bucket beside custom ones. A rule can put only NaN there, as by dividing by 0.
+func TestAVerbatimHistogramWithCustomBucketsHasNoZeroBucket(t *testing.T) {
+	rules := testRules
+	rules.Verbatim = true
+	for _, zeroCount := range []float64{4, -4, math.NaN()} {
+		h := &histogram.FloatHistogram{
+			Schema: histogram.CustomBucketsSchema, Count: -1, ZeroCount: zeroCount, CustomValues: []float64{1},
+			PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{-1},
+		}
+		body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+			Labels: []prompb.Label{{Name: "__name__", Value: "latency"}}, Histograms: []prompb.Histogram{prompb.FromFloatHistogram(1, h)},
+		}}}).Marshal()
+		require.NoError(t, err)
+		var b Builder
+		require.NoError(t, b.Decode(RemoteWrite1, body, rules))
+		require.Equal(t, math.IsNaN(zeroCount), b.Invalid() == nil, "whether a zero count of %v is taken", zeroCount)
+	}
+}
+
 func TestOneLongSeriesAsksForRoomAsItGrows(t *testing.T) {
 	const reserve = 64 << 10
 	rules := testRules

@@ -14,6 +14,8 @@ type Status struct {
 	// Leading says that this node leads, and has applied an entry of its own
 	// term and so everything that earlier leaders committed.
 	Leading bool
+	// TermStart is the index of the first entry of this node's term as leader, or 0.
+	TermStart uint64
 	// Serving says that the replica's position counts, and that its machine is
 	// open and has replayed its log.
 	Serving               bool
@@ -35,11 +37,10 @@ type Views struct {
 type view struct {
 	mu            sync.Mutex
 	status        Status
-	present       bool   // has a log
-	positionValid bool   // its position may be given out
-	readable      bool   // its machine is open, or being opened
-	hasSource     bool   // see Views.HasSource
-	termStart     uint64 // the first index of this node's term as leader
+	present       bool // has a log
+	positionValid bool // its position may be given out
+	readable      bool // its machine is open, or being opened
+	hasSource     bool // see Views.HasSource
 	changed       chan struct{}
 }
 
@@ -69,7 +70,7 @@ func (vs *Views) Status(g Group) (Status, bool) {
 		return Status{}, false
 	}
 	s := v.status
-	s.Leading = v.readable && v.termStart != 0 && s.Applied >= v.termStart
+	s.Leading = v.readable && s.TermStart != 0 && s.Applied >= s.TermStart
 	return s, true
 }
 
@@ -177,12 +178,11 @@ func (r *replica) publish() {
 	}
 	repairing := r.receiver != nil && r.receiver.download != nil
 	v.hasSource = r.leader != 0 && !r.suspended && (r.machine.state != machineDamaged || repairing)
-	v.termStart = 0
 	if active {
 		v.status.Leader = r.leader
 	}
 	if r.leading != nil {
-		v.termStart = r.leading.termStart
+		v.status.TermStart = r.leading.termStart
 	}
 	if !v.readable {
 		v.wake()

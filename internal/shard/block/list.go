@@ -105,6 +105,9 @@ func (l *List) NewName() string {
 // ObjectName is the name under which the list itself is saved in the bucket, once the log has accepted it.
 func (l *List) ObjectName() string { return objectName(l.ID, l.Version) }
 
+// LatestListPointer is the object that holds the ObjectName of the list that was saved last, for when a listing lags.
+const LatestListPointer = "latest"
+
 func objectName(id, version uint64) string { return fmt.Sprintf(namePrefix+"saved.list", id, version) }
 
 // parseName returns the list that an object belongs to, and the version that it was made for.

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"context"
+	"path"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+// A bucketUser is one of a partition's replicas, each of which has been given a bucket.
+type bucketUser struct {
+	*Shard
+	disk *vfstest.Memory
+	// reopen opens the replica from another's disk and snapshot.
+	reopen func(disk *vfstest.Memory, state []byte) *Shard
+}
+
+// replicasOn returns a replica for each bucket, whose node has written its claim there.
+func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
+	var ids []rpc.NodeID
+	for i, network := range rpctest.New(t, len(buckets)) {
+		ids = append(ids, network.Self())
+		disk := vfstest.NewMemory()
+		require.NoError(t, disk.MkdirAll("replica"))
+		blocks, err := blockstore.New(blockstore.Config{
+			FS: vfs.Sub(disk, "cache"), Bucket: buckets[i], Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
+		})
+		require.NoError(t, err)
+		t.Cleanup(blocks.Close)
+		_, err = blocks.NewClaim(network.Self(), "here").Renew(t.Context())
+		require.NoError(t, err)
+		open := func(disk *vfstest.Memory, state []byte) *Shard {
+			return openShard(t, New(Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared}), 0, vfs.Sub(disk, "replica"), state)
+		}
+		all = append(all, bucketUser{open(disk, nil), disk, open})
+	}
+	return all
+}
+
+// lead has the first of some replicas take one step, and all of them apply the list that it proposes.
+func lead(t *testing.T, replicas ...bucketUser) (progress bool, _ error) {
+	return replicas[0].Compact(t.Context(), start, func(_ context.Context, list []byte) error {
+		for _, r := range replicas {
+			r.Publish(decodeList(t, list))
+		}
+		return nil
+	})
+}
+
+func endPeriod(period uint64, at int64, replicas ...bucketUser) {
+	for _, r := range replicas {
+		r.Append("a", Origin{At: at}, []model.Series{point("a", at, 1, "__name__", "m")})
+		r.Cut(period)
+	}
+}
+
+func emptyBucket() bucket.Bucket { return bucket.InFolder(vfstest.NewMemory()) }
+
+// A follower has not seen a block when the bucket loses it. It comes to lead, goes back to its own list, and dies.
+func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared)
+	first, second := r[0], r[1]
+	endPeriod(1, start, r...)
+	_, err := lead(t, first, second)
+	require.NoError(t, err)
+	require.NoError(t, second.Adopt(t.Context()))
+	endPeriod(2, start+1, r...)
+	_, err = lead(t, first, second)
+	require.NoError(t, err)
+	lost := first.served.blocks[1]
+	require.NoError(t, first.DeleteGarbage(t.Context(), lost.Name))
+	_, err = lead(t, second, first)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, first.logged.Sealed)
+
+	endPeriod(3, start+2, first)
+	for range 10 {
+		_, err = lead(t, first)
+	}
+	require.NoError(t, err)
+	require.EqualValues(t, 3, first.served.Sealed, "the last period that is sealed")
+	got, err := query(t, first.store, everything("a"))
+	require.NoError(t, err)
+	require.Len(t, got[`{__name__="m"}`], 3)
+}
+
+// refillFromWrongNode lets the first replica seal a point of a day ago, and then refills the last from its snapshot.
+func refillFromWrongNode(t *testing.T, r []bucketUser) {
+	endPeriod(1, start-24*hour, r...)
+	for _, each := range r {
+		each.Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
+	}
+	for range 3 {
+		_, _ = lead(t, r...)
+	}
+	require.NotEmpty(t, r[0].logged.Blocks)
+	state, _ := snapshotNow(t, r[0].Shard)
+	last := r[len(r)-1]
+	last.Close()
+	got, err := query(t, last.reopen(r[0].disk.Crash(nil), state).store, everything("a"))
+	require.NoError(t, err, "the refilled replica lacks the point")
+	require.Len(t, got, 1)
+}
+
+func TestAReplicaThatIsRefilledFromANodeWithABucketOfItsOwnHasEveryPoint(t *testing.T) {
+	shared := emptyBucket()
+	refillFromWrongNode(t, replicasOn(t, emptyBucket(), shared, shared))
+}
+
+func TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
+	if knownbug.Open(t, "D13", "the refilled replica lacks the point") {
+		return
+	}
+	shared, copied := emptyBucket(), emptyBucket()
+	r := replicasOn(t, copied, shared, shared)
+	const claims = "0000000000000000/nodes/"
+	nodes, err := shared.List(t.Context(), path.Dir(claims))
+	require.NoError(t, err)
+	for _, node := range nodes {
+		claim, err := bucket.ReadRecord(t.Context(), shared, claims+node)
+		require.NoError(t, err)
+		require.NoError(t, bucket.WriteRecord(t.Context(), copied, claims+node, claim))
+	}
+	refillFromWrongNode(t, r)
+}
