@@ -337,7 +337,18 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](bug-k6-busy-intake-outvoted.md)
 - [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](bug-n15-date-set-back-in-the-pager.md)
 - [K10: a single node whose clock is slow, but not behind its logs, rejects good points](bug-k10-slow-clock-alone.md) (open)
-- [K11: a rule group that was made under an old date catches up from that date](bug-k11-group-made-under-an-old-date.md) (open)
+- [K11: a rule group that was made under an old date caught up from that date](bug-k11-group-made-under-an-old-date.md)
+- [K12: lines without timestamps confirmed an old date, and were stored under it](bug-k12-lines-without-timestamps.md)
+- [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](bug-k13-wrong-date-for-six-hours.md)
+- [K14: repeated leaps of under 15 minutes were all believed](bug-k14-small-leaps-add-up.md)
+- [K15: a wrong date deleted the history of a folder that had no record of the time](bug-k15-no-record-of-the-time.md)
+- [K16: a node with only the query role went by a wrong clock](bug-k16-node-without-replicas.md)
+- [K17: a query that named no time was answered by a wrong clock](bug-k17-query-by-a-wrong-clock.md)
+- [K18: a start with an old date revived expired tokens](bug-k18-old-date-revives-tokens.md)
+- [K19: a wrong date that no sender contradicts is believed in the end](bug-k19-wrong-date-that-nobody-contradicts.md) (open)
+- [K20: a hold after a correction of the date lost its pages](bug-k20-hold-after-a-correction.md)
+- [K21: pagers stood still for ten minutes after a wrong date was set right](bug-k21-pagers-wait-after-a-correction.md)
+- [K22: one agent that shared an old date made the node reject all the others](bug-k22-one-agent-vouches-for-an-old-date.md)
 
 ### Tenants, strangers and overload
 

@@ -14,7 +14,7 @@ A node has one time, `heartbeat.NodeTime`. It is the node's own steady time, whi
 
 It also knows when it is not to be trusted: until another clock has had a say after a start, and while it is far behind the logs. A pager sends and commits nothing meanwhile. The pager that runs without a log goes on, since it exists for when nobody else can be reached.
 
-The machine's own clock is still read by the heartbeats, by the intake to widen the range of timestamps that it accepts and to time its flushes and limits, for a query that names no time, and for the dates on which members joined. `TestOnlyKnownPlacesTakeADateFromTheMachine` keeps new direct readings out. It does not see which clock a part is handed.
+The machine's own clock is still read by the heartbeats, by the intake to widen the range of timestamps that it accepts and to time its flushes and limits, and for the dates on which members joined. `TestOnlyKnownPlacesTakeADateFromTheMachine` keeps new direct readings out. It does not see which clock a part is handed.
 
 Making such a node give up its partitions would have cost a majority when a second node is down, and would not have helped tokens or retention.
 
@@ -24,7 +24,7 @@ Making such a node give up its partitions would have cost a majority when a seco
 
 ## What it cost
 
-A node's pagers begin a second or two after its start, or after five if no intake is up. A node that has only the query role hears no other clock, so it trusts the one that it started with, and follows a step after 10 minutes.
+A node's pagers begin a second or two after its start, or after five if no intake is up.
 
 ## What failed first
 
@@ -34,4 +34,4 @@ See [K3](bug-k3-no-majority-against-a-clock.md): a node that heard only its own 
 
 With the wrong node in either role, ahead and behind, and with a second node going down afterwards.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. Wrong clocks on nodes without replicas showed [K16](bug-k16-node-without-replicas.md), and a query without a time showed [K17](bug-k17-query-by-a-wrong-clock.md). Both are fixed.

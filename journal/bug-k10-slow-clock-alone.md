@@ -4,7 +4,7 @@
 
 ## How it shows
 
-A single node, or a whole cluster, has a clock that is over 10 minutes slow, and has never run with a later date. That happens at a first start, or when the clock stood still while the machine was off. Every point gets 400, "too far in the future", and senders drop it.
+A single node, or a whole cluster, has a clock that is over 10 minutes slow, and has never run with a later date. That happens at a first start, or when the clock stood still while the machine was off. Points get 400, "too far in the future", and senders drop them.
 
 ## The cause
 
@@ -14,6 +14,8 @@ Nothing contradicts the clock except the senders, and the node sees just what a 
 
 `TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint`.
 
-## What is planned
+## What was tried
 
-Nothing has been tried. The intake could answer 503 until some sender has agreed with its time. But then the first sender of a new node, if it used the wrong unit for its timestamps, would retry for ever instead of being told. Counting only senders that are ahead by a plausible amount, and several of them, may do.
+A node that is alone now answers 503 once it has rejected over ten requests as too new, for 30 s, and has had no other. That bounds the loss (`TestANodeAloneStopsRejectingOnceEverySenderHasBeenAheadForAWhile`). The nodes of a cluster do not do so, since their clocks vouch for each other, and one bad sender at an idle intake would hold its tenant for good.
+
+The first requests cannot be saved. A node whose clock is 11 minutes slow has the same disk, clock and requests as a right one whose first sender is 11 minutes fast, and that sender is promised a 400.

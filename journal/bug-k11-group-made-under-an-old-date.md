@@ -1,19 +1,33 @@
-# K11: a rule group that was made under an old date catches up from that date
+# K11: a rule group that was made under an old date caught up from that date
 
-**This bug is open.** It is what [K7's fix](bug-k7-old-date-replays-rules.md) leaves.
+## How it showed
 
-## How it shows
-
-A single node, or a whole cluster, goes by a date that is years behind, and a group is made meanwhile. Once the clock is right, the group evaluates every window since the old date, and pages for nothing new until it has caught up. Deleting the group and making it again ends that.
+A single node went by a date that was 20 years behind, and a group was made meanwhile. Once the clock was right, the group set out to evaluate every window since the old date, and a real breach did not page.
 
 ## The cause
 
-The group has never been set back, so it has nowhere to return to. To it the leap is a long outage, whose windows are all owed.
+The group had never been set back, so [K7's fix](bug-k7-old-date-replays-rules.md) gave it nowhere to return to. To it the leap was a long outage, whose windows are all owed.
 
-## The test
+## The fix
 
-`TestAGroupThatWasMadeUnderAnOldDateGoesOnFromThePresent`.
+No hold or outage lasts a year and is then followed by its points. A group that is so far behind its watermark goes on from two retry horizons before that, which covers the freeze after the correction. Until the watermark has followed the leap, the group skips nothing and evaluates nothing early, because the leap may be the mistake. A group that has skipped into a future which is then taken back is set back too.
 
-## What is planned
+Skipping only what is past the retention would have left a million windows to a group with an interval of a second.
 
-Nothing has been tried. A group could skip the windows that are older than its tenant's retention, since they can have no points. That would bound the work, but not end it.
+## The tests
+
+`TestAGroupThatWasMadeUnderAnOldDateGoesOnFromThePresent` is the case that first showed the bug. It was marked as failing, and passes now. The ruler's scenario `years-ahead` fails if a group that has skipped is not set back.
+
+## What it cost
+
+A date that was under a year behind is still caught up with, as an outage of that length would be, so those pages are late.
+
+## What failed first
+
+Skipping alone. The early pass that the freeze started went through the 20 years, and never returned. Failing the step until the watermark had followed did not work either, since the scheduler asks for a new watermark only for groups that wait for one.
+
+## How it was attacked
+
+With a wrong leap forwards of two years that is taken back before the group has evaluated anything.
+
+No second reader has attacked it yet.

@@ -30,4 +30,4 @@ Nothing.
 
 With a single node, and with two that dispute. [One case is left](bug-k10-slow-clock-alone.md): a single node whose clock is slow, but not behind its logs, sees just what a sender with a fast clock would show it, and answers 400.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. Good points still got 400 once [lines without timestamps](bug-k12-lines-without-timestamps.md) or [one agent on the same machine](bug-k22-one-agent-vouches-for-an-old-date.md) had vouched for an old date. Both are fixed.

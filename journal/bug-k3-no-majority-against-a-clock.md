@@ -34,4 +34,4 @@ The wait for another clock had no end at first, so a node that was recovered by 
 
 By 1,200 of those random stories, and by 2,000 of `TestWrongClocks`, which takes a wrong clock all the way from agent to page and fails without the fix. `tidemark-lab verify` has two new faults, `wrong-date` and `wrong-date-and-kill`, under which every promise was kept.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. On a fake clock, one of the two remaining nodes was then suspended for up to 20 minutes, with and without its wall clock, so that each carried on their last agreement. They did not go on outvoting each other, and no clock of a partition went back (`TestTheNodeThatWasNotSuspendedKeepsTheTime`).

@@ -30,4 +30,4 @@ Two new rows for `TestFaults`, with a monotonic clock that stands still, were dr
 
 Only by reading: a second suspension, while the first step is still on trial, also freezes. No real suspension was tried.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. On a fake clock, a node whose monotonic time stood still beside one other came back to the right time, as [K3](bug-k3-no-majority-against-a-clock.md) tells. No real suspension was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 By reading: a single node that starts with an old date takes a token that expired after that date, until its clock is set right.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. The start with an old date was tried on a real process, and is [K18](bug-k18-old-date-revives-tokens.md). A node with only the query role judged tokens by its own clock, which is [K16](bug-k16-node-without-replicas.md). Both are fixed.

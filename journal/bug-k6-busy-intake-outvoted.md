@@ -30,4 +30,4 @@ Nothing.
 
 With corrections in both directions, with nodes that have no intake, and with intakes that hold no replicas.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. The fix was otherwise only read. Lines without timestamps voted against any correction, and no longer do since [K12](bug-k12-lines-without-timestamps.md).

@@ -22,8 +22,6 @@ That is not enough when the senders share the wrong clock, as an agent on the sa
 
 A node without senders takes 10 minutes to follow a real correction backwards, and its pagers wait for that long. A rewind and a group have new fields, from cluster version 3. Before that, only a node that is alone is protected, and only by the first half.
 
-A group cannot tell the leap from a delay of the same length. If a date that really was an hour ahead is corrected, and the tenant is held for a whole hour straight afterwards, the rest of that hour is not evaluated a second time.
-
 ## What failed first
 
 The first half alone, with a sender on the same machine.
@@ -32,4 +30,4 @@ The first half alone, with a sender on the same machine.
 
 With senders that agree, senders that are ahead and none, and with two slow nodes of three. By reading: a group that is first made while the partitions follow an old date has nowhere to return to, and catches up from that date. That is [K11](bug-k11-group-made-under-an-old-date.md).
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. A hold after a correction [lost its pages](bug-k20-hold-after-a-correction.md), the wait for senders [stopped the pagers](bug-k21-pagers-wait-after-a-correction.md), and [lines without timestamps](bug-k12-lines-without-timestamps.md) passed for senders that agree. Those and K11 are fixed.

@@ -28,4 +28,4 @@ Nothing.
 
 By letting the same alert fire again after the correction, which must page.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again. Those in the plan passed. So did the one on a real process, in which only the real alert paged. But its pagers first waited for ten minutes, which is [K21](bug-k21-pagers-wait-after-a-correction.md), and is fixed.

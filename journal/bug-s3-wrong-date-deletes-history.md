@@ -22,7 +22,7 @@ A period is now also cut when the partition's clock is before its opening. The s
 
 ## What it cost
 
-After a whole cluster was down for over 15 minutes, retention runs late by that much for six hours, and queries return those points. A data folder has one more small file, written every five minutes. A leap of under 15 minutes is believed, and so is the date of the first start without that file. A wrong date that stays for six hours still deletes.
+After a whole cluster was down for over 15 minutes, retention runs late by that much for six hours, and queries return those points. A data folder has one more small file, written every five minutes. A leap of under 15 minutes is believed.
 
 ## What failed first
 
@@ -32,4 +32,4 @@ Nothing.
 
 By a second start with the wrong date, and by looking for what else that date destroys. That found the silences, the tokens and the 400 for points that seem too old. It also found that a node with a bucket kept no recent block on its disk until the wrong date came (`TestRecentBlocksStayOnTheDiskAfterAWrongDate`).
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. Experiments then broke the fix in three ways: with [a date that stays](bug-k13-wrong-date-for-six-hours.md), with [small leaps](bug-k14-small-leaps-add-up.md) and with [a folder of the last release](bug-k15-no-record-of-the-time.md). All three are fixed. Three nodes that were stopped for three hours, by their clocks, took writes at once, let an expired silence mute nothing, and paged within about 30 s. Reading found no date from the machine in `recover`, the compactor or the bucket's clean-up.

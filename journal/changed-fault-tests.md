@@ -612,6 +612,17 @@ Three cases in `internal/heartbeat` demanded that a step of the clock forwards d
 Faults, timing and seeds are as they were, and so is the demand for no false page and no short window. The row for a step back still allows no delay.
 
 The simulated nodes of `internal/heartbeat` and `test/sim/alerts` now have a `NodeTime`, as real ones do. That draws no random number.
+
+A second reader agrees. At the moment of a step forwards, a node sees exactly what it sees after a suspension, so the old rows demanded K4. The new limit is the old one plus one retry horizon, with half a second to spare,
+and the rows still demand no false page and no short window. The scenario's last watermark is unchanged. The simulated rulers now read the clock that real ones do, and no check was loosened for that.
+
+## A leap is proven only with senders
+
+`TestALeapIsProvenOnlyByHoursOfRunning` and `TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan` demanded that a cluster without any sender destroy by a new date after six hours, which is bug [K13](bug-k13-wrong-date-for-six-hours.md).
+Each now has a sender that agrees with the date. Their times and checks are as they were, and they have moved to the slow tests. The simulated nodes of `internal/heartbeat` can now be suspended and can ask for the time, and those of the ruler have a proven time.
+
+No second reader has checked this yet.
+
 ## Storage, backups and imports
 
 | Test | Change | Why |

@@ -42,11 +42,11 @@ type agreement struct {
 	behindSince int64
 }
 
-// decide finds the time. recorded is the latest of the partitions' clocks.
+// decide finds the time. recorded is the latest of the partitions' clocks, and proven the time that the node has run through.
 //
 // A majority decides. Without one, the voices that carry on an earlier agreement do, and then those that are not behind
 // what has been recorded. If that leaves several times, the earliest is taken, since it expires nothing and pages nobody.
-func (a *agreement) decide(voices []voice, mono, recorded int64) verdict {
+func (a *agreement) decide(voices []voice, mono, recorded, proven int64) verdict {
 	slices.SortFunc(voices, func(x, y voice) int { return cmp.Compare(x.time, y.time) })
 	possible := slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return v.time < recorded-tolerance })
 	now, settled := majority(voices)
@@ -66,7 +66,10 @@ func (a *agreement) decide(voices []voice, mono, recorded int64) verdict {
 	if !behind || !a.behind {
 		a.behind, a.behindSince = behind, mono
 	}
-	return verdict{now: now, disputed: !settled, setBack: behind && !(settled && isVouchedFor(voices, now, mono-a.behindSince))}
+	// A time that only takes back a leap which was never proven need not wait for senders.
+	undoesLeap := recorded-proven > maxLeap && abs(now-proven) <= maxLeap
+	plausible := undoesLeap || mono-a.behindSince >= stepTrialAlone
+	return verdict{now: now, disputed: !settled, setBack: behind && !(settled && isVouchedFor(voices, now, plausible))}
 }
 
 // majority returns the median of some sorted voices, and whether most of them agree with it.
@@ -82,9 +85,9 @@ func near(voices []voice, t int64) []voice {
 	return slices.DeleteFunc(slices.Clone(voices), func(v voice) bool { return abs(v.time-t) > tolerance })
 }
 
-// isVouchedFor reports whether an earlier time, which the nodes have kept for so long, is a correction rather than a
-// mistake. The senders tell. If there are none to ask, it is believed as late as a step is.
-func isVouchedFor(voices []voice, now, kept int64) bool {
+// isVouchedFor reports whether an earlier time is a correction rather than a mistake. The senders tell. If
+// there are none to ask, it is enough that it is plausible.
+func isVouchedFor(voices []voice, now int64, plausible bool) bool {
 	pro, contra := 0, 0
 	for _, v := range voices {
 		agrees := abs(v.time-now) <= tolerance
@@ -95,7 +98,7 @@ func isVouchedFor(voices []voice, now, kept int64) bool {
 			contra++
 		}
 	}
-	return pro > contra || (contra == 0 && kept >= stepTrialAlone)
+	return pro > contra || (contra == 0 && plausible)
 }
 
 // confirmedOther returns how far ahead of a time is that of an intake whose senders agree with it, or zero if no such intake is far from it.

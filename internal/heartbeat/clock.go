@@ -15,10 +15,12 @@ const (
 	slewDivisor = 100
 	// senderTolerance is how far a request's newest timestamp may be from a time and still agree with it.
 	senderTolerance = 30 * second
+	// A node that is alone doubts its clock once it has rejected manyRejections requests in a row as too new, over a stepTrial.
+	manyRejections = 10
 )
 
-// A testimony is what an intake's senders say of its time, by their timestamps. Those that are behind say nothing,
-// since they may have a backlog.
+// A testimony is what an intake's senders say of its time, by their timestamps. Those that are behind do not
+// contradict it, since they may have a backlog. But a few that agree do not speak for many that are a whole leap behind.
 type testimony uint32
 
 const (
@@ -39,7 +41,10 @@ type steadyClock struct {
 	steppedAt, trialAt int64 // monotonic
 	forWall, forSteady int   // senders' timestamps that were nearer to each
 
-	agreeing, ahead int // senders' timestamps, since the clock was last set or stepped
+	agreeing, ahead, farBehind int // senders' timestamps, since the clock was last set or stepped
+
+	rejections    int   // requests that were too new, since the last that was not
+	rejectedSince int64 // monotonic
 }
 
 func (s *steadyClock) at(mono int64) int64 { return mono + s.offset }
@@ -49,10 +54,14 @@ func (s *steadyClock) adopt(wall, mono int64) { *s = steadyClock{offset: wall - 
 // vote takes the newest timestamp of a request as a vote on what time it is.
 func (s *steadyClock) vote(timestamp, mono int64) {
 	ahead := timestamp - s.at(mono)
-	if ahead > senderTolerance {
+	s.rejections = 0
+	switch {
+	case ahead > senderTolerance:
 		s.ahead++
-	} else if ahead >= -senderTolerance {
+	case ahead >= -senderTolerance:
 		s.agreeing++
+	case ahead < -maxLeap:
+		s.farBehind++
 	}
 	switch {
 	case s.step == 0:
@@ -63,11 +72,21 @@ func (s *steadyClock) vote(timestamp, mono int64) {
 	}
 }
 
+// voteTooNew is vote for a request whose points are too far ahead to be stored. It reports whether nothing else has come for a long time.
+func (s *steadyClock) voteTooNew(mono int64) (unanimous bool) {
+	s.ahead++
+	if s.rejections == 0 {
+		s.rejectedSince = mono
+	}
+	s.rejections++
+	return s.rejections > manyRejections && mono-s.rejectedSince >= stepTrial
+}
+
 func (s *steadyClock) testimony() testimony {
 	switch {
-	case s.agreeing > s.ahead:
+	case s.agreeing > max(s.ahead, s.farBehind):
 		return sendersAgree
-	case s.ahead > 0:
+	case s.ahead > 0 && s.ahead >= s.agreeing:
 		return sendersAhead
 	}
 	return sendersSilent
@@ -95,7 +114,7 @@ func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 		s.trialAt = mono
 		s.forWall = 0
 		s.forSteady = 0
-		s.agreeing, s.ahead = 0, 0
+		s.agreeing, s.ahead, s.farBehind = 0, 0, 0
 	}
 	s.step = ahead
 	believed, confirmed := outvoted, false

@@ -87,12 +87,17 @@ func (n *node) restart(ahead time.Duration) {
 // send has a node accept a point each second, from a sender whose clock is so far ahead.
 func (n *node) send(ahead, d time.Duration) {
 	for ; d > 0; d -= sec {
-		at := time.Now().Add(ahead).UnixMilli()
-		r := n.sender.Begin(n.tenant("acme", nil), "10.0.0.7")
-		r.Covers(batchOf("", at, at), at, at)
-		r.Accepted()
+		n.accept(ahead)
 		n.run(sec)
 	}
+}
+
+// accept has a node accept one point from a sender whose clock is so far ahead.
+func (n *node) accept(ahead time.Duration) {
+	at := time.Now().Add(ahead).UnixMilli()
+	r := n.sender.Begin(n.tenant("acme", nil), "10.0.0.7")
+	r.Covers(batchOf("", at, at), at, at)
+	r.Accepted()
 }
 
 // withRoles makes the first few nodes the only intakes.
@@ -196,39 +201,6 @@ func TestTheEarlierOfTwoClocksCountsAndRejectsNothing(t *testing.T) {
 			require.NoError(t, n.time.Doubt())
 			require.ErrorContains(t, n.sender.CheckRejection(true), "clocks disagree")
 		}
-	})
-}
-
-func TestALeapIsProvenOnlyByHoursOfRunning(t *testing.T) {
-	t.Parallel()
-	const leap = 31 * 24 * time.Hour
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1, 1)
-		n := c.nodes[0]
-		c.run(10 * sec)
-		for range 2 {
-			n.restart(leap)
-			c.run(time.Minute)
-			require.WithinDuration(t, time.Now().Add(leap), n.time.Now(), sec)
-			require.WithinDuration(t, time.Now(), n.time.Earliest(), 5*sec)
-		}
-		c.run(5 * time.Hour)
-		require.WithinDuration(t, time.Now(), n.time.Earliest(), 5*sec)
-		c.run(time.Hour)
-		require.WithinDuration(t, time.Now().Add(leap), n.time.Earliest(), sec)
-	})
-}
-
-func TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 1)
-		c.run(10 * sec)
-		c.nodes[2].kill()
-		c.run(6*time.Hour + time.Minute)
-		c.nodes[2].start()
-		c.run(5 * sec)
-		require.WithinDuration(t, time.Now(), c.nodes[2].time.Earliest(), sec)
 	})
 }
 

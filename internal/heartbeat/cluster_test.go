@@ -53,6 +53,7 @@ type node struct {
 	draining bool
 	unread   atomic.Bool  // requests lie in its sockets
 	skew     atomic.Int64 // of the wall clock
+	slept    atomic.Int64 // what monotonic time has missed
 	proven   int64        // the time that its disk keeps
 	// buffered, unless it is nil, collects the calls that reach it while it is paused.
 	buffered []func()
@@ -210,7 +211,7 @@ func (n *node) start() {
 	n.down = false
 	n.draining = false
 	n.time = heartbeat.NewNodeTime(n, n.proven)
-	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Network: n, Clock: n, Time: n.time})
+	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,
@@ -266,7 +267,7 @@ func (n *node) leave() {
 }
 
 func (n *node) Now() time.Time      { return time.Now().Add(time.Duration(n.skew.Load())) }
-func (n *node) Mono() time.Duration { return time.Since(n.began) }
+func (n *node) Mono() time.Duration { return time.Since(n.began) - time.Duration(n.slept.Load()) }
 func (n *node) Self() rpc.NodeID    { return n.id }
 
 func (n *node) Handle(m rpc.Method, h rpc.Handler) { n.handlers[m] = h }

@@ -20,6 +20,8 @@ var (
 	errUncompared = errors.New("this node has yet to compare its clock with the others'")
 	errDisputed   = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
 	errSetBack    = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
+	errRanLater   = errors.New("this node has run with a later date than its clock now shows; check the clock")
+	errAllAhead   = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
 )
 
 // NodeTime is the one time that a node trusts. It is the node's own steady time, which a step of the wall clock does not
@@ -39,8 +41,11 @@ type NodeTime struct {
 	// hasIntake says that a Sender keeps own. Otherwise the Proposer does.
 	hasIntake atomic.Bool
 
-	// leap is how far the time is from the proven one, and leapt since when in monotonic time. Only the Proposer uses them.
-	leap, leapt int64
+	// Only the Proposer uses the rest. leap is how far the time is from the proven one. leapt is since when, and
+	// provedAt when that was last looked at, in monotonic time.
+	leap, leapt, provedAt int64
+	// assumed says that the node started without a proven time, and has yet to find one in its logs.
+	assumed bool
 }
 
 // An objection is the time that other nodes hold against that of a node's intake, less monotonic time.
@@ -52,7 +57,8 @@ type objection struct {
 
 // NewNodeTime returns a time that begins at the machine's. proven is what Proven last returned before the node was started, or zero.
 func NewNodeTime(machine clock.Clock, proven int64) *NodeTime {
-	t := &NodeTime{machine: machine}
+	t := &NodeTime{machine: machine, assumed: proven == 0}
+	t.provedAt = t.mono()
 	wall := machine.Now().UnixMilli()
 	t.own.Store(wall - t.mono())
 	t.proven.Store(cmp.Or(proven, wall) - t.mono())
@@ -86,8 +92,36 @@ func (t *NodeTime) Earliest() time.Time {
 	return time.UnixMilli(t.mono() + offset)
 }
 
-// Proven returns the time to keep for the node's next start, in Unix milliseconds.
+// Span returns the times between which the true one lies, as far as the node can tell. They are Earliest and Now unless
+// the time is in doubt.
+func (t *NodeTime) Span() (earliest, latest time.Time) {
+	switch doubt := t.Doubt(); {
+	case errors.Is(doubt, errUncompared):
+		return time.Time{}, t.Now()
+	case errors.Is(doubt, errSetBack):
+		return t.Earliest(), time.UnixMilli(t.mono() + max(t.offset(), t.proven.Load()))
+	}
+	return t.Earliest(), t.Now()
+}
+
+// Checked returns the machine's clock, except that it gives Now while it is far from that. Now follows a small correction
+// only slowly, and a query by it would miss the points that have just been written.
+func (t *NodeTime) Checked() clock.Clock { return checkedClock{t} }
+
+type checkedClock struct{ *NodeTime }
+
+func (c checkedClock) Now() time.Time {
+	now := c.NodeTime.Now()
+	if wall := c.machine.Now(); abs(wall.Sub(now).Milliseconds()) <= tolerance {
+		return wall
+	}
+	return now
+}
+
+// Proven returns the time that the node has run through, in Unix milliseconds. It is to be kept for the next start.
 func (t *NodeTime) Proven() int64 { return t.mono() + t.proven.Load() }
+
+func (t *NodeTime) isProven() bool { return abs(t.offset()-t.proven.Load()) <= maxLeap }
 
 // Doubt returns why Now may be too late, or far too early. It is nil if it is neither. Work that goes by the
 // time must wait meanwhile. A dispute is no such reason, because the earlier of the times is taken.
@@ -98,14 +132,34 @@ func (t *NodeTime) Doubt() error {
 	return nil
 }
 
-// prove lets the proven time follow. witnessed says that another node has kept the same time for a whole probation.
-func (t *NodeTime) prove(witnessed bool) {
+// seed gives a node that started without a proven time a better one than its clock's: what its logs have recorded, or until
+// they have, the time that it has just compared with the other nodes'.
+func (t *NodeTime) seed(recorded int64, justCompared bool) {
+	switch {
+	case !t.assumed:
+	case recorded != 0:
+		t.proven.Store(recorded - t.mono())
+		t.assumed = false
+	case justCompared:
+		t.proven.Store(t.offset())
+	}
+}
+
+// prove lets the proven time follow. confirmed says that senders agree with the time, and witnessed that another node
+// has kept it for a whole probation. Running alone proves nothing, since a wrong date may stay for a weekend.
+func (t *NodeTime) prove(confirmed, witnessed bool) {
 	mono, offset := t.mono(), t.offset()
-	leap := offset - t.proven.Load()
+	leap, passed := offset-t.proven.Load(), mono-t.provedAt
+	t.provedAt = mono
 	if abs(leap-t.leap) > maxLeap || t.leap == 0 {
 		t.leap, t.leapt = leap, mono
 	}
-	if abs(leap) <= maxLeap || witnessed || mono-t.leapt >= probation {
+	switch {
+	case abs(leap) <= maxLeap:
+		// A small leap is made up by running for as long, so that many of them count as one.
+		t.proven.Add(min(leap, passed))
+		t.leap = 0
+	case confirmed && (witnessed || mono-t.leapt >= probation):
 		t.proven.Store(offset)
 		t.leap = 0
 	}

@@ -33,6 +33,8 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
+	// Placement says whom the node asks for the time while it holds no replica. If it is nil, the node asks nobody.
+	Placement Placement
 	// ClusterVersion says by which rules the partitions may apply their entries. Nil means the newest.
 	ClusterVersion func() release.Version
 	Network        rpc.Caller
@@ -62,6 +64,8 @@ type Proposer struct {
 	own       steadyClock // the node's, unless it has an intake
 	compared  bool        // another node's clock has had a say in the time, or there is none
 	ledRounds int         // in which it led any partition
+	asked     int         // how often it has asked for the time
+	toldSure  bool        // the node that last told it the time has proven that time
 }
 
 // A clockOffset is an intake's time less this node's monotonic time. Within an epoch
@@ -92,6 +96,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
 	cfg.Network.Handle(methodSend, p.receive)
+	rpc.HandleJSON(cfg.Network, methodTime, p.tellTime)
 	return p
 }
 
@@ -160,6 +165,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
 	version := p.cfg.ClusterVersion()
 	replicas := p.cfg.Replicas.All()
+	p.borrowTime(ctx, len(replicas) > 0, version)
 	var recorded int64
 	for _, replica := range replicas {
 		recorded = max(recorded, replica.Watermark().Clock())
@@ -294,10 +300,11 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 		t.own.Store(p.own.offset)
 	}
 	// That the intake has been answered is read first, so that an objection in the answer is not missed.
+	wasCompared := p.compared
 	p.compared = p.compared || t.answered.Load() || slices.ContainsFunc(p.voices, func(v voice) bool { return v.node != p.cfg.Network.Self() })
 	objection := t.objection.Load()
 	voices := p.allVoices(mono, objection)
-	v := p.agreement.decide(voices, mono, recorded)
+	v := p.agreement.decide(voices, mono, recorded, t.Proven())
 	if len(p.arrivals) > 0 {
 		p.offset = v.now - mono
 	}
@@ -315,7 +322,11 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 	if old := *t.doubt.Swap(&doubt); doubt != old && (v.setBack || v.disputed) {
 		p.cfg.Logger.Warn("the time is in doubt", "because", doubt)
 	}
-	t.prove(!v.disputed && slices.ContainsFunc(near(voices, v.now), func(v voice) bool { return v.kept >= probation }))
+	t.seed(recorded, p.compared && !wasCompared)
+	agreeing := near(voices, v.now)
+	confirmed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.senders == sendersAgree })
+	witnessed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.kept >= probation })
+	t.prove(p.toldSure || (confirmed && !v.disputed), p.toldSure || witnessed)
 	return v
 }
 

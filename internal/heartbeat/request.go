@@ -96,6 +96,16 @@ func (r Request) Throttled() {
 	r.active.throttled = true
 }
 
+// Undated reports, before Covers, that the intake has given points its own time. The request is then no witness to that time.
+func (r Request) Undated() {
+	if r.sender == nil {
+		return
+	}
+	r.sender.mu.Lock()
+	defer r.sender.mu.Unlock()
+	r.active.undated = true
+}
+
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.
 func (r Request) Again() {
 	if r.sender == nil {
@@ -150,7 +160,9 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.newest = newest
 	f.first, f.last = first, last
 	f.backlogSeries = backlogSeries
-	s.time.vote(newest, s.mono())
+	if !f.undated {
+		s.time.vote(newest, s.mono())
+	}
 }
 
 // withTargets adds a request's targets to an identity. It goes by the first and the last series, since it runs for every request.

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,16 +19,28 @@ func (s *Sender) Earliest() time.Time { return s.cfg.Time.Earliest() }
 func (s *Sender) CheckRejection(tooNew bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if tooNew {
-		s.time.ahead++
-	}
-	switch {
+	allAhead := tooNew && s.time.voteTooNew(s.mono())
+	alone := len(s.peers) == 1 && s.peers[s.cfg.Network.Self()] != nil
+	switch t := s.cfg.Time; {
 	case s.skew != 0:
 		return s.outvoted()
 	case !s.inTouch:
 		return errUncompared
+	case tooNew && t.proven.Load()-t.offset() > maxLeap:
+		return errRanLater
+	case allAhead && alone:
+		return errAllAhead
 	}
 	return *s.cfg.Time.doubt.Load()
+}
+
+// CheckDating is called before points that came without a timestamp are stored under the intake's time. It
+// returns why their sender should try again, if that time may be far too early.
+func (s *Sender) CheckDating() error {
+	if err := s.cfg.Time.Doubt(); errors.Is(err, errSetBack) {
+		return err
+	}
+	return nil
 }
 
 func (s *Sender) outvoted() error {

@@ -55,6 +55,8 @@ type activeRequest struct {
 
 	// throttled says that the intake kept it waiting, because its tenant sends more than the node can take.
 	throttled bool
+	// undated says that the intake has given some of its points their time.
+	undated bool
 
 	covered        bool // its timestamps are known
 	coveredAt      int64

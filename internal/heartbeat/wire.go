@@ -13,6 +13,7 @@ import (
 
 const (
 	methodSend    rpc.Method = "heartbeat.send"
+	methodTime    rpc.Method = "heartbeat.time"
 	methodMarks   rpc.Method = "heartbeat.marks"
 	methodExplain rpc.Method = "heartbeat.explain"
 	methodRelease rpc.Method = "heartbeat.release"

@@ -253,11 +253,8 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	b := &j.builder
-	if tooOld, tooNew := b.OutOfBounds(); tooOld || tooNew {
-		// Senders drop what is rejected, so that takes a time which is not in doubt.
-		if err := in.heartbeats.CheckRejection(tooNew); err != nil {
-			return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
-		}
+	if err := in.checkTime(b, r); err != nil {
+		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
 	}
 	if cost := b.Cost() + r.newMetadata; cost > 0 {
 		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
@@ -281,6 +278,21 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		return Written{}, err
 	}
 	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, in.storeExemplars(ctx, b, r)}, cmp.Or(b.Invalid(), err)
+}
+
+// checkTime returns why a request must be sent again, if the intake's time has rejected or dated any of its points and is
+// in doubt. Senders keep neither what is rejected nor what is acknowledged.
+func (in *Intake) checkTime(b *decode.Builder, r *request) error {
+	if b.Undated() {
+		r.watch.Undated()
+		if err := in.heartbeats.CheckDating(); err != nil {
+			return err
+		}
+	}
+	if tooOld, tooNew := b.OutOfBounds(); tooOld || tooNew {
+		return in.heartbeats.CheckRejection(tooNew)
+	}
+	return nil
 }
 
 // confirmSettings must precede a final refusal. A sender drops what is refused for good, so if the refusal rests on the

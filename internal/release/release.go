@@ -84,6 +84,7 @@ const (
 	// Announcements has the rule state remember which of Tidemark's own alerts fire.
 	Announcements Version = 3
 	// WitnessedClocks has a heartbeat say whether the timestamps of the intake's senders agree with its time.
+	// It also lets a node that holds no replica ask for the time.
 	WitnessedClocks Version = 3
 	// TaggedArchives gives each file of a backup a name that no other attempt uses.
 	TaggedArchives Version = 3

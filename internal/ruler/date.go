@@ -11,35 +11,55 @@ import (
 
 // This file has what a group does when the date turns out to have been wrong.
 
-// farBack is how far a group must be set back for the way forwards to be told from an ordinary delay.
-const farBack = 15 * time.Minute
+const (
+	// farBack is how far a group must be set back for the way forwards to be told from an ordinary delay.
+	farBack = 15 * time.Minute
+	// longestDelay is longer than any hold or outage after which senders would still have points to deliver.
+	longestDelay = 365 * 24 * time.Hour
+)
 
 // inFuture reports whether a group has run with a date that has since been set back.
 // Nothing else puts a window that was evaluated ahead of its own partition's clock.
 func (s *step) inFuture(state *rulestate.Group) bool {
 	clock := s.owner.Clock()
 	limit := s.Now() + farAhead.Milliseconds()
-	return clock != 0 && (state.Last > clock || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
+	skippedAhead := state.Next > limit+s.work.group.Interval.Milliseconds()
+	return clock != 0 && (state.Last > clock || skippedAhead || slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Since > limit }))
 }
 
 func (s *step) rewind(ctx context.Context, state *rulestate.Group) error {
 	g, at := s.work.group, s.owner.Clock()
+	// A date that the node has not run through is the likelier to have been wrong, so the group is not to return to it.
+	mayReturn := s.cfg.Proven == nil || s.cfg.Proven()-at > farBack.Milliseconds()
 	return s.commit(ctx, rulestate.Rewind{
 		Group: s.id, At: at, Expect: state.Next, Next: min(state.Next, g.WindowFrom(s.id, at)),
-		Remember: s.cfg.allows(release.RememberedRewinds) && state.Last-at > (farBack+g.Interval).Milliseconds(),
+		Remember: mayReturn && s.cfg.allows(release.RememberedRewinds) && state.Last-at > (farBack+g.Interval).Milliseconds(),
 	})
 }
 
-// hasLeaptBack reports whether the date has returned to the one from which the group was set back. The clock is then at
-// least as far ahead of the group as the group went back, before it has got to where it was.
-func (s *step) hasLeaptBack(state *rulestate.Group) bool {
-	return state.Next < state.Left && s.owner.Clock()-state.Next+s.work.group.Interval.Milliseconds() >= state.SetBack
+// afterOldDate returns the time from which a group is to go on if it has run with an old date that is now set right, or zero.
+//
+// A group that was set back returns to where it was, once the clock is as far ahead of it as it went back. One that was made
+// under the old date has nowhere to return to. If no delay could have put it so far behind the watermark, it goes on
+// from two retry horizons before that, which covers the freeze that has followed the correction.
+func (s *step) afterOldDate(state *rulestate.Group) int64 {
+	switch {
+	case state.Next < state.Left && s.owner.Clock()-state.Next+s.work.group.Interval.Milliseconds() >= state.SetBack:
+		return state.Left
+	case s.isYearsBehind(state, s.outlook.Tenant):
+		return s.outlook.Tenant - s.wait() - 2*s.tenant.Settings.RetryHorizon().Milliseconds()
+	}
+	return 0
 }
 
-// resume goes on from where the group was before it was set back. The windows between have been evaluated already, or
-// are from before it was made. Pending alerts are dropped, since the leap would pass for the time that they must last.
-func (s *step) resume(ctx context.Context, state *rulestate.Group) error {
-	op := rulestate.Advance{Group: s.id, Revision: state.Revision, Window: state.Next, Next: s.work.group.WindowFrom(s.id, state.Left), Skipped: true}
+func (s *step) isYearsBehind(state *rulestate.Group, t int64) bool {
+	return t > s.due(state)+longestDelay.Milliseconds()
+}
+
+// resume goes on from the time that afterOldDate has given. The windows between have been evaluated already, or
+// are from before the group was made. Pending alerts are dropped, since the leap would pass for the time that they must last.
+func (s *step) resume(ctx context.Context, state *rulestate.Group, from int64) error {
+	op := rulestate.Advance{Group: s.id, Revision: state.Revision, Window: state.Next, Next: s.work.group.WindowFrom(s.id, from), Skipped: true}
 	for _, r := range state.Rules {
 		c := rulestate.Change{Rule: r.Key, Error: r.Error}
 		for _, a := range r.Alerts {

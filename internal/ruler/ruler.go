@@ -59,6 +59,8 @@ type Config struct {
 	StateBytes int
 	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
+	// Proven returns the time that the node has run through, in Unix milliseconds. Without it, every date has been proven.
+	Proven func() int64
 
 	Clock   clock.Clock
 	Logger  *slog.Logger

@@ -112,8 +112,10 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
-	case state.Revision == s.source.Revision && s.hasLeaptBack(state):
-		err = s.resume(ctx, state)
+	case state.Revision == s.source.Revision && s.afterOldDate(state) != 0:
+		err = s.resume(ctx, state, s.afterOldDate(state))
+	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
+		// The watermark has yet to follow a leap of the date, which may be a mistake. An early pass through those years would not end.
 	case state.Revision == s.source.Revision && s.work.early.goesFirst(s.due(state), &s.outlook, s.cfg.Clock.Mono()):
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:

@@ -110,8 +110,8 @@ func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
 		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
-		Partitions: partitions,
-		Notifier:   notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w}),
+		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
+		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w}),
 		Replicas: func() []Replica {
 			w.mu.Lock()
 			defer w.mu.Unlock()

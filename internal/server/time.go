@@ -21,13 +21,18 @@ func (n *node) openTime() *heartbeat.NodeTime {
 	return heartbeat.NewNodeTime(n.env.clock, proven)
 }
 
-// keepProvenTime saves the proven time now and then. A failure only makes the next start more careful.
+// keepProvenTime saves the proven time whenever it has moved by saveTimeEvery, as it may at once after a first start, and
+// when the node stops. A failure only makes the next start more careful.
 func (n *node) keepProvenTime(ctx context.Context) error {
-	for {
-		if err := n.dir.SaveProvenTime(n.time.Proven()); err != nil {
-			n.cfg.Logger.Debug("the time could not be saved", "error", err)
+	var saved time.Time
+	for running := true; ; running = clock.Sleep(ctx, time.Second) {
+		if proven := time.UnixMilli(n.time.Proven()); !running || proven.Sub(saved).Abs() >= saveTimeEvery {
+			saved = proven
+			if err := n.dir.SaveProvenTime(proven.UnixMilli()); err != nil {
+				n.cfg.Logger.Debug("the time could not be saved", "error", err)
+			}
 		}
-		if !clock.Sleep(ctx, saveTimeEvery) {
+		if !running {
 			return nil
 		}
 	}

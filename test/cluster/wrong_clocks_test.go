@@ -444,9 +444,6 @@ func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
 
 func TestAGroupThatWasMadeUnderAnOldDateGoesOnFromThePresent(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K11", "a real breach does not fire") {
-		return
-	}
 	n := startAloneWithClock(t, -20*365*24*time.Hour)
 	m := team{t, n.URL, "a"}
 	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 5}`)

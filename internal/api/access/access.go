@@ -60,9 +60,9 @@ type Authorizer struct {
 	// node then holds the tenant's watermark for the retry.
 	OnLookupFailure func(tenant, sender, why string)
 
-	// Earliest returns a time that has surely come. A token that has expired only by the clock, and not by
-	// that, is told to try again. It is the clock's time unless it is replaced.
-	Earliest func() time.Time
+	// Span returns the times between which the true one lies. A token that expires between them is told
+	// to try again. Both are the clock's time unless it is replaced.
+	Span func() (earliest, latest time.Time)
 
 	adminHash []byte
 	catalog   Catalog
@@ -71,7 +71,10 @@ type Authorizer struct {
 
 // NewAuthorizer returns an Authorizer that requires credentials, unless adminToken is empty.
 func NewAuthorizer(adminToken string, c Catalog, clk clock.Clock) *Authorizer {
-	a := &Authorizer{catalog: c, clock: clk, Earliest: clk.Now}
+	a := &Authorizer{catalog: c, clock: clk, Span: func() (time.Time, time.Time) {
+		now := clk.Now()
+		return now, now
+	}}
 	if adminToken != "" {
 		a.adminHash = hash(adminToken)
 	}
@@ -192,10 +195,10 @@ func (a *Authorizer) identify(r *http.Request) (catalog.Token, *Denial) {
 	if subtle.ConstantTimeCompare(sum, token.Hash) != 1 {
 		return catalog.Token{}, deny(http.StatusUnauthorized, "the token is wrong, or has been revoked")
 	}
-	if token.ExpiredAt(a.clock.Now()) {
-		if !token.ExpiredAt(a.Earliest()) {
+	if earliest, latest := a.Span(); token.ExpiredAt(latest) {
+		if !token.ExpiredAt(earliest) {
 			denial := deny(http.StatusServiceUnavailable,
-				"the token has expired by this node's date, which has lately leapt and may be wrong; check the node's clock, or ask for a new token")
+				"the token may have expired, but this node is not sure of the date; check the node's clock, or ask for a new token")
 			denial.expired = true
 			return catalog.Token{}, denial
 		}

@@ -26,6 +26,6 @@ func TestATokenThatOnlyALeapHasExpiredIsToldToTryAgain(t *testing.T) {
 	issued := g.sign("tm_id_secret_team")
 	token.Hash = hash(issued)
 	require.Equal(t, http.StatusUnauthorized, status(t.Context(), g, issued, rest.Write))
-	g.Earliest = func() time.Time { return time.Now().Add(-2 * time.Hour) }
+	g.Span = func() (time.Time, time.Time) { return time.Now().Add(-2 * time.Hour), time.Now() }
 	require.Equal(t, http.StatusServiceUnavailable, status(t.Context(), g, issued, rest.Write))
 }

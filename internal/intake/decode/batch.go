@@ -87,6 +87,7 @@ type Builder struct {
 	symbols        [][]byte
 	bad            int
 	tooOld, tooNew bool
+	undated        bool
 	firstBad       string
 	wasted         int   // on the labels of series that were dropped
 	granted        int   // by Reserve
@@ -266,6 +267,9 @@ func (b *Builder) Invalidate(format string, args ...any) {
 
 // OutOfBounds reports whether any point was before Rules.MinT, and whether any was after Rules.MaxT.
 func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew }
+
+// Undated reports whether any point came without a timestamp, and was given Rules.Now.
+func (b *Builder) Undated() bool { return b.undated }
 
 func (b *Builder) outOfBounds(t int64) {
 	b.tooOld = b.tooOld || t < b.rules.MinT

@@ -177,6 +177,7 @@ func (l *line) read(in *lineprotocol.Decoder, b *Builder) error {
 	if err != nil {
 		return err
 	}
+	b.undated = b.undated || digits == nil
 	return l.stamp(digits, b.rules.Now)
 }
 

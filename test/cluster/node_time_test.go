@@ -1,0 +1,92 @@
+//go:build slow
+
+package cluster
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// The third node is outvoted, and the fourth has only the query role.
+func TestAQueryThatNamesNoTimeIsNotAnsweredByAWrongClock(t *testing.T) {
+	t.Parallel()
+	roles := func(i int) []string { return [][]string{nil, nil, nil, {"--roles", "query"}}[i] }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 2, Args: roles})
+	reader, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	require.Equal(t, 2, post(c.Nodes[0].URL, upAt(time.Now().Add(-10*time.Second))).status/100)
+	for _, n := range []*localcluster.Node{c.Nodes[2], reader} {
+		restartWithClock(t, n, 2*time.Hour)
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, call("GET", n.URL+"/api/v1/query?query=up", "").body, `"__name__":"up"`)
+		})
+	}
+}
+
+// The node dates such a line itself, so the line is no witness to the date.
+func TestALineWithoutATimestampConfirmsNoOldDate(t *testing.T) {
+	t.Parallel()
+	n, restart := startSealingAlone(t)
+	writeAged(t, n, 0)
+	restart(-20 * 365 * 24 * time.Hour)
+	for range 8 {
+		a := call("POST", n.URL+"/write", "up value=1")
+		assert.Equal(t, http.StatusServiceUnavailable, a.status, "a point that would be dated beyond its retention: %s", a.body)
+		time.Sleep(time.Second)
+	}
+	a := post(n.URL, upAt(time.Now()))
+	assert.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+}
+
+func TestAnOldDateRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	n := startGuarded(t, 1).Nodes[0]
+	made := call("POST", n.URL+"/admin/tokens", `{"tenant": "a", "scopes": ["read"], "expires_in": "1s"}`, bearer(adminToken)...)
+	read := func() answer {
+		return call("GET", n.URL+"/api/v1/labels", "", bearer(decode[issued](t, made).Token)...)
+	}
+	time.Sleep(4 * time.Second)
+	require.Equal(t, http.StatusUnauthorized, read().status)
+	restartWithClock(t, n, -2*time.Hour)
+	require.NoError(t, n.WaitReady(patiently(t)))
+	require.Equal(t, http.StatusServiceUnavailable, read().status)
+}
+
+// The pager is the node's only client, so no sender vouches for the right date.
+func TestPagersGoOnAtOnceWhenALeapIsTakenBack(t *testing.T) {
+	t.Parallel()
+	n, restart := startSealingAlone(t)
+	hook := startWebhook(t)
+	m := team{t, n.URL, "a"}
+	m.configure(hook.URL, true)
+	restart(24 * time.Hour)
+	time.Sleep(5 * time.Second)
+	restart(0)
+	m.post("Real", time.Hour)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, hook.history(), "firing Real") })
+}
+
+// A folder of release 0.1.0 has no record of when the node last ran.
+func TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime(t *testing.T) {
+	t.Parallel()
+	n, restart := startSealingAlone(t)
+	writeAged(t, n, 24*time.Hour, 0)
+	awaitSealed(t, n)
+	n.Stop()
+	require.NoError(t, os.Remove(filepath.Join(n.Data, "time")))
+	for range 2 {
+		restart(31 * 24 * time.Hour)
+		time.Sleep(10 * time.Second)
+	}
+	restart(0)
+	require.Equal(t, 200, pointsIn(t, n, "a", "m[14d]"))
+}
