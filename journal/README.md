@@ -349,6 +349,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K20: a hold after a correction of the date lost its pages](bug-k20-hold-after-a-correction.md)
 - [K21: pagers stood still for ten minutes after a wrong date was set right](bug-k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](bug-k22-one-agent-vouches-for-an-old-date.md)
+- [K23: rule groups and tokens were dated by a time that was in doubt](bug-k23-dated-by-a-time-in-doubt.md)
 
 ### Tenants, strangers and overload
 

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 )
@@ -36,4 +39,27 @@ func (n *node) keepProvenTime(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// dated makes the routes that post something wait for a time that is not in doubt, since what they store is dated by it.
+// A node is in doubt for a second or two after each start.
+func (n *node) dated(routes []rest.Route) []rest.Route {
+	const patience, poll = 8 * time.Second, 20 * time.Millisecond
+	for i, route := range routes {
+		if !strings.HasPrefix(route.Pattern, "POST ") {
+			continue
+		}
+		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
+			ctx, cancel := context.WithTimeout(r.Context(), patience)
+			defer cancel()
+			for err := n.time.Doubt(); err != nil; err = n.time.Doubt() {
+				if !clock.Sleep(ctx, poll) {
+					rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+					return
+				}
+			}
+			route.Serve(w, r, tenant)
+		}
+	}
+	return routes
 }

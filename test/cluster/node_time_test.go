@@ -90,3 +90,43 @@ func TestAWrongDateExpiresNothingInAFolderWithoutARecordOfTheTime(t *testing.T) 
 	restart(0)
 	require.Equal(t, 200, pointsIn(t, n, "a", "m[14d]"))
 }
+
+// It would have expired by the time that the date is set right, and its senders would drop their points.
+func TestNoTokenIsDatedByATimeInDoubt(t *testing.T) {
+	t.Parallel()
+	n := startGuarded(t, 1).Nodes[0]
+	restartWithClock(t, n, -20*365*24*time.Hour)
+	require.NoError(t, n.WaitReady(patiently(t)))
+	a := call("POST", n.URL+"/admin/tokens", `{"tenant": "a", "scopes": ["write"], "expires_in": "90d"}`, bearer(adminToken)...)
+	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+}
+
+// The group is posted to a node with only the query role, as soon as that answers after a start two hours behind.
+func TestNoGroupIsDatedByAClockThatHasYetToBeCompared(t *testing.T) {
+	t.Parallel()
+	roles := func(i int) []string { return [][]string{nil, {"--roles", "query"}}[i] }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2, Args: roles})
+	reader, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
+	reader.Kill()
+	began := time.Now()
+	require.NoError(t, reader.StartWithClock(-2*time.Hour))
+	require.Eventually(t, func() bool {
+		const group = "{name: g, interval: 5s, rules: [{alert: Gone, expr: absent(up)}]}"
+		return team{t, reader.URL, "a"}.call("POST", "/prometheus/config/v1/rules/n", group).status == http.StatusAccepted
+	}, waitLimit, time.Millisecond)
+
+	type listing struct {
+		Data struct {
+			Alerts []struct{ ActiveAt time.Time }
+		}
+	}
+	var listed listing
+	eventually(t, func(t *assert.CollectT) {
+		listed = decode[listing](t, m.call("GET", "/api/v1/alerts", ""))
+		require.Len(t, listed.Data.Alerts, 1)
+	})
+	require.False(t, listed.Data.Alerts[0].ActiveAt.Before(began.Add(-time.Second)), "it pages for %v, before it was made", listed.Data.Alerts[0].ActiveAt)
+}
