@@ -324,6 +324,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D15: a lost block stops the alerts that share a group with a rule that reads it](bug-d15-lost-block-stops-a-group.md) (open)
 - [D16: a later tenant of a name inherited a deleted one's record of loss](bug-d16-later-tenant-inherits-a-loss.md)
 - [D17: a verbatim write could store a histogram that no query can show](bug-d17-verbatim-zero-bucket.md)
+- [D18: blocks from before a leader went back stay in the bucket, deleted points and all](bug-d18-blocks-from-before-going-back.md) (open)
 
 ### Clocks
 

@@ -66,11 +66,11 @@ func endPeriod(period uint64, at int64, replicas ...bucketUser) {
 
 func emptyBucket() bucket.Bucket { return bucket.InFolder(vfstest.NewMemory()) }
 
-// A follower has not seen a block when the bucket loses it. It comes to lead, goes back to its own list, and dies.
-func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
+// goBack has the bucket lose a block that the second of two replicas has not seen. That one comes to lead, and goes back to its own list.
+func goBack(t *testing.T) (first, second bucketUser) {
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared)
-	first, second := r[0], r[1]
+	first, second = r[0], r[1]
 	endPeriod(1, start, r...)
 	_, err := lead(t, first, second)
 	require.NoError(t, err)
@@ -83,7 +83,28 @@ func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
 	_, err = lead(t, second, first)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, first.logged.Sealed)
+	return first, second
+}
 
+func TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted(t *testing.T) {
+	if knownbug.Open(t, "D18", "the bucket still has the deleted points") {
+		return
+	}
+	_, leader := goBack(t)
+	earlier := leader.served.Blocks[0].Name
+	leader.DeleteTenant("a")
+	leader.Cut(4)
+	settleBlocks(t, leader.Shard, start)
+	require.Empty(t, leader.served.Blocks)
+	garbage, err := leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, garbage, earlier, "the bucket still has the deleted points")
+}
+
+// The leader that went back dies before it has sealed again.
+func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
+	first, _ := goBack(t)
+	var err error
 	endPeriod(3, start+2, first)
 	for range 10 {
 		_, err = lead(t, first)
