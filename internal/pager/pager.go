@@ -140,6 +140,19 @@ func New(cfg Config) *Service {
 // Now is the time by which pagers go.
 func (s *Service) Now() int64 { return s.cfg.Clock.Now().UnixMilli() }
 
+// AwaitTime must precede a client's request that stores a time or is answered by one. It waits while Now is in doubt,
+// as it is just after a start, and returns the reason if that lasts.
+func (s *Service) AwaitTime(ctx context.Context) error {
+	const poll = 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for {
+		if err := s.cfg.Clock.Doubt(); err == nil || !clock.Sleep(ctx, poll) {
+			return err
+		}
+	}
+}
+
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) error {
 	defer s.cfg.Sandbox.Close()

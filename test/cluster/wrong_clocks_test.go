@@ -66,6 +66,33 @@ func (h *webhook) distinct(prefix string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(lines)))
 }
 
+// Silences are posted without pause to a node that starts two hours ahead while another is dead, so some come before it
+// has heard of the third's time.
+func TestASilenceIsNotDatedByAClockThatHasYetToBeCompared(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	well, wrong := team{t, c.Nodes[0].URL, "a"}, team{t, c.Nodes[2].URL, "a"}
+	wrong.configure(startWebhook(t).URL, true)
+	silence := fmt.Sprintf(`{"matchers": [{"name": "alertname", "value": "Muted"}], "endsAt": %q}`, time.Now().Add(24*time.Hour).Format(time.RFC3339))
+	for range 3 {
+		c.Nodes[1].Kill()
+		c.Nodes[2].Kill()
+		require.NoError(t, c.Nodes[2].StartWithClock(2*time.Hour))
+		require.Eventually(t, func() bool {
+			return wrong.call("POST", "/alertmanager/api/v2/silences", silence).status == http.StatusOK
+		}, waitLimit, time.Millisecond)
+		c.Nodes[2].Kill()
+		require.NoError(t, c.Nodes[1].Start())
+		require.NoError(t, c.Nodes[2].Start())
+		require.NoError(t, c.WaitReady(patiently(t)))
+	}
+	listed := decode[[]struct{ StartsAt time.Time }](t, well.must("GET", "/alertmanager/api/v2/silences", ""))
+	require.NotEmpty(t, listed)
+	for _, s := range listed {
+		assert.Less(t, time.Until(s.StartsAt), time.Minute, "a silence that was to begin at once begins so much later")
+	}
+}
+
 // One node of three starts with a wrong clock. No client ever talks to it.
 func TestAPagerDoesNotGoByTheClockOfANodeThatIsOutvoted(t *testing.T) {
 	t.Parallel()

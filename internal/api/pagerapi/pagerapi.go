@@ -133,6 +133,13 @@ func (a api) serve(h func(*request) error) func(http.ResponseWriter, *http.Reque
 			return
 		}
 		defer permit.Release()
+		// Only reading and deleting the configuration need no time.
+		if r.Method == http.MethodPost || strings.HasPrefix(r.URL.Path, v2) {
+			if err := a.Pagers.AwaitTime(ctx); err != nil {
+				call.fail(err)
+				return
+			}
+		}
 		if err := h(call); err != nil {
 			call.fail(err)
 		}
