@@ -416,3 +416,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P24](bug-p24-growth-left-the-catalog-for-last.md): three nodes were `up` while the catalog was on one disk.
 - [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md): deleting a tenant that never existed reported success at the end of an outage.
 - [P26](bug-p26-silence-dated-by-a-wrong-clock.md): a silence was dated by a clock that had yet to be compared, and muted nothing.
+- [P27](bug-p27-up-before-the-growth-had-ended.md): three nodes were `up` while some partitions still needed the first.

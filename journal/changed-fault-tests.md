@@ -744,7 +744,7 @@ The [second checker](../test/promises/README.md) came into the project as it was
 | `alone` | That `--join` is taken away again before the node loses its disk. The new `alone-joined` keeps it | The story is about a node without one |
 | All | The receiver answers 400 to a request with the word "poison", and also stands in for Slack | For the new `pager-trouble`. No other story sends either |
 
-The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy` and `commands`. Three of them were wrong in their first run:
+The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy`, `commands` and `grow-pause`. Three of them were wrong in their first run:
 
 | Story | Change | Why |
 |---|---|---|

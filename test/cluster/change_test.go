@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,26 +61,39 @@ func TestASingleNodeGrowsAndIsThenRemoved(t *testing.T) {
 	f.check(t, rest...)
 }
 
-// Operators take "up" as leave to stop the next node. The partitions are copied 16 at a time, with pauses between.
-func TestNewcomersAreUpOnlyOnceEveryPartitionHasItsReplicas(t *testing.T) {
-	t.Parallel()
+// growUntilUp has two nodes join a single one, and returns the moment that it lists all three as up. Operators take
+// that as leave to stop a node.
+func growUntilUp(t *testing.T) *localcluster.Cluster {
 	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 64})
-	first := c.Nodes[0]
 	brief, cancel := context.WithCancel(t.Context())
 	cancel()
 	for range 2 {
 		_, _ = c.Add(brief) // It is not ready yet.
 	}
-	eventually(t, func(t *assert.CollectT) {
-		nodes := decode[[]nodeStatus](t, call("GET", first.URL+"/admin/nodes", ""))
-		require.Len(t, nodes, 3)
-		for _, n := range nodes {
-			require.Equal(t, "up", n.State)
-		}
-	})
-	for _, p := range decode[[]partitionStatus](t, call("GET", first.URL+"/admin/partitions", "")) {
+	require.Eventually(t, func() bool {
+		return strings.Count(call("GET", c.Nodes[0].URL+"/admin/nodes", "").body, `"state":"up"`) == 3
+	}, waitLimit, time.Millisecond)
+	return c
+}
+
+// The partitions are copied 16 at a time, with pauses between.
+func TestNewcomersAreUpOnlyOnceEveryPartitionHasItsReplicas(t *testing.T) {
+	t.Parallel()
+	c := growUntilUp(t)
+	for _, p := range decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", "")) {
 		require.Len(t, p.Replicas, 3, "all nodes are up")
 	}
+}
+
+func TestNewcomersAreUpOnlyOnceTheyCanDoWithoutTheFirstNode(t *testing.T) {
+	t.Parallel()
+	c := growUntilUp(t)
+	c.Nodes[0].Kill()
+	eventually(t, func(t *assert.CollectT) {
+		for _, p := range decode[[]partitionStatus](t, call("GET", c.Nodes[1].URL+"/admin/partitions", "")) {
+			require.Contains(t, p.Replicas, p.Leader)
+		}
+	})
 }
 
 func TestADeadNodeIsRebuiltElsewhereAndMayReturn(t *testing.T) {

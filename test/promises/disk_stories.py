@@ -310,6 +310,24 @@ def grow_wipe(run):
 
 
 @story
+def grow_pause(run):
+    """A single node grows to three, and is paused the moment that it lists all as up."""
+    for turn in range(6):
+        c = run.cluster(name=f"cluster{turn}", tls=False)
+        first, = c.form(1)
+        asked, _ = c.grow(2)
+        end, all_up = now() + 120, lambda: (a := first.call("GET", "/admin/nodes")).ok and [n["state"] for n in a.json()] == ["up"] * 3
+        while not all_up():
+            assert now() < end, "the cluster did not grow"
+        with run.fault(c, "pause", [first], frozen=True):
+            first.pause()
+            led = lambda: (a := asked.call("GET", "/admin/partitions")).ok and all(p["leader"] for p in a.json())
+            run.claim("G7 O1", until(led, 10), "three nodes that are up can spare the first")
+            first.resume()
+        c.close()
+
+
+@story
 def reroles(run):
     """Five nodes under load, of which one after another is restarted with other roles."""
     c = run.cluster("--block-duration", "40s")

@@ -117,6 +117,7 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	_ = s.refresh(r.Context())
 	members := s.catalog.Members()
 	reports := s.pollStatus(r.Context(), statuspoll.Request{})
+	groups := reports.Groups()
 	nodes, byID := make([]Node, len(members)), map[rpc.NodeID]*Node{}
 	for i, m := range members {
 		report := reports[m.ID]
@@ -130,9 +131,9 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 				nodes[i].Halted++
 			}
 		}
+		nodes[i].needed = slices.ContainsFunc(report.Replicas, func(r statuspoll.Replica) bool { return stillGrowing(r, groups[r.Group]) })
 		byID[m.ID] = &nodes[i]
 	}
-	groups := reports.Groups()
 	// Moves are planned a few at a time, so a group may still lack replicas while none is on its way.
 	replicas := s.catalog.Cluster().Replicas
 	for g, want := range s.catalog.Placements() {
@@ -153,6 +154,14 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		nodes[i].State = nodes[i].state(m.State, answered, report.Ready)
 	}
 	rest.JSON(w, http.StatusOK, nodes)
+}
+
+// stillGrowing reports whether a replica would not yet go on without its group's earlier voters, although the leader
+// lists the new ones. It may not have heard of them, or the change may be a joint one that has not ended.
+func stillGrowing(r statuspoll.Replica, is statuspoll.Group) bool {
+	const sparesOne = 3 // The fewest voters that can lose one.
+	joint := slices.ContainsFunc(r.Learners, func(id rpc.NodeID) bool { return slices.Contains(r.Voters, id) })
+	return joint || (0 < len(r.Voters) && len(r.Voters) < min(len(is.Voters), sparesOne))
 }
 
 func (n *Node) count(g multiraft.Group, want catalog.Placement, voters []rpc.NodeID, leader rpc.NodeID) {
