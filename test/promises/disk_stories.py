@@ -321,7 +321,12 @@ def grow_pause(run):
             assert now() < end, "the cluster did not grow"
         with run.fault(c, "pause", [first], frozen=True):
             first.pause()
-            led = lambda: (a := asked.call("GET", "/admin/partitions")).ok and all(p["leader"] for p in a.json())
+
+            def led():
+                a = asked.call("GET", "/admin/partitions")
+                leaderless = [p["id"] for p in a.json() if not p["leader"]] if a.ok else None
+                run.record.add("answer", leaderless=leaderless, **a.facts())
+                return leaderless == []
             run.claim("G7 O1", until(led, 10), "three nodes that are up can spare the first")
             first.resume()
         c.close()
