@@ -283,8 +283,14 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice](bug-n18-our-own-alerts-are-forgotten.md)
 - [W17: a recording rule that was moved and relabelled counted its series twice for five minutes](bug-w17-a-moved-rule-leaves-its-old-series.md)
 - [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](bug-w20-a-muted-alert-does-not-page-anew.md)
-- [W18: a recording rule that is both moved and relabelled during a hold counts its series twice](bug-w18-a-rule-moved-in-a-hold-overlaps.md) (open)
-- [W19: an edit during a hold applies to the windows before it, and can lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md) (open)
+- [W18: a recording rule that was both moved and relabelled during a hold counted its series twice](bug-w18-a-rule-moved-in-a-hold-overlaps.md)
+- [W19: an edit during a hold applied to the windows before it, and could lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md)
+- [W21: a new group recorded for the time before it was made](bug-w21-a-new-group-records-the-past.md)
+- [W26: a slow notification came twice when a leadership was handed back](bug-w26-a-leadership-that-is-handed-back.md)
+- [W22: a total over series of which one was left out misses a breach](bug-w22-a-total-with-left-out-series-misses-a-breach.md) (open)
+- [W23: an outside Alertmanager with a long `group_interval` can miss a late alert](bug-w23-a-long-group-interval-outside.md) (open)
+- [W24: a node that is cut off reports a delay that there is not](bug-w24-a-cut-off-node-reports-a-delay.md) (open)
+- [W25: if the catalog keeps no revision, an edit still reaches back into a hold](bug-w25-an-edit-without-a-kept-revision.md) (open)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md): two tests of what the simulation leaves out.
 
 ### Storage, backups and imports

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. An outside Alertmanager still misses such an alert, which is [W23](bug-w23-a-long-group-interval-outside.md).

@@ -28,4 +28,4 @@ Nothing.
 
 The second test has two silences that meet, two with a gap, and ones that miss the start or the end. It learns the end two seconds after the start.
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. Nothing else was tried.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case on four real nodes again, and all 24 tenants were told. The test in the project has one tenant and stands in for the network, but also requires the cause and the resolution. The alert of a node that is only cut off is a false page, which is [W24](bug-w24-a-cut-off-node-reports-a-delay.md).

@@ -30,4 +30,4 @@ A restarted node went by its partitions' clocks, which had stood still, found no
 
 `TestOurOwnAlertsGoOnAfterARestartIfTheirCauseDoes` found that.
 
-No second reader has attacked it yet.
+A second reader ran the two cases in the process again, and the one on three real nodes, and all passed. The test that stands for the last covers the pager alone, and not the loss of a real majority. No other restarts were tried.

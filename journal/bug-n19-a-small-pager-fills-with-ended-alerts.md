@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. Nothing else was tried.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. The test that moved in waits for a later alert where that one slept, and fails on the program from before the fix. The page still came twice when the node returned and got its leadership back. That is [W26](bug-w26-a-leadership-that-is-handed-back.md), which is fixed.

@@ -28,4 +28,4 @@ Nothing.
 
 The second test frees room while the alert still fires, and checks that a later spell gets a group of its own.
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. The configuration was also changed in four ways while alerts shared a group, with room and without. Nothing that had ended paged as firing, and the shared group was resolved each time.

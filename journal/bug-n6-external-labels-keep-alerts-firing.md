@@ -28,4 +28,4 @@ Nothing.
 
 The first test changes leader by way of a snapshot, and also deletes the tenant.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on a real node, and it passed. The test that moved in waits for the resolution where that one slept, and also requires the receiver to hear it, so it is as strict. It fails on the program from before the fix.

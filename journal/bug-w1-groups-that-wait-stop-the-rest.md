@@ -30,4 +30,4 @@ Nothing.
 
 We asked what else keeps a retry in front, and wrote the second test: 384 readers of a recorder whose partition has no leader.
 
-No second reader has attacked it yet.
+A second reader ran both cases that showed the bug again, one of them on three real nodes, and they passed. Reading the scheduler showed no other way to starve.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. It also passes now that the catalog [keeps old definitions](bug-w19-an-edit-reaches-back-into-a-hold.md), and random changes of labels in holds resolved nothing early.

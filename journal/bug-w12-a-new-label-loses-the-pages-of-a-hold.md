@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. A renamed group and a changed expression still lost their pages, which is [W19](bug-w19-an-edit-reaches-back-into-a-hold.md). Since that fix, this one serves only where the catalog keeps no revision. The test runs both ways.

@@ -28,4 +28,4 @@ Nothing.
 
 `TestAFalsePageThatHasEndedExcusesNoMissedOne` checks that the count has not become lenient.
 
-No second reader has attacked it yet.
+A second reader ran the case that showed the bug again, and it passed. The whole benchmark has still not been run again.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader moved the rule at random to new and running groups, in either order. With [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), the old series end at the new group's first window, so the two no longer overlap, and a new group no longer needs to keep its first definition.

@@ -1,19 +1,31 @@
-# W18: a recording rule that is both moved and relabelled during a hold counts its series twice
+# W18: a recording rule that was both moved and relabelled during a hold counted its series twice
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-One apply renames a recording group and gives its rule a label, while the tenant is held. For the windows of the hold, `sum(peak)` counts the hosts that were on time twice, and an alert on it pages. So it does if the label comes first, in the same hold.
+One apply renamed a recording group and gave its rule a label, while the tenant was held. For the windows of the hold, `sum(peak)` counted the hosts that were on time twice, and an alert on it paged.
 
 ## The cause
 
-The old group has written those windows early, with the old labels. The new group begins at the watermark, so that its readers find [no hole](bug-w3-a-new-recorder-leaves-a-hole.md), and writes them again with the new ones.
+The old group had written those windows early, with the old labels. The new group began at the watermark, so that its readers found [no hole](bug-w3-a-new-recorder-leaves-a-hole.md), and wrote them again with the new ones.
 
-## The test
+## The fix
 
-`TestARuleThatIsMovedAndRelabelledDuringAHoldCountsNoSeriesTwice`, in `internal/ruler`. The [random edits](edits-and-holds.md) leave this order of edits out until it is fixed.
+The new group begins when it is made, and the old one [finishes its own windows](bug-w19-an-edit-reaches-back-into-a-hold.md). Its series are marked stale at the new group's first window, before any reader goes on, so there is neither an overlap nor a hole. Ending them after the old group's last window would have left a hole of up to an interval.
 
-## What was tried
+## The tests
 
-[W17's fix](bug-w17-a-moved-rule-leaves-its-old-series.md) ends the overlap with the hold, but cannot take points back. The deleted group would have to finish its windows, with its readers waiting for it, and the new one begin after them. That needs the catalog to keep a deleted group until it is done, as [W19](bug-w19-an-edit-reaches-back-into-a-hold.md) does. It has not been built.
+`TestARuleThatIsMovedAndRelabelledDuringAHoldCountsNoSeriesTwice`, in `internal/ruler`, is the case that showed the bug, and was marked as expected to fail. The [random edits](edits-and-holds.md) no longer leave this order of edits out.
+
+## What it cost
+
+A group that loses a recording rule, and its readers, wait once for up to an interval of the group that takes it. Up to one window can go unrecorded between the two. The rest is under W19.
+
+## What failed first
+
+See W19.
+
+## How it was attacked
+
+The random edits move the rule to a new and to a running group, with and without new labels, and delete the old one first or last.
+
+No second reader has attacked it yet.

@@ -1,19 +1,49 @@
-# W19: an edit during a hold applies to the windows before it, and can lose their pages
+# W19: an edit during a hold applied to the windows before it, and could lose their pages
 
-**This bug is open.**
+The same change fixed [W18](bug-w18-a-rule-moved-in-a-hold-overlaps.md) and [W21](bug-w21-a-new-group-records-the-past.md).
 
-## How it shows
+## How it showed
 
-A host breaches for a minute in an outage. Before that ends, the alert's group is renamed, or its threshold is raised. The breach never pages, though it would have without the hold. A threshold that is lowered pages for the past in the same way.
+A host breached for a minute in an outage. Before that ended, the alert's group was renamed, or its threshold was raised. The breach never paged, though it would have without the hold. A threshold that was lowered paged for the past in the same way.
 
 ## The cause
 
-The catalog has only a group's newest definition. The windows that are still to be made up are evaluated by that, and those of a deleted group not at all. [W12](bug-w12-a-new-label-loses-the-pages-of-a-hold.md) mended only a change of labels.
+The catalog had only a group's newest definition. The windows that were still to be made up were evaluated by that, and those of a deleted group not at all. W2, W3, W11 and W12 were other faces of this, each with a fix of its own.
 
-## The test
+## The fix
 
-`TestAnEditDuringAHoldLosesNoPageFromBeforeIt`, in `internal/ruler`.
+An edit or a deletion now takes effect at the time when it was made. The catalog keeps the superseded revision with that time. The group evaluates the windows before it by that revision, and then moves on to the next. Its leader has the catalog forget a revision once the group and its readers have passed it.
 
-## What was tried
+- The graph of which group reads which has all of a group's revisions. That can only make a reader wait for more.
+- An edit that only adds alerts applies at once. After any other, early passes go on for the rules that it leaves alone.
+- A deleted rule's firing alerts are resolved at once, since a hold can last for days.
+- A deleted group that has finished says so in the rule state, so its readers do not depend on the catalog.
 
-We worked through keeping each old definition until its windows are done, as is now done for [what was recorded early](bug-w2-an-edit-in-a-hold-counts-series-twice.md), and did not build it. The graph of which group reads which would have to change with the window. Early passes would have to cross from one definition to the next, or an edit would have no effect for as long as a hold lasts, which can be days.
+The rule state could not have kept the definitions. In a typical hold a partition has no leader, and would learn neither when an edit was made nor of one that another has replaced. Readers would not know of a deleted group either.
+
+## The tests
+
+`TestAnEditDuringAHoldLosesNoPageFromBeforeIt` is the case that showed the bug, and was marked as expected to fail. It, `TestAThresholdThatIsLoweredDuringAHoldDoesNotPageForThePast` and `TestADeletedRulesAlertsResolveAtOnceAndItsWindowsStillPage`, in `internal/ruler`, fail if the catalog keeps no revision.
+`TestEachRevisionOfAGroupEvaluatesItsOwnWindowsAfterACrash` runs on a real node, and failed on the program from before the fix. `TestSupersededRevisionsStayWithinTheRoomAndCostNoChange` covers the bound.
+
+## What it cost
+
+A new list and a new change in the catalog, and a new field in the rule state, at cluster version 3. Each edit takes one more change of the catalog, which a node shares among a tenant's groups.
+
+An edit shows in a group's results one lateness later than it did. A rule that is changed or relabelled in a hold pages only after the hold, however long that is, where it used to be evaluated early. So do the readers of a metric that moves. A group that is behind because it is slow must work off its backlog by the slow definition, even if it is split or deleted.
+
+Where the catalog keeps no revision, the old ways remain, with the earlier fixes. That is [W25](bug-w25-an-edit-without-a-kept-revision.md).
+
+## What failed first
+
+The [random edits](edits-and-holds.md) got a second workload, which found three faults in the first version, in 10 of about 100 histories.
+
+- A rule that was moved twice within seconds, or relabelled and then moved, handed its series to the last group and not the next. They were counted twice for a window.
+- A reader's early pass saw the new group's points before the old group had written its own, took the gap for final, and lost a page. Such a reader now waits. `TestAnEarlyPassDoesNotTakeAnUnfinishedHandoverForAGap` fails without that.
+- When a rule moved to a running group that had already moved on, its old series ended at another time than in a hold.
+
+## How it was attacked
+
+After those fixes, 80 histories of the new workload and 160 of the old agreed with holds and without. A recorder that catches up long before its reader would have been forgotten too soon, and `TestARealAbsencePagesThoughItsRecorderIsRenamedInTheSameHold` fails if the leader does not wait for the readers.
+
+No second reader has attacked it yet.

@@ -32,4 +32,4 @@ The kept definition was first a field of the group's state. The alert simulation
 
 The third test edits twice in one hold, and then restarts a node and moves the leadership to it.
 
-No second reader has attacked it yet.
+A second reader ran the cases again, one on a real node, and they passed. Random edits with elections and changes of interval in a hold found no fault in this fix. Since [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), the catalog keeps the old definition, and this fix serves where it does not. The first two tests run both ways.

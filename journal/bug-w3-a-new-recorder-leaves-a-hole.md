@@ -32,4 +32,4 @@ The second test adds the rule to a new and to a running group, whose interval is
 
 The first version also stopped the readers of an hourly rule for up to an hour after an edit of its labels. `TestAnEditOfASlowRecordingRuleStopsNoReader` failed on it, and groups with an interval over five minutes are now left out.
 
-No second reader has attacked it yet.
+A second reader ran the case again, and it passed. But the fix broke promise R5, which is [W21](bug-w21-a-new-group-records-the-past.md). **A new group no longer begins before it was made.** The old definitions [finish their windows](bug-w19-an-edit-reaches-back-into-a-hold.md) instead, and the second paragraph of the fix stands. Random edits that delete the recorder before they create it left no false absence.

@@ -26,4 +26,4 @@ The first version left out every series. We went back on that for inputs, on thi
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the case again, and it passed. On a real node at 90% of its memory, the two new series were left out, and the page came 3 s after the lateness. The program from before the fix also paged in that run, so it shows the new path, and not the bug. A rule that reads the `ALERTS` series that are left out is suspended, which is part of [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md).

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran both cases again, and they passed. A total that is suspended still loses its page for good, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md).

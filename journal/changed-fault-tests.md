@@ -753,3 +753,18 @@ The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-
 | `transfer` | The nodes are restarted by the story's own thread, and the command runs in the other | A node is killed when the thread that started it ends |
 
 No second reader has checked this yet.
+
+## Edits that take effect at their own time
+
+These came with the fix of [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), in `internal/ruler`. Their stand-in for the catalog now keeps superseded revisions, unless `revisions` is out of order.
+
+| Test | Change | Why |
+|---|---|---|
+| The scenario `changes` | Its points go on to the time of each edit. Its pages are the same. The old file is `changes-at-once`, which keeps no revisions and expects what it did | An edit no longer applies to the 15 s before it |
+| `TestAnEditDuringAHoldTakesEffectAfterWhatWasRecordedAhead` | It keeps no revisions, and expects what it did | It is about the definition in the rule state |
+| The other tests of W2, W11, W12 and W17, and the second of W3 | They run with revisions and without | Both ways are in use |
+| `TestAHoldChangesOnlyWhenAPageIsSent` | It also renames after a change of labels, compares the edited metric's points, and counts its series in each window. The alert that compares its sum with the raw one may fire if a rename fell between the two groups' windows, but must do so alike with holds and without | That window was recorded only by breaking promise R5 |
+| `TestGroupsThatWaitForAnotherStopNoOthers` | It stops once the page has come. Its deadline is the same | It ran on for 14 simulated minutes, and checked nothing more |
+| The alert simulation | Its catalog has three more methods, and keeps no revisions | The ruler's interface has them |
+
+No second reader has checked this yet.

@@ -11,7 +11,7 @@ The tenant has seven or eight groups, with joins, a `limit`, a `query_offset` an
 
 It found [W17](bug-w17-a-moved-rule-leaves-its-old-series.md) in its first run. After that fix, 200 histories agreed. CI plays four, and `-histories` plays more.
 
-It does not cover edits that change what an alert means, which is [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), or a rename after a change of labels, which is [W18](bug-w18-a-rule-moved-in-a-hold-overlaps.md). Its watermark and its storage are stand-ins.
+`TestAHoldChangesNothingInWhenAnEditTakesEffect` came with the fix of [W19](bug-w19-an-edit-reaches-back-into-a-hold.md). Its edits also change thresholds and intervals, and move the recorder to a running group, or delete it first. Both tests now compare the edited metric's points too. Their watermark and their storage are stand-ins.
 
 ## Against Alertmanager
 

@@ -3,6 +3,7 @@ package pager
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition"
@@ -28,6 +29,8 @@ type leadership struct {
 	replica *partition.Replica
 	term    uint64
 	since   time.Duration
+	// awaited has the tenants whose notifications the old leader has under way. It is nil until that has been asked.
+	awaited atomic.Pointer[map[string]bool]
 }
 
 func (l *leadership) lasts() bool {

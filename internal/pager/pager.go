@@ -35,12 +35,8 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
-const (
-	// tick is how soon a change of leader or of configuration is noticed.
-	tick = 250 * time.Millisecond
-	// handover is how long a new leader lets the old one record the notifications that it had under way.
-	handover = time.Second
-)
+// tick is how soon a change of leader or of configuration is noticed.
+const tick = 250 * time.Millisecond
 
 // Catalog is this node's copy of the catalog.
 type Catalog interface {
@@ -117,7 +113,7 @@ func New(cfg Config) *Service {
 	s := &Service{
 		unloggedOrder: rpc.NewOrder(func() uint64 { return 0 }),
 		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt, ClusterVersion: cfg.ClusterVersion},
-		cfg:           cfg, runners: map[runnerKey]*runner{},
+		cfg:           cfg, runners: map[runnerKey]*runner{}, gate: gate{underWay: map[string]int{}},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",
 		}, []string{"integration"}),
@@ -134,6 +130,7 @@ func New(cfg Config) *Service {
 	remote.Handle(s.client, methodRead, s.serveRead)
 	remote.Handle(s.client, methodChange, s.serveChange)
 	remote.Handle(s.client, methodPutUnlogged, s.servePutUnlogged)
+	rpc.HandleJSON(cfg.Network, methodUnderWay, s.serveUnderWay)
 	return s
 }
 
@@ -158,13 +155,13 @@ func (s *Service) Run(ctx context.Context) error {
 	defer s.cfg.Sandbox.Close()
 	defer s.tasks.Wait()
 	for clock.Sleep(ctx, tick) {
-		s.followLeadership()
+		s.followLeadership(ctx)
 		s.followState(ctx)
 	}
 	return nil
 }
 
-func (s *Service) followLeadership() {
+func (s *Service) followLeadership(ctx context.Context) {
 	led := make(map[model.Partition]*leadership, len(s.led))
 	for _, r := range s.cfg.Replicas.All() {
 		status := r.Status()
@@ -174,6 +171,7 @@ func (s *Service) followLeadership() {
 		l := s.led[r.ID()]
 		if l == nil || l.replica != r || l.term != status.Term {
 			l = &leadership{Service: s, replica: r, term: status.Term, since: s.cfg.Clock.Mono()}
+			s.tasks.Go(func() { l.awaitOldLeader(ctx) })
 		}
 		led[r.ID()] = l
 	}
@@ -186,8 +184,8 @@ func (s *Service) followState(ctx context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, l := range s.led {
-		if s.cfg.Clock.Mono()-l.since >= handover {
-			for _, id := range l.replica.Pagers().Tenants() {
+		for _, id := range l.replica.Pagers().Tenants() {
+			if l.mayStart(id) {
 				s.ensureRunner(ctx, runnerKey{tenant: id}, l)
 			}
 		}

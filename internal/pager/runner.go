@@ -177,7 +177,7 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
 			continue
 		}
-		end, ok := r.gate.enter(n.Attempts() == 0)
+		end, ok := r.gate.enter(r.tenant, n.Attempts() == 0)
 		if !ok {
 			return
 		}

@@ -29,15 +29,27 @@ type gate struct {
 	mu      sync.Mutex
 	closed  bool
 	awaited sync.WaitGroup
+	// underWay counts the awaited attempts of each tenant that has any.
+	underWay map[string]int
 }
 
 // enter reports whether an attempt may begin. If so, end must be called when it is over.
-func (g *gate) enter(awaited bool) (end func(), ok bool) {
+func (g *gate) enter(tenant string, awaited bool) (end func(), ok bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.closed || !awaited {
 		return func() {}, !g.closed
 	}
 	g.awaited.Add(1)
-	return g.awaited.Done, true
+	g.underWay[tenant]++
+	return func() { g.leave(tenant) }, true
+}
+
+func (g *gate) leave(tenant string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.underWay[tenant]--; g.underWay[tenant] == 0 {
+		delete(g.underWay, tenant)
+	}
+	g.awaited.Done()
 }

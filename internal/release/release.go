@@ -73,6 +73,10 @@ const (
 	TermHistory Version = 3
 	// RecordingAhead has the rule state keep the definition by which a group has recorded series ahead of its windows.
 	RecordingAhead Version = 3
+	// SupersededRevisions has the catalog keep a rule group that is edited or deleted, until it has evaluated the windows before that.
+	SupersededRevisions Version = 3
+	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.
+	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.
 	AlertNames Version = 3
 	// StampedPages has each page keep the external labels with which it was first sent.

@@ -2,50 +2,44 @@ package ruler
 
 import (
 	"context"
-	"math"
-	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
-// usualLag is how far a watermark that nothing holds can be behind the tenant's lateness.
-const usualLag = 3 * watermarkStep
-
 // define brings the rule state to the group's revision. The state is nil for a new group.
-func (s *step) define(ctx context.Context, state *rulestate.Group) (err error) {
+func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	g := s.work.group
-	// The node that took the group may have had a clock that was ahead.
-	at := min(s.source.UpdatedAt, s.Now())
 	op := rulestate.Define{
-		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: at,
-		Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
+		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.definedAt(),
+		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
 	}
 	if s.cfg.allows(release.AlertNames) {
 		op.Names = g.Names()
 	}
-	if state == nil {
-		op.Next, err = s.firstWindow(ctx, at)
-	} else {
-		op.Expect, op.Next = state.Next, g.WindowFrom(s.id, max(state.Last+2, min(state.Next, at)))
+	if state != nil {
+		op.Expect = state.Next
 		if finishing := s.rulesInForce(); finishing != g {
 			op.Rules = append(op.Rules, finishing.Keys()...)
 		}
-		err = rules.EndAlerts(ctx, s, state, op.Rules)
+		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
+			return err
+		}
 	}
-	if err != nil {
-		return err
+	return s.commit(ctx, op)
+}
+
+// definedAt is when the step's revision was made. The node that took it may have had a clock that was ahead.
+func (s *step) definedAt() int64 { return min(s.source.UpdatedAt, s.Now()) }
+
+// nextWindow returns the first window of the step's revision. The state is that from before it, and nil for a new group.
+func (s *step) nextWindow(state *rulestate.Group) int64 {
+	if state == nil {
+		return s.work.group.WindowFrom(s.id, s.definedAt())
 	}
-	if state != nil || op.Next >= at || !s.cfg.allows(release.RecordingAhead) {
-		return s.commit(ctx, op)
-	}
-	// The group may take over the series of one that it replaces. It must record them at least once, and for as long as that one has
-	// recorded ahead, or an edit would leave nobody to mark them stale.
-	ahead := rulestate.Ahead{Revision: op.Revision, Through: at, Source: s.source.YAML}
-	return s.commit(ctx, op, rulestate.RecordAhead{Group: s.id, Expect: op.Next, Ahead: ahead})
+	return s.work.group.WindowFrom(s.id, max(state.Last+2, min(state.Next, s.definedAt())))
 }
 
 // rulesInForce returns the rules for the group's next window. They are its own, unless an older revision has recorded ahead.
@@ -64,89 +58,68 @@ func (s *step) rulesInForce() *rules.Group {
 	return s.work.finishing
 }
 
-// firstWindow returns that of a group which was made at a time.
-//
-// Older groups are behind that time, by the tenant's lateness or by a whole hold. Those that read this one's recording
-// rules must find no hole, so it begins where they are. During a hold it begins at the watermark in any case, since the edit that
-// makes a group read it may be on its way. Window.SetUnrecorded deals with the few windows that are still left without input.
-func (s *step) firstWindow(ctx context.Context, at int64) (int64, error) {
-	g := s.work.group
-	own := g.WindowFrom(s.id, at)
-	if !g.Flow().Records() {
-		return own, nil
+// endSeries marks stale what a group that was deleted at a time has written.
+func (s *step) endSeries(ctx context.Context, state *rulestate.Group, at int64) error {
+	if err := rules.EndAlerts(ctx, s, state, nil); err != nil {
+		return err
 	}
-	oldest := int64(math.MaxInt64)
-	for _, source := range s.tenantGroups.sources {
-		oldest = min(oldest, source.CreatedAt)
+	if err := s.endMoved(ctx, nil, state.Rules, state, at); err != nil {
+		return err
 	}
-	if oldest >= at {
-		return own, nil
-	}
-	earliest, err := s.earliestReader(ctx, at)
-	if err != nil {
-		return 0, err
-	}
-	// Groups that were made a moment before this one have no window to speak of yet.
-	if usual := at - (s.tenant.Settings.Lateness() + usualLag).Milliseconds(); oldest < usual {
-		mark := s.cfg.Marks.Outlooks(ctx, []*tenant.Tenant{s.tenant})[0].Tenant
-		if mark == 0 {
-			return 0, waitf(WaitWatermark, "it is not known yet, and the group's recording rules are to begin there")
-		}
-		if mark < usual {
-			earliest = min(earliest, max(mark, oldest))
-		}
-	}
-	if earliest >= at {
-		return own, nil
-	}
-	return g.WindowFrom(s.id, earliest-g.Interval.Milliseconds()+1), nil
+	return rules.EndOutputs(ctx, s, state, s.tenantGroups.graph(), at)
 }
 
-// earliestReader returns the earliest next window of the groups that were made before a time, and name one of this group's metrics.
-func (s *step) earliestReader(ctx context.Context, before int64) (int64, error) {
-	// The graph is not asked, since it would be built again for each of thousands of groups that are loaded together.
-	feeds := s.work.group.Flow().Feeds()
-	readers := slices.DeleteFunc(slices.Clone(s.tenantGroups.sources), func(source *catalog.RuleGroup) bool {
-		return source.Created == s.id || source.CreatedAt >= before || !feeds(s.tenantGroups.entries[source.Created].knownFlow(s.cfg.Processors))
-	})
-	if len(readers) == 0 {
-		return before, nil
+// endMoved is rules.EndMoved for the rules that the step's group loses at a time. It has g from then on, or nil if it has been deleted.
+func (s *step) endMoved(ctx context.Context, g *rules.Group, gone []rulestate.Rule, state *rulestate.Group, end int64) error {
+	if len(gone) == 0 {
+		return nil
 	}
-	answers := s.gather(ctx, readers, false)
-	earliest := before
-	for _, source := range readers {
-		p, ok := answers[source.Created]
-		if !ok {
-			return 0, waitf(WaitDependency, "group %s/%s reads this one, and no replica says how far it has got", source.Namespace, source.Name)
-		}
-		if p.Next != 0 {
-			earliest = min(earliest, p.Next)
-		}
-	}
-	return earliest, nil
-}
-
-// endMoved is rules.EndMoved for the step's group, whose rules are nil if it has been deleted.
-func (s *step) endMoved(ctx context.Context, g *rules.Group, state *rulestate.Group) error {
 	last := state.Last
 	if ahead := s.owner.Rules().Ahead(s.id); ahead != nil && g == nil {
 		last = ahead.Through
 	}
-	parsed := map[uint64]*rules.Group{s.id: g}
-	return rules.EndMoved(ctx, s, g, state, last, func(metric string) (successors []*rules.Rule) {
-		ids := s.tenantGroups.graph().Recorders(metric)
-		if !slices.ContainsFunc(ids, func(id uint64) bool { return id != s.id }) {
-			return nil // The series have not moved, so the group's own window ends them.
-		}
-		for _, id := range ids {
-			if _, known := parsed[id]; !known {
-				parsed[id], _ = parse(s.cfg.Processors, s.tenantGroups.entries[id].source)
+	// Without a hold, a rule that is made any later would not be known yet.
+	latest := end
+	if g != nil {
+		latest = max(end, s.source.UpdatedAt)
+	}
+	latest += s.tenant.Settings.Lateness().Milliseconds()
+	parsed := map[*catalog.RuleGroup]*rules.Group{}
+	return rules.EndMoved(ctx, s, gone, state.Last, func(metric string) (_ rules.Handover, moved bool) {
+		var groups []rules.Handover
+		for _, id := range s.tenantGroups.graph().Recorders(metric) {
+			if id != s.id {
+				moved = true
+				groups = append(groups, s.successor(s.tenantGroups.entries[id].revisions, metric, last, latest, parsed))
 			}
-			if parsed[id] == nil {
-				return nil
-			}
-			successors = append(successors, parsed[id].RecordersOf(metric)...)
 		}
-		return successors
+		if moved && g != nil {
+			groups = append(groups, rules.Handover{Rules: g.RecordersOf(metric), At: end})
+		}
+		return rules.HandoverAfter(last, end, groups), moved
 	})
+}
+
+// successor returns the rules by which another group next records a metric after a window, and since when it does. There
+// are none unless that revision began by the latest time. The map keeps the revisions that have been parsed.
+func (s *step) successor(other revisions, metric string, after, latest int64, parsed map[*catalog.RuleGroup]*rules.Group) rules.Handover {
+	began := other[0].CreatedAt
+	// The revisions before the oldest have been finished, so it began when it was made. If none are kept, it took over at once.
+	if other[0].UpdatedAt <= latest && s.cfg.allows(release.SupersededRevisions) {
+		began = other[0].UpdatedAt
+	}
+	for _, source := range other {
+		if began > latest {
+			break
+		}
+		if _, known := parsed[source]; !known {
+			parsed[source], _ = parse(s.cfg.Processors, source)
+		}
+		g := parsed[source]
+		if g != nil && len(g.RecordersOf(metric)) > 0 && (!source.Superseded() || g.WindowFrom(source.Created, max(began, after+1)) < source.EndedAt) {
+			return rules.Handover{Rules: g.RecordersOf(metric), At: g.WindowFrom(source.Created, began)}
+		}
+		began = source.EndedAt
+	}
+	return rules.Handover{}
 }

@@ -84,6 +84,9 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
 	}
+	if s.source.Superseded() {
+		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
+	}
 	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)

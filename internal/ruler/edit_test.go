@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -25,6 +24,18 @@ func rulePages(text string) string {
 	return strings.Join(slices.DeleteFunc(slices.Collect(strings.Lines(text)), func(line string) bool { return strings.Contains(line, delayedAlert) }), "")
 }
 
+// withAndWithoutRevisions runs a test in a world whose catalog keeps superseded revisions, and in one whose catalog does not.
+func withAndWithoutRevisions(t *testing.T, test func(*testing.T, *world)) {
+	for _, kept := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			t.Logf("revisions are kept: %t", kept)
+			w := newWorld(t, "http://a")
+			w.fail("revisions", !kept)
+			test(t, w)
+		})
+	}
+}
+
 // The total is 4 throughout. One sender is refused from 60 s to 200 s, and the recording rule is edited at 150 s.
 func TestEditingARecordingRuleDuringAHoldCountsNoSeriesTwice(t *testing.T) {
 	for name, edited := range map[string]string{
@@ -32,8 +43,7 @@ func TestEditingARecordingRuleDuringAHoldCountsNoSeriesTwice(t *testing.T) {
 		"its expression": `{record: peak, expr: 'max by (host, service) (load)'}`,
 	} {
 		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+			withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 				w.send(`load{host="a",service="web"} 0-1000=3` + "\n" + `load{host="b",service="web",late="yes"} 0-1000=1`)
 				w.load(`{name: recorder, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
 				w.load(`{name: reader, interval: 10s, rules: [{alert: TooMuch, expr: 'sum(peak) > 5', for: 1m}]}`, 1)
@@ -51,8 +61,7 @@ func TestEditingARecordingRuleDuringAHoldCountsNoSeriesTwice(t *testing.T) {
 
 // Host a breaches from 210 s to 300 s, after the hold. Its old and its new series match the same partner, which fails the rule.
 func TestEditingARecordingRuleDuringAHoldLosesNoPage(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+	withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 		w.send(`load{host="a"} 0-210=1 210-300=9 300-1000=1` + "\n" + `load{host="b",late="yes"} 0-1000=1` + "\n" + `cores{host="a"} 0-1000=4`)
 		w.load(`{name: recorder, interval: 10s, rules: [{record: size, expr: 'max by (host) (cores)'}]}`, 0)
 		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: 'load > on (host) size'}]}`, 1)
@@ -108,8 +117,7 @@ func TestARecordingRuleThatBeginsDuringAHoldLeavesNoHole(t *testing.T) {
 
 // Host b breaches from 200 s to 260 s, in an outage. Before that ends, the group gets a label.
 func TestALabelThatIsAddedDuringAHoldLosesNoPage(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+	withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 		w.send(`load{host="b"} 0-200=1 200-260=9 260-1500=1`)
 		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
 		w.runTo(60)
@@ -138,8 +146,7 @@ func (w slowNewSeries) Write(ctx context.Context, t *tenant.Tenant, batch []mode
 
 // The host is high throughout, and its alert has the same labels before and after the edit.
 func TestEditingARecordingRulesLabelsDuringAHoldResolvesNoAlert(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
+	withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 		synctest.Wait()
 		for _, n := range w.nodes {
 			n.scheduler.cfg.Writer = slowNewSeries{w}
@@ -191,10 +198,11 @@ func TestLateSeriesCannotTakeAResultOverItsLimit(t *testing.T) {
 	assert.Empty(t, history(true), "a false page")
 }
 
-// The rule state has the old rules, so any leader can finish their windows. The late host gets the same series as the other.
+// The catalog has no room for the old rules. The rule state has them, so any leader can finish their windows. The late host gets the same series as the other.
 func TestAnEditDuringAHoldTakesEffectAfterWhatWasRecordedAhead(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
+		w.fail("revisions", true)
 		w.send(`load{host="a"} 0-1000=3` + "\n" + `load{host="b",late="yes"} 0-1000=1`)
 		w.load(`{name: recorder, interval: 20s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
 		w.load(`{name: reader, interval: 10s, rules: [{alert: Wrong, expr: 'sum(peak) != 4'}]}`, 1)
@@ -225,8 +233,7 @@ func TestAnAlertThatComesToReadANewRuleGoesOnFiring(t *testing.T) {
 		"in a running group": `{name: running, interval: 1m, rules: [{record: total, expr: sum(load)}, ` + peak + `]}`,
 	} {
 		for _, held := range []bool{false, true} {
-			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
+			withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 				w.send(`load{host="a"} 0-1000=9` + "\n" + `load{host="b",late="yes"} 0-1000=9`)
 				w.load(`{name: running, interval: 1m, rules: [{record: total, expr: sum(load)}]}`, 0)
 				w.load(`{name: reader, interval: 5s, rules: [{alert: High, expr: 'max by (host) (load) > 5'}]}`, 1)
@@ -250,8 +257,8 @@ func TestARuleThatIsMovedAndRelabelledCountsNoSeriesTwice(t *testing.T) {
 		"its group is deleted": func(w *world) { w.delete("old") },
 		"its group stays":      func(w *world) { w.load(`{name: old, interval: 10s, rules: []}`, 0) },
 	} {
-		bubble.Test(t, func(t *testing.T) {
-			w := newMovingWorld(t)
+		withAndWithoutRevisions(t, func(t *testing.T, w *world) {
+			w.prepareMove()
 			w.runTo(150)
 			w.load(movedRecorder, 1)
 			leave(w)
@@ -261,11 +268,9 @@ func TestARuleThatIsMovedAndRelabelledCountsNoSeriesTwice(t *testing.T) {
 }
 
 func TestARuleThatIsMovedAndRelabelledDuringAHoldCountsNoSeriesTwice(t *testing.T) {
-	if knownbug.Open(t, "W18", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
-		w := newMovingWorld(t)
+		w := newWorld(t, "http://a")
+		w.prepareMove()
 		w.fail("sender", true)
 		w.runTo(150)
 		w.load(movedRecorder, 1)
@@ -278,21 +283,16 @@ func TestARuleThatIsMovedAndRelabelledDuringAHoldCountsNoSeriesTwice(t *testing.
 
 const movedRecorder = `{name: new, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)', labels: {team: ops}}]}`
 
-// newMovingWorld returns a world at 60 s, whose recording rule is about to be moved.
-func newMovingWorld(t *testing.T) *world {
-	w := newWorld(t, "http://a")
+// prepareMove runs to 60 s with a recording rule that is about to be moved.
+func (w *world) prepareMove() {
 	w.send(`load{host="a"} 0-1000=3` + "\n" + `load{host="b",late="yes"} 0-1000=1`)
 	w.load(`{name: old, interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
 	w.load(`{name: reader, interval: 10s, rules: [{alert: Wrong, expr: 'sum(peak) != 4 or absent(peak)', for: 10s}]}`, 1)
-	require.Empty(t, w.runTo(60))
-	return w
+	require.Empty(w.t, w.runTo(60))
 }
 
 // Host b breaches from 200 s to 260 s, in an outage. Before that ends, the group is renamed, or its threshold is raised.
 func TestAnEditDuringAHoldLosesNoPageFromBeforeIt(t *testing.T) {
-	if knownbug.Open(t, "W19", "a missed page") {
-		return
-	}
 	for name, edit := range map[string]func(*world){
 		"renamed": func(w *world) {
 			w.load(`{name: new, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)

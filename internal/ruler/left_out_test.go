@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -98,5 +99,22 @@ func TestWhileMemoryIsShortAlertsPageAndRecordedInputsAreWaitedFor(t *testing.T)
 		assert.Contains(t, w.runTo(200), `High{host="x"} fires`)
 		w.fail("memory", false)
 		assert.Contains(t, w.runTo(300), `Hot{host="y"} fires`)
+	})
+}
+
+// The total passes its threshold from 100 s to 200 s, on the stored series alone. There is room again at 300 s.
+func TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut(t *testing.T) {
+	if knownbug.Open(t, "W22", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="y"} 50-500=1`)
+		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'max by (host) (load)'}, {alert: High, expr: sum(each) > 5}]}`, 0)
+		w.runTo(40)
+		w.fail("headroom", true)
+		pages := w.runTo(300)
+		w.fail("headroom", false)
+		assert.Contains(t, pages+w.runTo(500), "High{} fires", "a missed page")
 	})
 }

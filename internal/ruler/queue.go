@@ -5,7 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/scheduler/indexheap"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
@@ -22,10 +21,10 @@ type job struct {
 	id    uint64
 	owner *ownerPartition
 	queue *tenantQueue
-	// source is nil for a group that has been deleted.
-	source   *catalog.RuleGroup
-	listedAt uint64
-	dropped  bool
+	// revisions are empty once the catalog has forgotten a group that has been deleted.
+	revisions revisions
+	listedAt  uint64
+	dropped   bool
 
 	// due is the time that the tenant's watermark must pass.
 	due int64

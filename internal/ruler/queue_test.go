@@ -22,7 +22,7 @@ func TestGroupsThatWaitForAnotherStopNoOthers(t *testing.T) {
 			w.load(fmt.Sprintf(`{name: reader%d, rules: [{alert: Huge%[1]d, expr: peak > 100}]}`, i), 0)
 		}
 		w.load(`{name: unrelated, rules: [{alert: High, expr: load > 5}]}`, 0)
-		pages := w.runTo(1200)
+		pages := w.runUntilHeard(`High{host="a"} fires`, 1200)
 		lines := strings.Split(w.status(), "\n")
 		t.Log("\n" + pages + strings.Join([]string{lines[0], lines[1], lines[readers+1]}, "\n"))
 		assert.Contains(t, pages, `High{host="a"} fires`, "a missed page")

@@ -77,6 +77,9 @@ type Catalog interface {
 	Replicas(p model.Partition) []rpc.NodeID
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleGroupsAt(p model.Partition) []*catalog.RuleGroup
+	RuleRevisions(tenant string) []*catalog.RuleGroup
+	RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup
+	FinishRuleRevisions(ctx context.Context, tenant string, through map[uint64]uint64) error
 	RulesVersion() uint64
 }
 

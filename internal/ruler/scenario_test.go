@@ -136,6 +136,15 @@ func (w *world) runTo(second int) string {
 	return out.String()
 }
 
+// runUntilHeard is runTo, but stops soon after the Alertmanagers have heard a text.
+func (w *world) runUntilHeard(text string, second int) (pages string) {
+	for at := int(time.Now().UnixMilli()-w.epoch) / 1000; at < second && !strings.Contains(pages, text); {
+		at = min(at+10, second)
+		pages += w.runTo(at)
+	}
+	return pages
+}
+
 func (w *world) status() string {
 	var out strings.Builder
 	for _, g := range w.nodes[nodes-1].scheduler.Status(w.t.Context(), w.RuleGroups("")) {

@@ -3,11 +3,11 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -67,6 +67,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	defer s.tasks.Wait()
 	s.tasks.Go(func() { (&watchdog{Scheduler: s, verdicts: map[string]*verdict{}}).run(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
+	s.tasks.Go(func() { s.finishRevisions(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
@@ -174,15 +175,16 @@ func (s *Scheduler) followCatalog() {
 		if h.listed && h.rulesVersion == version {
 			continue
 		}
-		sources := s.cfg.Catalog.RuleGroupsAt(p)
+		sources := s.cfg.Catalog.RuleRevisionsAt(p)
 		// The rule state trusts that the list and the version belong together.
 		for v := s.cfg.Catalog.RulesVersion(); v != version; v = s.cfg.Catalog.RulesVersion() {
-			version, sources = v, s.cfg.Catalog.RuleGroupsAt(p)
+			version, sources = v, s.cfg.Catalog.RuleRevisionsAt(p)
 		}
 		h.listed = true
 		h.rulesVersion = version
+		groups := byGroup(sources)
 		for _, source := range sources {
-			s.assign(h, source.Created, source.Tenant, source)
+			s.assign(h, source.Created, source.Tenant, groups[source.Created])
 		}
 		for id, j := range h.jobs {
 			if j.listedAt != version {
@@ -198,22 +200,22 @@ func (s *Scheduler) followCatalog() {
 	s.metrics.groups.Set(float64(s.groups))
 }
 
-// assign gives a group's job its definition, which is nil once the group is deleted.
-func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, source *catalog.RuleGroup) {
+// assign gives a group's job its revisions.
+func (s *Scheduler) assign(h *ownerPartition, id uint64, tenant string, listed revisions) {
 	j := h.jobs[id]
 	if j == nil {
 		if s.tenants[tenant] == nil {
 			s.tenants[tenant] = &tenantQueue{tenant: tenant}
 		}
-		j = &job{id: id, owner: h, queue: s.tenants[tenant], source: source}
+		j = &job{id: id, owner: h, queue: s.tenants[tenant], revisions: listed}
 		h.jobs[id] = j
 		j.queue.jobs++
 		s.groups++
 		j.queue.enqueue(j, immediately)
 	}
 	j.listedAt = h.rulesVersion
-	if j.source != source {
-		j.source = source
+	if !slices.Equal(j.revisions, listed) {
+		j.revisions = listed
 		if j.queue.remove(j) {
 			j.queue.enqueue(j, immediately)
 		}
@@ -326,7 +328,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	l.running++
 	s.running++
 	st := &step{
-		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, source: j.source, tenantID: l.tenant,
+		Scheduler: s, id: j.id, owner: j.owner, work: &j.work, listed: j.revisions, tenantID: l.tenant,
 		rulesVersion: j.owner.rulesVersion, outlook: l.outlook, clockResets: s.clockResets, tenantGroups: l.groupsAt(s.cfg.Catalog, s.cfg.Processors),
 	}
 	if previous != nil && previous.tenantGroups == st.tenantGroups {
@@ -350,13 +352,13 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	s.running--
 	switch {
 	case j.dropped:
-	case j.source != st.source, st.clockResets != s.clockResets:
+	case !slices.Equal(j.revisions, st.listed), st.clockResets != s.clockResets:
 		l.enqueue(j, immediately)
 	case err != nil:
 		s.noteWait(j.id, err)
 		j.backoff = min(max(2*j.backoff, firstRetry), lastRetry)
 		l.backOff(j, s.cfg.Clock.Mono()+j.backoff)
-	case j.source == nil:
+	case len(j.revisions) == 0:
 		s.dropJob(j)
 	default:
 		s.leaderStatuses.Store(j.id, &leaderStatus{Took: j.work.took, Early: j.work.early.progress.Statuses()})

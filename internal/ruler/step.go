@@ -45,11 +45,14 @@ type work struct {
 	group    *rules.Group
 	revision uint64
 	// finishing is what rulesInForce last made, from the older revision finishes.
-	finishing *rules.Group
-	finishes  uint64
-	window    *rules.Window
-	early     earlyWork
-	costly    costlyQueries
+	finishing  *rules.Group
+	finishes   uint64
+	window     *rules.Window
+	early      earlyWork
+	costly     costlyQueries
+	succession succession
+	// withdrawn is the latest change of the group for which withdraw has run.
+	withdrawn uint64
 
 	took time.Duration
 }
@@ -57,15 +60,17 @@ type work struct {
 // A step brings one group's rule state one operation closer to the catalog and the watermark.
 type step struct {
 	*Scheduler
-	id           uint64
-	owner        *ownerPartition
-	work         *work
-	source       *catalog.RuleGroup
-	tenantID     string
-	tenantGroups *tenantGroups
-	rulesVersion uint64
-	outlook      watermark.Outlook
-	clockResets  int
+	id    uint64
+	owner *ownerPartition
+	work  *work
+	// listed are the job's revisions, and revisions those that it has not left behind. The step works by the first, its source.
+	listed, revisions revisions
+	source            *catalog.RuleGroup
+	tenantID          string
+	tenantGroups      *tenantGroups
+	rulesVersion      uint64
+	outlook           watermark.Outlook
+	clockResets       int
 	// onTime says that the window has only just come due. See batchInterval.
 	onTime bool
 	// streak is the one that the step belongs to. It is left empty if no step should follow at once.
@@ -79,30 +84,37 @@ type step struct {
 func (s *step) run(ctx context.Context) (due int64, err error) {
 	var ok bool
 	s.tenant, ok = s.cfg.Catalog.Tenant(s.tenantID)
-	if !ok && s.source == nil && s.state() == nil {
+	if !ok && len(s.listed) == 0 && s.state() == nil {
 		return 0, nil // The tenant has been deleted, and its rule state with it.
 	}
 	if !ok {
 		return 0, waitf(WaitCatalog, "this node does not know the tenant yet")
 	}
-	if s.source == nil {
+	if len(s.listed) == 0 {
 		return 0, s.remove(ctx)
 	}
 	// A job can outlast its tenant on a node that was paused. It must not read a later tenant of the name, or record into it.
-	if s.source.Created < s.tenant.Generation {
+	if s.id < s.tenant.Generation {
 		return 0, waitf(WaitCatalog, "the group's tenant has been deleted")
 	}
-	if s.work.revision != s.source.Revision {
-		g, err := parse(s.cfg.Processors, s.source)
-		if err != nil {
-			return 0, waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
-		}
-		*s.work = work{group: g, revision: s.source.Revision}
-		s.owner.parsed.Store(s.id, g)
+	state := s.state()
+	// A deleted group that has finished runs again only if a recovered catalog has it, under a new revision.
+	if state != nil && state.Next == never && state.Revision > s.listed.newest().Revision {
+		return never, nil
 	}
-	s.tenantGroups.shareParsed(s.source, s.work.group)
+	s.revisions = s.listed.from(state)
+	if err := s.load(); err != nil {
+		return 0, err
+	}
+	if s.source.Superseded() && s.work.withdrawn != s.listed.changed() && state != nil && state.Revision == s.source.Revision {
+		return immediately, s.withdraw(ctx, state)
+	}
+	return s.advance(ctx, state)
+}
 
-	switch state := s.state(); {
+// advance does what the group's state calls for. That is nil for a new group.
+func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, err error) {
+	switch {
 	case state != nil && s.inFuture(state):
 		err = s.rewind(ctx, state)
 		if err == nil {
@@ -112,6 +124,8 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 		}
 	case state == nil || state.Revision < s.source.Revision:
 		err = s.define(ctx, state)
+	case s.mayGiveWay(state):
+		return immediately, s.giveWay(ctx, state)
 	case state.Revision == s.source.Revision && s.afterOldDate(state) != 0:
 		err = s.resume(ctx, state, s.afterOldDate(state))
 	case state.Revision == s.source.Revision && s.isYearsBehind(state, s.outlook.Limit) && s.due(state) >= s.outlook.Tenant:
@@ -126,7 +140,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	state := s.state()
+	state = s.state()
 	if state == nil || state.Revision != s.source.Revision {
 		return 0, waitf(WaitCatalog, "this node's copy of the catalog is behind")
 	}
@@ -138,8 +152,11 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 
 func (s *step) state() *rulestate.Group { return s.owner.Rules().Group(s.id) }
 
-// due is the time that the watermark must pass before the group's next window is evaluated.
+// due is the time that the watermark must pass before the group's next window is evaluated, or its revision gives way.
 func (s *step) due(state *rulestate.Group) int64 {
+	if due, ok := s.givesWay(state); ok {
+		return due
+	}
 	return max(s.work.group.Pinned, state.Next+s.wait())
 }
 
@@ -166,14 +183,10 @@ func (s *step) remove(ctx context.Context) error {
 	if state == nil {
 		return nil
 	}
-	if err := rules.EndAlerts(ctx, s, state, nil); err != nil {
-		return err
-	}
-	if err := s.endMoved(ctx, nil, state); err != nil {
-		return err
-	}
-	if err := rules.EndOutputs(ctx, s, state, s.tenantGroups.graph(), s.time.now()); err != nil {
-		return err
+	if state.Next != never {
+		if err := s.endSeries(ctx, state, s.time.now()); err != nil {
+			return err
+		}
 	}
 	if err := s.commit(ctx, rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next}); err != nil {
 		return err
@@ -185,7 +198,7 @@ func (s *step) remove(ctx context.Context) error {
 }
 
 func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
-	if e := s.tenantGroups.entries[s.id]; e == nil || e.source.Revision != state.Revision {
+	if e := s.tenantGroups.entries[s.id]; e == nil || e.revisions.changed() != s.listed.changed() {
 		return waitf(WaitCatalog, "the group has just been changed")
 	}
 	g := s.work.group
@@ -198,10 +211,11 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 
 	if !s.work.window.Follows(state) {
-		if err := s.endMoved(ctx, s.rulesInForce(), state); err != nil {
+		inForce := s.rulesInForce()
+		if err := s.endMoved(ctx, inForce, inForce.Lacking(state), state, state.Next); err != nil {
 			return err
 		}
-		s.work.window = rules.NewWindow(s.rulesInForce(), state, s.tenantGroups.graph(), s.external())
+		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
@@ -266,7 +280,10 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 		return false, nil
 	}
 	for _, f := range graph.Dependencies(s.id) {
-		if first, _ := s.tenantGroups.entries[f.ID].progress(); graph.Precedes(s.id, window, f, first) {
+		// A group that is made or deleted much later is no reason to pass over a window of a hold.
+		e := s.tenantGroups.entries[f.ID]
+		first, next := e.progress()
+		if e.source.CreatedAt <= window+s.tenant.Settings.Lateness().Milliseconds() && (first != 0 || next != never) && graph.Precedes(s.id, window, f, first) {
 			return true, nil
 		}
 	}
@@ -291,7 +308,7 @@ func (s *step) lastReady(state *rulestate.Group) int64 {
 	last := state.Next
 	for range maxBatchWindows - 1 {
 		window := last + s.work.group.Interval.Milliseconds()
-		if window+s.wait() >= s.outlook.Tenant || len(s.owing(window)) > 0 {
+		if window+s.wait() >= s.outlook.Tenant || (s.source.Superseded() && window >= s.source.EndedAt) || len(s.owing(window)) > 0 {
 			break
 		}
 		last = window

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // The first node holds no replica, and the others go down.
@@ -26,5 +27,20 @@ func TestATenantIsToldOfADelayEvenIfAllReplicasOfItsGroupAreDown(t *testing.T) {
 		w.restart(1)
 		w.restart(2)
 		assert.Contains(t, w.runTo(1100), "resolved")
+	})
+}
+
+// The first node holds no replica, and reaches nothing but the Alertmanager. The others evaluate on time.
+func TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime(t *testing.T) {
+	if knownbug.Open(t, "W24", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.fail("first node's replicas", true)
+		w.load("{name: g, interval: 5s, rules: [{alert: Never, expr: nothing}]}", 1)
+		w.runTo(30)
+		w.fail("progress", true)
+		assert.Empty(t, w.runTo(500), "a false page")
 	})
 }

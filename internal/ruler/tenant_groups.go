@@ -20,8 +20,10 @@ type tenantGroups struct {
 	graph        func() *rules.Graph
 }
 
-// A groupEntry is one revision of a group. It is shared by every version of the catalog that has it.
+// A groupEntry is the revisions of a group. It is shared by every version of the catalog that has the same.
 type groupEntry struct {
+	revisions revisions
+	// source is the newest.
 	source *catalog.RuleGroup
 
 	flowKnown sync.Once
@@ -42,7 +44,7 @@ func (l *tenantQueue) groupsAt(c Catalog, p Processors) *tenantGroups {
 	if l.groups != nil && l.groups.rulesVersion == version {
 		return l.groups
 	}
-	if sources := c.RuleGroups(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
+	if sources := c.RuleRevisions(l.tenant); l.groups == nil || !slices.Equal(sources, l.groups.sources) {
 		l.groups = newTenantGroups(sources, l.groups, p)
 	}
 	l.groups.rulesVersion = version
@@ -51,15 +53,15 @@ func (l *tenantQueue) groupsAt(c Catalog, p Processors) *tenantGroups {
 
 func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Processors) *tenantGroups {
 	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources))}
-	for _, source := range sources {
+	for id, listed := range byGroup(sources) {
 		var e *groupEntry
 		if previous != nil {
-			e = previous.entries[source.Created]
+			e = previous.entries[id]
 		}
-		if e == nil || e.source.Revision != source.Revision {
-			e = &groupEntry{source: source}
+		if e == nil || len(e.revisions) != len(listed) || e.revisions.changed() != listed.changed() {
+			e = &groupEntry{revisions: listed, source: listed.newest()}
 		}
-		b.entries[source.Created] = e
+		b.entries[id] = e
 	}
 	b.graph = sync.OnceValue(func() *rules.Graph {
 		flows := make(map[uint64]rules.Flow, len(b.entries))
@@ -71,14 +73,23 @@ func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Pro
 	return b
 }
 
+// knownFlow has what any of the revisions reads and writes.
 func (e *groupEntry) knownFlow(p Processors) rules.Flow {
-	e.flowKnown.Do(func() { e.flow = flowOf(p, e.source) })
+	e.flowKnown.Do(func() {
+		for _, source := range slices.Backward(e.revisions) {
+			if source.Superseded() {
+				e.flow = e.flow.With(flowOf(p, source), source.EndedAt)
+			} else {
+				e.flow = flowOf(p, source)
+			}
+		}
+	})
 	return e.flow
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.
 func (b *tenantGroups) shareParsed(source *catalog.RuleGroup, g *rules.Group) {
-	if e := b.entries[source.Created]; e != nil && e.source.Revision == source.Revision {
+	if e := b.entries[source.Created]; e != nil && !e.revisions[0].Superseded() && e.source.Revision == source.Revision {
 		e.flowKnown.Do(func() { e.flow = g.Flow() })
 	}
 }
@@ -102,18 +113,23 @@ func flowOf(p Processors, source *catalog.RuleGroup) rules.Flow {
 	return g.Flow()
 }
 
-// noteProgress takes note of a replica's answer, unless that is about an older revision,
-// whose windows may be further apart.
+// noteProgress takes note of a replica's answer. One about an older revision, whose windows may be further
+// apart, says nothing of the time after that ended, and nothing at all if the catalog has not kept it.
 func (e *groupEntry) noteProgress(p progress) {
+	if p.Revision < e.revisions.changed() {
+		i := slices.IndexFunc(e.revisions, func(source *catalog.RuleGroup) bool { return source.Revision == p.Revision })
+		if i < 0 {
+			return
+		}
+		p.Next = min(p.Next, e.revisions[i].EndedAt)
+	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if p.Revision >= e.source.Revision {
-		if p.Next > e.next {
-			e.gaps, e.added = p.Gaps, p.Added
-		}
-		e.first = max(e.first, p.First)
-		e.next = max(e.next, p.Next)
+	if p.Next > e.next {
+		e.gaps, e.added = p.Gaps, p.Added
 	}
+	e.first = max(e.first, p.First)
+	e.next = max(e.next, p.Next)
 }
 
 func (e *groupEntry) progress() (first, next int64) {
@@ -126,7 +142,7 @@ func (e *groupEntry) progress() (first, next int64) {
 func (b *tenantGroups) editedAt(id uint64) (latest int64) {
 	for _, f := range append(slices.Clone(b.graph().Dependencies(id)), rules.Dependency{ID: id}) {
 		if e := b.entries[f.ID]; e != nil {
-			latest = max(latest, e.source.UpdatedAt+e.flow.Interval.Milliseconds())
+			latest = max(latest, max(e.source.UpdatedAt, e.source.EndedAt)+e.flow.Interval.Milliseconds())
 		}
 	}
 	return latest

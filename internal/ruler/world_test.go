@@ -44,10 +44,13 @@ type world struct {
 	nodes      [nodes]*node
 	pager      tenantPager
 
-	mu      sync.Mutex
-	groups  []*catalog.RuleGroup
-	version uint64
-	logs    [partitions]struct {
+	mu         sync.Mutex
+	groups     []*catalog.RuleGroup
+	superseded []*catalog.RuleGroup
+	version    uint64
+	// finishes are counted apart from the versions, so that the groups' IDs, and with them their phases, do not depend on timing.
+	finishes uint64
+	logs     [partitions]struct {
 		leader int
 		term   uint64
 	}
@@ -246,6 +249,7 @@ func (w *world) put(name, text string, owner model.Partition) {
 		g.Owner = w.groups[i].Owner
 		g.Created = w.groups[i].Created
 		g.CreatedAt = w.groups[i].CreatedAt
+		w.supersede(w.groups[i])
 		w.groups[i] = g
 	} else {
 		w.groups = append(w.groups, g)
@@ -256,7 +260,40 @@ func (w *world) delete(name string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.version++
-	w.groups = slices.DeleteFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name })
+	if i := slices.IndexFunc(w.groups, func(g *catalog.RuleGroup) bool { return g.Name == name }); i >= 0 {
+		w.supersede(w.groups[i])
+		w.groups = slices.Delete(w.groups, i, i+1)
+	}
+}
+
+// supersede keeps a revision, unless revisions are out of order, as they are before cluster version 3 and in a catalog without room.
+func (w *world) supersede(g *catalog.RuleGroup) {
+	if !w.failing["revisions"] {
+		ended := *g
+		ended.EndedBy, ended.EndedAt = w.version, time.Now().UnixMilli()+w.ahead.Load()
+		w.superseded = append(w.superseded, &ended)
+	}
+}
+
+func (w *world) RuleRevisions(string) []*catalog.RuleGroup {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Concat(w.superseded, w.groups)
+}
+
+func (w *world) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup {
+	return slices.DeleteFunc(w.RuleRevisions(""), func(g *catalog.RuleGroup) bool { return g.Owner != p })
+}
+
+func (w *world) FinishRuleRevisions(_ context.Context, _ string, through map[uint64]uint64) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.failing["catalog"] {
+		return catalog.ErrUnavailable
+	}
+	w.finishes++
+	w.superseded = slices.DeleteFunc(w.superseded, func(g *catalog.RuleGroup) bool { return g.Revision <= through[g.Created] })
+	return nil
 }
 
 func (w *world) Tenant(string) (*tenant.Tenant, bool)  { return w.tenant, true }
@@ -275,7 +312,7 @@ func (w *world) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
 func (w *world) RulesVersion() uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.version
+	return w.version + w.finishes
 }
 
 type fakeReplica struct {

@@ -52,3 +52,27 @@ func TestACleanStopRepeatsNoNotification(t *testing.T) {
 	hook.await(t, "resolved Later")
 	require.Equal(t, []string{"firing Down", "firing Later", "resolved Later"}, hook.history())
 }
+
+// The pager's usual leader returns from a restart, and is handed its partitions back while a slow receiver has yet to answer.
+func TestALeadershipThatIsHandedBackRepeatsNoNotification(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	hook := startWebhook(t)
+	arrived := make(chan struct{}, 100)
+	slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		hook.Config.Handler.ServeHTTP(w, r)
+		arrived <- struct{}{}
+		time.Sleep(9 * time.Second)
+	}))
+	t.Cleanup(slow.Close)
+	m := team{t, c.Nodes[0].URL, "acme"}
+	m.configure(slow.URL, true)
+	m.silence("Other")
+	leader := m.leader(c)
+	c.Nodes[leader].Stop()
+	m.url = c.Nodes[(leader+1)%len(c.Nodes)].URL
+	require.NoError(t, c.Nodes[leader].Start())
+	m.post("Down", time.Hour)
+	<-arrived
+	assert.Never(t, func() bool { return len(arrived) > 0 }, 12*time.Second, time.Second, "the page came twice")
+}

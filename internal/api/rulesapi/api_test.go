@@ -52,7 +52,7 @@ func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 	return f.err
 }
 
-func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string) error {
+func (f *fake) DeleteRuleGroups(_ context.Context, _, namespace, _ string, _ int64) error {
 	f.groups = slices.DeleteFunc(f.groups, func(g *catalog.RuleGroup) bool { return g.Namespace == namespace })
 	return f.err
 }

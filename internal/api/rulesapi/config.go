@@ -35,7 +35,7 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
-	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string) error
+	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
 }
 
 // Reporter tells the state of groups.
@@ -202,7 +202,7 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 	if _, ok := a.configured(w, r, tenant); !ok {
 		return
 	}
-	accepted(w, a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group")))
+	accepted(w, a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()))
 }
 
 func accepted(w http.ResponseWriter, err error) {

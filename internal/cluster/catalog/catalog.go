@@ -131,6 +131,9 @@ type RuleGroup struct {
 	Revision  uint64 `json:"revision"`
 	CreatedAt int64  `json:"created_at"`
 	UpdatedAt int64  `json:"updated_at"`
+	// EndedBy and EndedAt are the version and the time of the change that superseded this revision, or 0. See revisions.go.
+	EndedBy uint64 `json:"ended_by,omitempty"`
+	EndedAt int64  `json:"ended_at,omitempty"`
 }
 
 // Token is what the cluster keeps of a credential.

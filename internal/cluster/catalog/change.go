@@ -35,6 +35,8 @@ type attempt struct {
 	Room int `json:"room,omitempty"`
 	// By is the caller of the request that makes the change. The change is refused if its token or its tenant is gone.
 	By *tenant.Caller `json:"by,omitempty"`
+	// Keep has the rule groups that the change replaces or deletes kept as superseded. See revisions.go.
+	Keep bool `json:"keep,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -78,10 +80,15 @@ func (s *state) applyAttempt(a attempt) error {
 	if err := s.checkRoom(id, growth, a.Room); err != nil {
 		return err
 	}
+	groups := s.RuleGroups[id]
 	if err := s.apply(a.Change); err != nil {
 		return err
 	}
+	if a.Keep {
+		s.supersede(a.Change, id, groups)
+	}
 	s.measure(id)
+	s.shedSuperseded(id, a.Room)
 	if a.Fence {
 		s.Fence = s.Version
 	}
@@ -92,16 +99,17 @@ func (s *state) applyAttempt(a attempt) error {
 type Change struct {
 	// Join adds a member, or updates the addresses, zone, roles and versions of a known one.
 	// A new member at the peer address of an old one inherits its replicas.
-	Join         *Member       `json:"join,omitempty"`
-	SetState     *SetState     `json:"set_state,omitempty"`
-	Moves        []Move        `json:"moves,omitempty"`
-	Configure    *Configure    `json:"configure,omitempty"`
-	RejectSeries *RejectSeries `json:"reject_series,omitempty"`
-	Reshard      *Reshard      `json:"reshard,omitempty"`
-	PutGroup     *RuleGroup    `json:"put_group,omitempty"`
-	DeleteGroups *DeleteGroups `json:"delete_groups,omitempty"`
-	Grant        *Token        `json:"grant,omitempty"`
-	SetStored    *SetStored    `json:"set_stored,omitempty"`
+	Join            *Member          `json:"join,omitempty"`
+	SetState        *SetState        `json:"set_state,omitempty"`
+	Moves           []Move           `json:"moves,omitempty"`
+	Configure       *Configure       `json:"configure,omitempty"`
+	RejectSeries    *RejectSeries    `json:"reject_series,omitempty"`
+	Reshard         *Reshard         `json:"reshard,omitempty"`
+	PutGroup        *RuleGroup       `json:"put_group,omitempty"`
+	DeleteGroups    *DeleteGroups    `json:"delete_groups,omitempty"`
+	Grant           *Token           `json:"grant,omitempty"`
+	SetStored       *SetStored       `json:"set_stored,omitempty"`
+	FinishRevisions *FinishRevisions `json:"finish_revisions,omitempty"`
 	// DeleteTenant is the ID of a tenant. Its deletion is pending until a FinishDeletion.
 	DeleteTenant   string          `json:"delete_tenant,omitempty"`
 	FinishDeletion *FinishDeletion `json:"finish_deletion,omitempty"`
@@ -171,6 +179,8 @@ type DeleteGroups struct {
 	Tenant    string `json:"tenant"`
 	Namespace string `json:"namespace,omitempty"`
 	Name      string `json:"name,omitempty"`
+	// At is the time of the deletion, from cluster version 3.
+	At int64 `json:"at,omitempty"`
 }
 
 // apply makes a change and raises the version, or returns an error and changes nothing.
@@ -197,6 +207,8 @@ func (s *state) apply(c Change) (err error) {
 		err = s.putGroup(*c.PutGroup)
 	case c.DeleteGroups != nil:
 		s.deleteGroups(*c.DeleteGroups)
+	case c.FinishRevisions != nil:
+		s.finishRevisions(*c.FinishRevisions)
 	case c.PutPager != nil:
 		err = s.putPager(*c.PutPager)
 	case c.DeletePager != "":

@@ -45,6 +45,7 @@ func (s *state) deleteTenant(id string) {
 		return
 	}
 	s.deleteGroups(DeleteGroups{Tenant: id})
+	s.setSuperseded(id, nil)
 	urls := s.tenants[id].Settings.AlertmanagerURLs
 	s.deletePager(id)
 	delete(s.Tenants, id)

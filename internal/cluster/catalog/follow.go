@@ -102,7 +102,10 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 		return err
 	}
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-		a := read(c, func(s *state) attempt { return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by} })
+		a := read(c, func(s *state) attempt {
+			keep := s.Versions.Current >= release.SupersededRevisions && (change.PutGroup != nil || change.DeleteGroups != nil)
+			return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by, keep}
+		})
 		entry, err := json.Marshal(a)
 		if err != nil {
 			return reply{Invalid: err.Error()}, nil
@@ -206,9 +209,12 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	return c.Apply(ctx, Change{PutGroup: &g})
 }
 
-// DeleteRuleGroups deletes a tenant's groups. An empty namespace or name matches all.
-func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string) error {
-	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name}})
+// DeleteRuleGroups deletes a tenant's groups as of a time. An empty namespace or name matches all.
+func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error {
+	if c.Versions().Current < release.SupersededRevisions {
+		at = 0
+	}
+	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name, At: at}})
 }
 
 func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.NodeID) (reply, error)) error {

@@ -128,6 +128,7 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted := state{Snapshot: s.clone()}
 	restarted.Version += recoveryLeap
 	restarted.RulesVersion = restarted.Version
+	restarted.Superseded = nil // The partitions may have finished them, and forgotten that.
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {
 		groups = slices.Clone(groups)

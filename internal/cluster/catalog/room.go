@@ -52,7 +52,7 @@ func (p *Pager) jsonBytes() int {
 }
 
 func (s *state) tenantBytes(id string) int {
-	bytes := recordBytes + s.Pagers[id].jsonBytes()
+	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	for name, value := range s.Tenants[id].Overrides {
 		bytes += len(name) + len(value)
 	}
@@ -96,22 +96,27 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 		return c.Configure.Tenant, 0
 	case c.DeleteGroups != nil:
 		return c.DeleteGroups.Tenant, 0
+	case c.FinishRevisions != nil:
+		return c.FinishRevisions.Tenant, 0
 	case c.DeletePager != "":
 		return c.DeletePager, 0
 	}
 	return c.DeleteTenant, 0
 }
 
-// checkRoom refuses to let a tenant grow beyond its share of the room. A room of 0 is unbounded.
+// checkRoom refuses to let a tenant grow beyond its share of the room. Its superseded revisions do not count, since they would be given up.
 func (s *state) checkRoom(id string, growth, room int) error {
-	if room == 0 || growth <= 0 {
-		return nil
-	}
-	held := s.roomHeld[id] + growth
-	free := room - s.roomUsed - growth
-	if held > free && (held > allowance || -free > room/reserveParts) {
+	net := growth - supersededBytes(s.Superseded[id])
+	if growth > 0 && s.overShare(id, net, room) {
 		return invalid("the text of tenant %s's rules and pager would take %d bytes of the cluster's catalog, which is over its share of the %d "+
-			"that all tenants have there. Delete or shorten groups, or ask an administrator", id, held, room)
+			"that all tenants have there. Delete or shorten groups, or ask an administrator", id, s.roomHeld[id]+net, room)
 	}
 	return nil
+}
+
+// overShare reports whether a tenant would be beyond its share of the room if it grew by so much. A room of 0 is unbounded.
+func (s *state) overShare(id string, growth, room int) bool {
+	held := s.roomHeld[id] + growth
+	free := room - s.roomUsed - growth
+	return room != 0 && held > free && (held > allowance || -free > room/reserveParts)
 }

@@ -34,6 +34,8 @@ type Snapshot struct {
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
 	Tokens       map[string]Token        `json:"tokens"`
+	// Superseded holds each tenant's revisions of groups that have windows left, oldest first. The map itself is immutable.
+	Superseded map[string][]*RuleGroup `json:"superseded,omitempty"`
 	// Pagers has the configuration of each tenant that has a pager of its own.
 	Pagers map[string]*Pager `json:"pagers,omitempty"`
 	// Revoked holds the IDs of the tokens that have been revoked.
@@ -180,7 +182,7 @@ func (s Snapshot) Check() error {
 		return errors.New("a part is missing")
 	}
 	for id, t := range s.Tenants {
-		if !validSpans(t.Spans) || slices.Contains(s.RuleGroups[id], nil) {
+		if !validSpans(t.Spans) || slices.Contains(s.RuleGroups[id], nil) || slices.Contains(s.Superseded[id], nil) {
 			return fmt.Errorf("tenant %s is malformed", id)
 		}
 	}

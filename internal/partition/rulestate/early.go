@@ -28,6 +28,8 @@ type Early struct {
 	Rule   RuleKey
 	// Transitions are in the order of their windows. Those that are already recorded are ignored.
 	Transitions []Transition
+	// Withdraws says that the transitions are ends because the rule has been deleted. Their pages end at the group's last window.
+	Withdraws bool
 }
 
 func (e Early) apply(s *State) bool {
@@ -46,7 +48,11 @@ func (e Early) apply(s *State) bool {
 	r.Alerts = cloneOrMake(r.Alerts)
 	for _, t := range e.Transitions {
 		if t.Window >= g.Next && r.IsNews(t) {
-			s.recordEarly(&g, r, t)
+			at := t.Window
+			if e.Withdraws {
+				at = g.Last
+			}
+			s.recordEarly(&g, r, t, at)
 		}
 	}
 	s.groups[g.ID] = &g
@@ -62,8 +68,8 @@ func cloneOrMake[V any](m map[string]V) map[string]V {
 // IsNews reports whether a transition comes after every early one that is recorded for its alert.
 func (r Rule) IsNews(t Transition) bool { return t.Window > r.Early[string(t.Labels)].Window }
 
-// recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it.
-func (s *State) recordEarly(g *Group, r *Rule, t Transition) {
+// recordEarly moves the alert's page, if it has one, to the transition, and then opens or resolves it at a time.
+func (s *State) recordEarly(g *Group, r *Rule, t Transition, at int64) {
 	key := string(t.Labels)
 	t.page = r.Early[key].page
 	if a, ok := r.Alerts[key]; ok && a.page != 0 {
@@ -71,7 +77,7 @@ func (s *State) recordEarly(g *Group, r *Rule, t Transition) {
 		a.page = 0
 		r.Alerts[key] = a
 	}
-	t.page = s.settlePage(g, r.Key, t.page, t.Alert, t.Window)
+	t.page = s.settlePage(g, r.Key, t.page, t.Alert, at)
 	r.Early[key] = t
 }
 

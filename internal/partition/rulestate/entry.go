@@ -52,7 +52,10 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		}
 	case *rulestatepb.Op_Early:
 		m := op.Early
-		return Early{Group: m.Group, Revision: m.Revision, Expect: m.Expect, Rule: RuleKey(m.Rule), Transitions: codec.Convert(m.Transitions, d.transition)}
+		return Early{
+			Group: m.Group, Revision: m.Revision, Expect: m.Expect, Rule: RuleKey(m.Rule), Transitions: codec.Convert(m.Transitions, d.transition),
+			Withdraws: m.Withdraws,
+		}
 	case *rulestatepb.Op_RecordAhead:
 		m := op.RecordAhead
 		return RecordAhead{Group: m.Group, Expect: m.Expect, Ahead: *aheadFromProto(m.Ahead)}
@@ -93,6 +96,7 @@ func (a Advance) toProto() *rulestatepb.Op {
 func (e Early) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Early{Early: &rulestatepb.Early{
 		Group: e.Group, Revision: e.Revision, Expect: e.Expect, Rule: uint64(e.Rule), Transitions: codec.Convert(e.Transitions, Transition.toProto),
+		Withdraws: e.Withdraws,
 	}}}
 }
 

@@ -46,6 +46,9 @@ type EarlyPass struct {
 	OnlyAlerts bool
 	// EditedAt is a time by which the latest edits of this group, and of those that it may read, have shown in their series.
 	EditedAt int64
+	// EndedAt is when the group was superseded, or 0. Only its Lasting rules are evaluated from then on.
+	EndedAt int64
+	Lasting map[rulestate.RuleKey]bool
 }
 
 // EarlyProgress is what the early passes of one revision of a group have done. It only saves work.
@@ -171,6 +174,10 @@ func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if !slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
 		return o, true
 	}
+	// The new group may write a series before the old one has finished it, and the points between would seem to be absent for good.
+	if slices.ContainsFunc(r.reads, func(s selector) bool { return e.Graph.changesHands(s, e.State.Last) }) {
+		return watermark.Outlook{}, false
+	}
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
 	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
 	o.Recorded = e.State.Last
@@ -195,6 +202,9 @@ func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last
 		return 0, false
 	}
 	last = e.lastBehind(r.analysis.reach(o))
+	if e.EndedAt != 0 && !e.Lasting[r.Key] {
+		last = min(last, e.lastBehind(e.EndedAt+e.Wait))
+	}
 	lastUnseen := min(e.lastBehind(o.Unseen), last)
 	if last < e.State.Next {
 		*p = ruleProgress{}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -79,43 +80,47 @@ func (g *Group) Names() []uint64 {
 // Records reports whether the group has a recording rule.
 func (f Flow) Records() bool { return len(f.records) > 0 }
 
-// Feeds returns a function that reports whether another group names a metric that this one records.
-func (f Flow) Feeds() func(Flow) bool {
+// Feeds returns a function that reports whether a group names a metric that one of the recorders records.
+func Feeds(recorders []Flow) func(Flow) bool {
 	recorded := metricNames{}
-	for _, name := range f.records {
-		recorded[name] = struct{}{}
+	for _, f := range recorders {
+		for _, name := range f.records {
+			recorded[name] = struct{}{}
+		}
 	}
 	return func(reader Flow) bool {
 		return slices.ContainsFunc(reader.reads, func(s selector) bool { return s.name != "" && recorded.visibleTo(s) })
 	}
 }
 
-// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its windows.
-// began gives a group's first window or 0, and those of the rules that were added to it later.
+// Unrecorded returns the metrics that other groups record for a reader, but that none of them had begun to by one of its windows, or
+// all had ceased to but those. began gives a group's first window or 0, and those of the rules that were added to it later.
 func (g *Graph) Unrecorded(reader uint64, window int64, began func(group uint64) (int64, map[rulestate.RuleKey]int64)) (metrics []string) {
-	var notBegun map[string]int
+	var idle map[string]int
 	for _, d := range g.Dependencies(reader) {
 		first, added := began(d.ID)
 		running := first != 0 && first <= window
 		f := g.flows[d.ID]
 		// The series of a slow group are absent most of the time, and its readers must not stand still for so long.
-		if !d.Named || (running && len(added) == 0) || f.Interval > lookback || g.inSameCycle(reader, d.ID) {
+		if !d.Named || (running && len(added)+len(f.until) == 0) || f.Interval > lookback || g.inSameCycle(reader, d.ID) {
 			continue
 		}
 		for i, name := range f.records {
-			if running && added[f.keys[i]] <= window {
+			until, ends := f.until[f.keys[i]]
+			ceased := ends && window > until-f.Interval.Milliseconds()
+			if !ceased && running && added[f.keys[i]] <= window {
 				continue
 			}
-			if notBegun == nil {
-				notBegun = map[string]int{}
+			if idle == nil {
+				idle = map[string]int{}
 			}
-			notBegun[name]++
-			if notBegun[name] == len(g.records[name]) {
+			idle[name]++
+			if !ceased {
 				metrics = append(metrics, name)
 			}
 		}
 	}
-	return metrics
+	return slices.DeleteFunc(metrics, func(name string) bool { return idle[name] < len(g.records[name]) })
 }
 
 // SetUnrecorded tells the window of the metrics that Graph.Unrecorded has found.
@@ -141,17 +146,35 @@ func (w *Window) precedesInput(ctx context.Context, store Store, r *Rule) (bool,
 	return false, nil
 }
 
-// EndMoved deals with the series of the rules that a group no longer has, if other groups record their metric now. Those that
-// the others do not give are marked stale just after a window, which must be the last that may have been written. They
-// would otherwise be counted beside the new series for five minutes. The group is nil if it has been deleted.
-func EndMoved(ctx context.Context, store Store, g *Group, state *rulestate.Group, last int64, successors func(metric string) []*Rule) error {
-	gone := state.Rules
-	if g != nil {
-		gone = g.lacking(state)
+// A Handover says which rules record a metric after one has been taken out of its group, and from which window on.
+type Handover struct {
+	Rules []*Rule
+	At    int64
+}
+
+// HandoverAfter combines what several groups do with a metric after a window. Those that record it by then already go on. Of the others
+// only the first takes over, since a later one takes over from that. If nobody records it, it ends at the given time.
+func HandoverAfter(last, end int64, groups []Handover) Handover {
+	groups = slices.DeleteFunc(groups, func(h Handover) bool { return len(h.Rules) == 0 })
+	if len(groups) == 0 {
+		return Handover{At: max(last+1, end)}
 	}
-	if len(gone) == 0 {
-		return nil
+	slices.SortFunc(groups, func(a, b Handover) int { return cmp.Compare(a.At, b.At) })
+	all := Handover{At: last + 1}
+	for _, h := range groups {
+		all.Rules = append(all.Rules, h.Rules...)
+		if h.At > last {
+			all.At = h.At
+			break
+		}
 	}
+	return all
+}
+
+// EndMoved deals with the series of the rules that a group no longer has, if other groups record their metric too. Those that the
+// successors would not have given in the group's last window are marked stale at the handover. They would otherwise be
+// counted beside the new series for five minutes. If no other group records the metric, the group ends them as usual.
+func EndMoved(ctx context.Context, store Store, gone []rulestate.Rule, last int64, handover func(metric string) (_ Handover, moved bool)) error {
 	byMetric := map[string][]model.Labels{}
 	for _, r := range gone {
 		for key := range r.Outputs {
@@ -160,24 +183,32 @@ func EndMoved(ctx context.Context, store Store, g *Group, state *rulestate.Group
 			byMetric[metric] = append(byMetric[metric], ls)
 		}
 	}
-	out := output{at: last + 1}
 	for metric, series := range byMetric {
-		continued, err := seriesOf(ctx, store, successors(metric), state.Last)
+		h, moved := handover(metric)
+		if !moved {
+			continue
+		}
+		continued, err := seriesOf(ctx, store, h.Rules, last)
 		if err != nil && !isFault(err) {
 			return err
 		}
+		out := output{at: h.At}
 		for _, ls := range series {
 			if continued != nil && !continued[string(ls)] {
 				out.stale(ls)
 			}
 		}
+		if err := out.flush(ctx, store); err != nil {
+			return err
+		}
 	}
-	return out.flush(ctx, store)
+	return nil
 }
 
-// seriesOf returns the series that recording rules would give in a window. It is nil if there are no rules, or one fails or gives
+// seriesOf returns the series that recording rules would give in a window. It is nil if one fails or gives
 // nothing, since its own input may not have been recorded that early.
-func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (series map[string]bool, _ error) {
+func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (map[string]bool, error) {
+	series := map[string]bool{}
 	for _, r := range rules {
 		vector, err := instant(ctx, store, r.Expr, window)
 		if err != nil || len(vector) == 0 {
@@ -186,9 +217,6 @@ func seriesOf(ctx context.Context, store Store, rules []*Rule, window int64) (se
 		change, err := r.record(vector, rulestate.Rule{}, &output{at: window})
 		if err != nil {
 			return nil, err
-		}
-		if series == nil {
-			series = map[string]bool{}
 		}
 		for _, ls := range change.Appeared {
 			series[string(ls)] = true

@@ -28,6 +28,8 @@ type Flow struct {
 	keys []rulestate.RuleKey
 	// reads say which rules' output the group can see, but not for what times.
 	reads []selector
+	// until has the end of each recording rule that only a superseded revision has. It is not encoded. See With.
+	until map[rulestate.RuleKey]int64
 }
 
 // Flow sums up the group.

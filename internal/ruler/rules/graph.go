@@ -145,6 +145,8 @@ type Graph struct {
 	broadReads []selector
 	// recordedLabels are those that the series of each recorded metric may have.
 	recordedLabels map[metricLabel]bool
+	// ceases has, for each metric that a superseded revision records, the latest end of such a rule.
+	ceases map[string]int64
 
 	mu           sync.Mutex
 	dependencies map[uint64][]Dependency
@@ -162,6 +164,7 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 	g := &Graph{flows: flows, records: map[string][]uint64{}, alerts: map[string][]uint64{}, dependencies: map[uint64][]Dependency{}}
 	g.readByName = map[string]bool{}
 	g.recordedLabels = map[metricLabel]bool{}
+	g.ceases = map[string]int64{}
 	for id, f := range flows {
 		for _, s := range f.reads {
 			if s.name == "" || s.seesAlerts() {
@@ -172,6 +175,9 @@ func NewGraph(flows map[uint64]Flow) *Graph {
 		}
 		for i, name := range f.records {
 			g.records[name] = append(g.records[name], id)
+			if until, ends := f.until[f.keys[i]]; ends {
+				g.ceases[name] = max(g.ceases[name], until)
+			}
 			for _, label := range f.labels[i] {
 				g.recordedLabels[metricLabel{name, label}] = true
 			}

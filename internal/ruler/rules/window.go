@@ -103,7 +103,7 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 		}
 	}
 	var retired output
-	for _, r := range g.lacking(state) {
+	for _, r := range g.Lacking(state) {
 		if (len(r.Outputs) > 0 || r.Error != "") && w.logged <= maxChangeBytes-maxResultBytes {
 			retired.retire(state.ID, r, graph)
 			w.keep(rulestate.Change{Rule: r.Key, Vanished: missing(r.Outputs, nil)})
@@ -115,8 +115,8 @@ func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External
 	return w
 }
 
-// lacking returns those of a state's rules that the group does not have. They are retired, or were kept to finish what they had recorded ahead.
-func (g *Group) lacking(state *rulestate.Group) []rulestate.Rule {
+// Lacking returns those of a state's rules that the group does not have. They are retired, or were kept to finish what they had recorded ahead.
+func (g *Group) Lacking(state *rulestate.Group) []rulestate.Rule {
 	if len(state.Rules) == len(g.Rules) && !slices.ContainsFunc(state.Rules, func(r rulestate.Rule) bool { return r.Retired }) {
 		return nil
 	}

@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -261,6 +262,11 @@ func (l *life) RuleGroups(id string) []*catalog.RuleGroup {
 func (l *life) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
 	return slices.DeleteFunc(slices.Clone(l.view.Load().groups), func(g *catalog.RuleGroup) bool { return g.Owner != p })
 }
+
+// This catalog keeps no superseded revisions, as one that has no room for them.
+func (l *life) RuleRevisions(id string) []*catalog.RuleGroup                         { return l.RuleGroups(id) }
+func (l *life) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup               { return l.RuleGroupsAt(p) }
+func (l *life) FinishRuleRevisions(context.Context, string, map[uint64]uint64) error { return nil }
 
 func (w *world) describe() (text string) {
 	for _, t := range w.teams {

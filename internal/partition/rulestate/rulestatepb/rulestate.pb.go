@@ -731,12 +731,14 @@ func (x *Alert) GetPage() uint64 {
 
 // Early records that alerts start or stop firing in windows that their group has yet to evaluate.
 type Early struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Expect        int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
-	Rule          uint64                 `protobuf:"fixed64,4,opt,name=rule,proto3" json:"rule,omitempty"`
-	Transitions   []*Transition          `protobuf:"bytes,5,rep,name=transitions,proto3" json:"transitions,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Group       uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Revision    uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Expect      int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	Rule        uint64                 `protobuf:"fixed64,4,opt,name=rule,proto3" json:"rule,omitempty"`
+	Transitions []*Transition          `protobuf:"bytes,5,rep,name=transitions,proto3" json:"transitions,omitempty"`
+	// From cluster version 3.
+	Withdraws     bool `protobuf:"varint,6,opt,name=withdraws,proto3" json:"withdraws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +806,13 @@ func (x *Early) GetTransitions() []*Transition {
 		return x.Transitions
 	}
 	return nil
+}
+
+func (x *Early) GetWithdraws() bool {
+	if x != nil {
+		return x.Withdraws
+	}
+	return false
 }
 
 type Transition struct {
@@ -2009,13 +2018,14 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bfired_at\x18\x05 \x01(\x03R\afiredAt\x12\x1d\n" +
 	"\n" +
 	"kept_since\x18\x06 \x01(\x03R\tkeptSince\x12\x12\n" +
-	"\x04page\x18\a \x01(\x04R\x04page\"\xa7\x01\n" +
+	"\x04page\x18\a \x01(\x04R\x04page\"\xc5\x01\n" +
 	"\x05Early\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x12\n" +
 	"\x04rule\x18\x04 \x01(\x06R\x04rule\x12@\n" +
-	"\vtransitions\x18\x05 \x03(\v2\x1e.tidemark.rulestate.TransitionR\vtransitions\"U\n" +
+	"\vtransitions\x18\x05 \x03(\v2\x1e.tidemark.rulestate.TransitionR\vtransitions\x12\x1c\n" +
+	"\twithdraws\x18\x06 \x01(\bR\twithdraws\"U\n" +
 	"\n" +
 	"Transition\x12/\n" +
 	"\x05alert\x18\x01 \x01(\v2\x19.tidemark.rulestate.AlertR\x05alert\x12\x16\n" +

@@ -1,0 +1,122 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
+)
+
+// A rule group is behind the present by its tenant's lateness, or by a whole hold. So when it is edited or deleted, it still has
+// windows to evaluate by the revision that it had. The catalog keeps that revision as superseded until the group's leader says that
+// it is finished. Superseded revisions count towards their tenant's room, but never cost it a change: they are given up first.
+
+// FinishRevisions forgets superseded revisions of a tenant's groups.
+type FinishRevisions struct {
+	Tenant string `json:"tenant"`
+	// Through has, by each group's Created, the latest revision to forget.
+	Through map[uint64]uint64 `json:"through"`
+}
+
+// Superseded reports whether the revision has been replaced or deleted.
+func (g *RuleGroup) Superseded() bool { return g.EndedBy != 0 }
+
+// RuleRevisions returns a tenant's superseded revisions, oldest first, and then its groups.
+func (c *Catalog) RuleRevisions(tenant string) []*RuleGroup {
+	return read(c, func(s *state) []*RuleGroup { return followedBy(s.Superseded[tenant], s.RuleGroups[tenant]) })
+}
+
+// RuleRevisionsAt is RuleRevisions for the groups whose owner partition is p.
+func (c *Catalog) RuleRevisionsAt(p model.Partition) []*RuleGroup {
+	return read(c, func(s *state) []*RuleGroup {
+		var superseded []*RuleGroup
+		for _, revisions := range s.Superseded {
+			for _, g := range revisions {
+				if g.Owner == p {
+					superseded = append(superseded, g)
+				}
+			}
+		}
+		return followedBy(superseded, s.groupsByOwner[p])
+	})
+}
+
+func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
+	if len(superseded) == 0 {
+		return current
+	}
+	return slices.Concat(superseded, current)
+}
+
+// FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
+func (c *Catalog) FinishRuleRevisions(ctx context.Context, tenant string, through map[uint64]uint64) error {
+	return c.Apply(ctx, Change{FinishRevisions: &FinishRevisions{Tenant: tenant, Through: through}})
+}
+
+// supersede keeps those of a tenant's groups from before a change that the change has replaced or deleted.
+func (s *state) supersede(c Change, tenant string, before []*RuleGroup) {
+	var at int64
+	switch {
+	case c.PutGroup != nil:
+		at = c.PutGroup.UpdatedAt
+	case c.DeleteGroups != nil:
+		at = c.DeleteGroups.At
+	default:
+		return
+	}
+	kept := slices.Clip(s.Superseded[tenant])
+	after := s.RuleGroups[tenant]
+	for _, g := range before {
+		if i, exists := slices.BinarySearchFunc(after, g, compareGroups); !exists || after[i] != g {
+			ended := *g
+			ended.EndedBy, ended.EndedAt = s.Version, at
+			kept = append(kept, &ended)
+		}
+	}
+	s.setSuperseded(tenant, kept)
+}
+
+func (s *state) finishRevisions(c FinishRevisions) {
+	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
+	s.setSuperseded(c.Tenant, slices.DeleteFunc(slices.Clone(s.Superseded[c.Tenant]), finished))
+}
+
+// shedSuperseded gives up a tenant's newest superseded revisions until it is within its share of the room.
+func (s *state) shedSuperseded(tenant string, room int) {
+	kept := s.Superseded[tenant]
+	shed := 0
+	for len(kept) > 0 && s.overShare(tenant, -shed, room) {
+		shed += supersededBytes(kept[len(kept)-1:])
+		kept = kept[:len(kept)-1]
+	}
+	if shed > 0 {
+		s.setSuperseded(tenant, slices.Clone(kept))
+		s.measure(tenant)
+	}
+}
+
+func (s *state) setSuperseded(tenant string, revisions []*RuleGroup) {
+	if len(revisions) == len(s.Superseded[tenant]) {
+		return
+	}
+	s.RulesVersion = s.Version
+	superseded := map[string][]*RuleGroup{}
+	maps.Copy(superseded, s.Superseded)
+	superseded[tenant] = revisions
+	if len(revisions) == 0 {
+		delete(superseded, tenant)
+	}
+	if len(superseded) == 0 {
+		superseded = nil
+	}
+	s.Superseded = superseded
+}
+
+// supersededBytes includes the memory that the revisions take once parsed, which no other limit counts.
+func supersededBytes(revisions []*RuleGroup) (bytes int) {
+	for _, g := range revisions {
+		bytes += g.jsonBytes() + g.Bytes
+	}
+	return bytes
+}

@@ -1,0 +1,61 @@
+package catalog
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/release"
+)
+
+// proposeKeeping is propose at a cluster version that keeps superseded revisions.
+func (s *state) proposeKeeping(t *testing.T, changes ...Change) {
+	for _, c := range changes {
+		require.NoError(t, s.applyAttempt(attempt{Change: c, Room: s.room(), Keep: true}))
+	}
+}
+
+func revisionTexts(s *state) (texts []string) {
+	for _, g := range (&Catalog{state: s}).RuleRevisions("a") {
+		texts = append(texts, string(g.YAML))
+	}
+	return texts
+}
+
+func TestARevisionIsKeptUntilItIsFinished(t *testing.T) {
+	s := roomyState(t, release.SupersededRevisions, 1<<30)
+	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1), put("n", "g", "second", 1), put("n", "g", "second", 1), put("n", "h", "other", 1),
+		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "g", At: 7}})
+	require.Equal(t, []string{"first", "second", "other"}, revisionTexts(s))
+	first, second := s.Superseded["a"][0], s.Superseded["a"][1]
+	require.Equal(t, []any{second.Revision, s.Version, int64(7)}, []any{first.EndedBy, second.EndedBy, second.EndedAt})
+	require.Equal(t, []*RuleGroup{first, second}, (&Catalog{state: s}).RuleRevisionsAt(first.Owner)[:2])
+
+	var saved bytes.Buffer
+	require.NoError(t, s.WriteJSON(&saved))
+	restored, err := decodeState(saved.Bytes())
+	require.NoError(t, err)
+	require.Equal(t, s.roomUsed, restored.roomUsed)
+	restored.proposeKeeping(t, Change{FinishRevisions: &FinishRevisions{Tenant: "a", Through: map[uint64]uint64{first.Created: first.Revision}}})
+	require.Equal(t, []string{"second", "other"}, revisionTexts(restored))
+	require.Equal(t, restored.Version, restored.RulesVersion)
+
+	require.Empty(t, s.Restarted(1).Superseded)
+	s.proposeKeeping(t, Change{DeleteTenant: "a"})
+	require.Empty(t, s.Superseded)
+	require.Zero(t, s.roomUsed)
+}
+
+func TestSupersededRevisionsStayWithinTheRoomAndCostNoChange(t *testing.T) {
+	s := roomyState(t, release.SupersededRevisions, 16<<20)
+	s.proposeKeeping(t, configure("a", `{}`))
+	for i := range 100 {
+		s.proposeKeeping(t, put("n", "g", strings.Repeat("x", 50_000+i), 1))
+		require.LessOrEqual(t, s.roomUsed, s.room()/2)
+	}
+	require.Len(t, s.Superseded["a"][0].YAML, 50_000)
+	s.proposeKeeping(t, put("n", "h", strings.Repeat("x", 300_000), 1))
+	require.LessOrEqual(t, s.roomUsed, s.room()/2)
+}

@@ -1,0 +1,219 @@
+package ruler
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// An edit or a deletion takes effect at the time when it was made, however far behind its group is. The catalog keeps the
+// superseded revision, which evaluates the windows before that time and then gives way. So a hold changes nothing in which
+// definition judges which window. If the catalog has kept no such revision, the newest one takes over at once.
+
+const (
+	// never is the next window of a deleted group that has finished. It keeps no reader waiting.
+	never = math.MaxInt64 / 2
+	// finishEvery is how often a node tells the catalog of the revisions that its groups have finished.
+	finishEvery = time.Second
+)
+
+// revisions are those that the catalog has of one group, oldest first. The last is superseded too if the group has been deleted.
+type revisions []*catalog.RuleGroup
+
+func (r revisions) newest() *catalog.RuleGroup { return r[len(r)-1] }
+
+// changed returns the catalog's version at the group's last edit, or at its deletion.
+func (r revisions) changed() uint64 { return max(r.newest().Revision, r.newest().EndedBy) }
+
+// from leaves out the revisions that a group has left behind. The state is nil for a new group.
+func (r revisions) from(state *rulestate.Group) revisions {
+	for state != nil && len(r) > 1 && r[0].Revision < state.Revision {
+		r = r[1:]
+	}
+	return r
+}
+
+// byGroup sorts what the catalog lists by the groups' IDs.
+func byGroup(listed []*catalog.RuleGroup) map[uint64]revisions {
+	groups := make(map[uint64]revisions, len(listed))
+	for _, source := range listed {
+		groups[source.Created] = append(groups[source.Created], source)
+	}
+	return groups
+}
+
+// A succession is what a job has worked out from the revisions that follow its superseded one.
+type succession struct {
+	of revisions
+	rules.Succession
+}
+
+// load makes the first of the step's revisions the one that it works by.
+func (s *step) load() error {
+	s.source = s.revisions[0]
+	if s.work.revision != s.source.Revision {
+		g, err := parse(s.cfg.Processors, s.source)
+		if err != nil && !s.source.Superseded() {
+			return waitf(WaitCatalog, "the stored group is not valid, so send it again: %v", err)
+		}
+		if err != nil {
+			g = &rules.Group{Interval: rules.DefaultInterval} // It has nothing to evaluate until the revision that mends it.
+		}
+		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn}
+		s.streak = streak{}
+		s.owner.parsed.Store(s.id, g)
+	}
+	s.tenantGroups.shareParsed(s.source, s.work.group)
+	if s.source.Superseded() && !slices.Equal(s.work.succession.of, s.revisions) {
+		s.work.succession = succession{of: s.revisions, Succession: s.work.group.SucceededBy(s.laterGroups)}
+	}
+	return nil
+}
+
+// laterGroups yields the revisions after the step's. It yields nil for one that is not valid, and for a deletion.
+func (s *step) laterGroups(yield func(*rules.Group) bool) {
+	for _, source := range s.revisions[1:] {
+		if g, _ := parse(s.cfg.Processors, source); !yield(g) {
+			return
+		}
+	}
+	if s.revisions.newest().Superseded() {
+		yield(nil)
+	}
+}
+
+// givesWay reports whether the step's revision has no more windows to evaluate, and what the watermark must pass before the next takes over.
+//
+// A group that loses a recording rule waits for the first window of any other that records the metric. Only then is it
+// known which of its series go on, since the rule may be put into the other group a moment later, or edited again.
+func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
+	end := s.source.EndedAt
+	switch {
+	case !s.source.Superseded() || state.Revision != s.source.Revision:
+		return 0, false
+	case s.work.succession.OnlyAddsAlerts, end > s.Now()+farAhead.Milliseconds():
+		return immediately, true
+	case state.Next < end:
+		return 0, false
+	case len(s.work.succession.Unrecorded) == 0:
+		return immediately, true
+	}
+	return end + s.tenantGroups.graph().LongestHandover(s.id, s.work.succession.Unrecorded).Milliseconds(), true
+}
+
+func (s *step) mayGiveWay(state *rulestate.Group) bool {
+	due, ok := s.givesWay(state)
+	return ok && due < s.outlook.Tenant
+}
+
+// giveWay moves the group on to its next revision, or ends it if there is none. The series that have moved to
+// other groups are ended first, since their readers go on as soon as the rule state has changed.
+func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
+	end := min(s.source.EndedAt, s.Now())
+	if len(s.revisions) == 1 {
+		if err := s.endSeries(ctx, state, end); err != nil {
+			return err
+		}
+		return s.commit(ctx, rulestate.Define{
+			Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
+		})
+	}
+	s.revisions = s.revisions[1:]
+	if err := s.load(); err != nil {
+		return err
+	}
+	if s.owner.Rules().Ahead(s.id) == nil {
+		keys := s.work.group.Keys()
+		gone := slices.DeleteFunc(slices.Clone(state.Rules), func(r rulestate.Rule) bool { return slices.Contains(keys, r.Key) })
+		if err := s.endMoved(ctx, s.work.group, gone, state, s.nextWindow(state)); err != nil {
+			return err
+		}
+	}
+	return s.define(ctx, state)
+}
+
+// withdraw resolves the firing alerts of the rules that have been deleted, without waiting for the windows that those have left.
+// Whoever deletes a rule wants its pages to stop. A breach in those windows that has not paged yet still does.
+func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
+	// The windows before the deletion must not open these pages again.
+	deleted := max(s.listed.newest().UpdatedAt, s.listed.newest().EndedAt, state.Next)
+	for _, key := range s.work.succession.DeletedAlerts {
+		op := rulestate.Early{Group: s.id, Revision: state.Revision, Expect: state.Next, Rule: key, Withdraws: true}
+		for _, a := range state.Rule(key).Current() {
+			if a.Firing() {
+				op.Transitions = append(op.Transitions, rulestate.Transition{Alert: rulestate.Alert{Labels: a.Labels}, Window: deleted})
+			}
+		}
+		if len(op.Transitions) == 0 {
+			continue
+		}
+		if err := s.commit(ctx, op); err != nil {
+			return err
+		}
+	}
+	s.work.withdrawn = s.listed.changed()
+	return nil
+}
+
+// finishRevisions has the catalog forget the superseded revisions that this node's groups have finished, until ctx ends.
+func (s *Scheduler) finishRevisions(ctx context.Context) {
+	for clock.Sleep(ctx, finishEvery) {
+		finished := map[string][]*catalog.RuleGroup{}
+		for p, r := range *s.replicas.Load() {
+			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
+				if !source.Superseded() || !r.Status().Leading {
+					break
+				}
+				if state := r.Rules().Group(source.Created); state != nil && state.Revision > source.Revision {
+					finished[source.Tenant] = append(finished[source.Tenant], source)
+				}
+			}
+		}
+		for tenant, sources := range finished {
+			if through := s.passedByReaders(ctx, tenant, sources); len(through) > 0 {
+				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, tenant, through); err != nil {
+					break // The next round tries again.
+				}
+			}
+		}
+	}
+}
+
+// passedByReaders returns, for each group, the latest of some superseded revisions that no reader needs any more. Until a reader has
+// passed a revision's end, it must know that the metrics were being recorded, or it would take a real absence for a rule that had not begun.
+func (s *Scheduler) passedByReaders(ctx context.Context, tenant string, finished []*catalog.RuleGroup) map[uint64]uint64 {
+	var recorders []rules.Flow
+	for _, source := range finished {
+		if flow := flowOf(s.cfg.Processors, source); flow.Records() {
+			recorders = append(recorders, flow)
+		}
+	}
+	var readers []*catalog.RuleGroup
+	if len(recorders) > 0 {
+		feeds := rules.Feeds(recorders)
+		for _, source := range s.cfg.Catalog.RuleRevisions(tenant) {
+			// Asking after a group that has no flow costs less than parsing it.
+			if flow, err := rules.DecodeFlow(source.Flow); err != nil || feeds(flow) {
+				readers = append(readers, source)
+			}
+		}
+	}
+	slowest := int64(never)
+	answers := s.gather(ctx, readers, false)
+	for _, source := range readers {
+		slowest = min(slowest, answers[source.Created].Next)
+	}
+	through := map[uint64]uint64{}
+	for _, source := range finished {
+		if slowest >= min(source.EndedAt, s.Now()) {
+			through[source.Created] = source.Revision
+		}
+	}
+	return through
+}

@@ -1,0 +1,128 @@
+package rules
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A Succession is what later revisions change in a group.
+type Succession struct {
+	// OnlyAddsAlerts says that the next revision may take over at once. It has every rule as it was, and its new alerts judge no earlier time.
+	OnlyAddsAlerts bool
+	// Unrecorded are the metrics that the next revision no longer records.
+	Unrecorded []string
+	// Lasting are the rules that every later revision evaluates in the same way.
+	Lasting map[rulestate.RuleKey]bool
+	// DeletedAlerts are the alerting rules whose name the newest revision lacks.
+	DeletedAlerts []rulestate.RuleKey
+}
+
+// SucceededBy compares a group with its later revisions, oldest first. One that is nil has no rules.
+func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
+	newest := g
+	for next := range later {
+		if next == nil {
+			next = &Group{}
+		}
+		same := g.sameIn(next)
+		if newest == g {
+			s.Lasting = same
+			s.OnlyAddsAlerts = len(same) == len(g.Rules) && g.recordsLike(next)
+			still := next.recorders()
+			s.Unrecorded = slices.DeleteFunc(slices.Sorted(maps.Keys(g.recorders())), func(metric string) bool { return still[metric] != nil })
+		}
+		maps.DeleteFunc(s.Lasting, func(key rulestate.RuleKey, _ bool) bool { return !same[key] })
+		newest = next
+	}
+	alerts := map[string]bool{}
+	for _, r := range newest.Rules {
+		alerts[r.Name] = alerts[r.Name] || !r.Recording
+	}
+	for _, r := range g.Rules {
+		if !r.Recording && !alerts[r.Name] {
+			s.DeletedAlerts = append(s.DeletedAlerts, r.Key)
+		}
+	}
+	return s
+}
+
+// sameIn returns the rules that another revision evaluates in the same way. Recording rules count only if all of
+// them are the same, because the windows that one writes ahead are finished by the old definition of all.
+func (g *Group) sameIn(other *Group) map[rulestate.RuleKey]bool {
+	same := map[rulestate.RuleKey]bool{}
+	if g.Interval != other.Interval || g.QueryOffset != other.QueryOffset || g.Limit != other.Limit {
+		return same
+	}
+	theirs := make(map[rulestate.RuleKey]*Rule, len(other.Rules))
+	for _, r := range other.Rules {
+		theirs[r.Key] = r
+	}
+	recordsLike := g.recordsLike(other)
+	for _, r := range g.Rules {
+		if o := theirs[r.Key]; o != nil && (recordsLike || !r.Recording) && recordsTheSame(r, o) && r.For == o.For && r.KeepFiringFor == o.KeepFiringFor {
+			same[r.Key] = true
+		}
+	}
+	return same
+}
+
+func (g *Group) recordsLike(other *Group) bool {
+	return maps.EqualFunc(g.recorders(), other.recorders(), func(a, b []*Rule) bool { return slices.EqualFunc(a, b, recordsTheSame) })
+}
+
+// LongestHandover returns how long after a group has stopped recording some metrics another may have its first window of them.
+// A slow group is not waited for, since its series are absent most of the time anyway.
+func (g *Graph) LongestHandover(from uint64, metrics []string) (longest time.Duration) {
+	for _, metric := range metrics {
+		for _, id := range g.records[metric] {
+			if interval := g.flows[id].Interval; id != from && interval <= lookback {
+				longest = max(longest, interval)
+			}
+		}
+	}
+	return longest
+}
+
+// changesHands reports whether a selector could read a metric that goes from one group to another after a window.
+func (g *Graph) changesHands(s selector, window int64) bool {
+	moves := func(metric string) bool { return g.ceases[metric] > window && len(g.Recorders(metric)) > 1 }
+	if s.name != "" {
+		return moves(s.name)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(g.ceases)), moves)
+}
+
+// With returns a flow that also has what a superseded revision of its group reads and writes, until that ended. Add the newest first.
+func (f Flow) With(old Flow, endedAt int64) Flow {
+	merged := Flow{
+		Interval: max(f.Interval, old.Interval), reads: slices.Concat(f.reads, old.reads), until: map[rulestate.RuleKey]int64{},
+		records: slices.Clone(f.records), labels: slices.Clone(f.labels), keys: slices.Clone(f.keys[:len(f.records)]), alerts: slices.Clone(f.alerts),
+	}
+	maps.Copy(merged.until, f.until)
+	places := make(map[rulestate.RuleKey]int, len(f.keys))
+	for i, key := range f.keys {
+		places[key] = i
+	}
+	alertKeys := slices.Clone(f.keys[len(f.records):])
+	for i, key := range old.keys {
+		place, known := places[key]
+		switch recording := i < len(old.records); {
+		case known && recording:
+			merged.labels[place] = slices.Concat(merged.labels[place], old.labels[i])
+		case recording:
+			merged.records = append(merged.records, old.records[i])
+			merged.labels = append(merged.labels, old.labels[i])
+			merged.keys = append(merged.keys, key)
+			merged.until[key] = endedAt
+		case !known:
+			merged.alerts = append(merged.alerts, old.alerts[i-len(old.records)])
+			alertKeys = append(alertKeys, key)
+		}
+	}
+	merged.keys = append(merged.keys, alertKeys...)
+	return merged
+}
