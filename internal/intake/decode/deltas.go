@@ -13,6 +13,26 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 )
 
+// resourceMetricsOnce skips a message that repeats an earlier one to the byte. That is an export and its retry, which a
+// Collector has put into one batch, and their deltas must not be added up.
+func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
+	if len(d.exports) > 0 && d.exports[xxh3.Hash128(message)] {
+		return nil
+	}
+	if err := d.resourceMetrics(message); err != nil || !d.hasDeltas {
+		return err
+	}
+	const bytesPerExport = 48
+	if !d.b.fits(bytesPerExport * (len(d.exports) + 1)) {
+		return d.b.err
+	}
+	if d.exports == nil {
+		d.exports = map[xxh3.Uint128]bool{}
+	}
+	d.exports[xxh3.Hash128(message)] = true
+	return nil
+}
+
 // addUpDeltas makes one point of the deltas that have the same labels and millisecond, as those of streams do that
 // differ only in what is not stored. A shard would keep just the first. A retry gives the same sums, so it is harmless.
 //

@@ -102,7 +102,7 @@ func entrySize(text []byte) int {
 	var inFields, inString bool
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
-		case c == '\\':
+		case c == '\\' && i+1 < len(text) && text[i+1] != '\n':
 			i++
 		case c == ' ':
 			inFields = true
