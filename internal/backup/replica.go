@@ -105,18 +105,14 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 		defer set.Close()
 		var samples shard.Samples
 		var damage error
-		for from, i := range seriesToCopy(set, t) {
+		for from, i := range storedSeries(set) {
 			if err := from.Read(ctx, i, &samples); ctx.Err() != nil {
 				return ctx.Err()
 			} else if err != nil {
 				damage = cmp.Or(damage, err)
 				continue
 			}
-			labels := from.Labels
-			if !t.Layout.Fixed() {
-				labels = from.StoredLabels
-			}
-			if err := visit(labels(i, nil), &samples); err != nil {
+			if err := visit(from.StoredLabels(i, nil), &samples); err != nil {
 				return err
 			}
 		}
@@ -124,16 +120,12 @@ func (r *tempReplica) seriesOf(ctx context.Context, t *tenant.Tenant) eachSeries
 	}
 }
 
-// seriesToCopy yields each series as a set and a place in that. A pair is one series, so that it reads the same after a
-// restore, whichever half the new cluster prefers. But one partition of a resharded tenant has too little of the halves
-// to merge them, so those are copied as they are.
-func seriesToCopy(set *shard.Set, t *tenant.Tenant) iter.Seq2[*shard.Set, int] {
+// storedSeries yields each series as a set and a place in that. The halves of a pair are copied apart, since their
+// merge leaves points out, and is wrong near a resharding if it sees only one partition.
+func storedSeries(set *shard.Set) iter.Seq2[*shard.Set, int] {
 	return func(yield func(*shard.Set, int) bool) {
 		for i := range set.Len() {
-			halves, from, to := set, i, i+1
-			if !t.Layout.Fixed() {
-				halves, from, to = set.Halves(i)
-			}
+			halves, from, to := set.Halves(i)
 			for half := from; half < to; half++ {
 				if !yield(halves, half) {
 					return

@@ -51,3 +51,25 @@ func TestAPairsCounterIsNotResetByTheRestoreOfAReshardedTenant(t *testing.T) {
 		require.Zero(t, resets(fresh.URL), backup)
 	}
 }
+
+func TestARestoreBringsBackThePointsOfBothHalves(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	now := time.Now().Unix()
+	var lines strings.Builder
+	for at := now - 300; at < now; at += 15 {
+		fmt.Fprintf(&lines, "n,__replica__=a total=%d %d\nn,__replica__=b total=%[1]d %[3]d\n", at, at, at+4)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		a := call("POST", n.URL+"/api/v2/write?precision=s", lines.String())
+		require.Equal(t, http.StatusNoContent, a.status, a.body)
+	})
+	for _, backup := range []string{"backup ", "backup --tenant default "} {
+		place := t.TempDir()
+		shell{node: n}.run(t, backup+place, 0)
+		fresh := start(t, 1).Nodes[0]
+		shell{node: fresh}.run(t, "restore "+place, 0)
+		require.Equal(t, 40.0, instantValue(t, fresh.URL, `sum(count_over_time(n_total{__replica__=~".+"}[1h])) or vector(0)`), backup)
+		require.Equal(t, 20.0, instantValue(t, fresh.URL, `count_over_time(n_total[1h])`), backup)
+	}
+}
