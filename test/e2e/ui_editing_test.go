@@ -220,3 +220,18 @@ func TestAnEstimateSaysSoOnThePages(t *testing.T) {
 	b.open("/", "query", "cpu_load", "range", "691200")
 	b.sees(".notice", "estimate: ")
 }
+
+// Each of these could be read as one matcher that is true of every alert.
+func TestTheSilenceFormRefusesMatchersThatItWouldMisread(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8}).Nodes[0].URL
+	callAs(t, "default", "POST", node+"/alertmanager/config", pagerConfigOf("team"))
+	b := startBrowser(t, node)
+	for _, text := range []string{`env!=prod alertname=Slow`, `{env!="prod"`, `Slow{env!=prod}`, `env!==prod`, `env != 'prod'`} {
+		b.open("/silences", "matchers", text)
+		b.sees(".form .affected, .form p.bad", "")
+		assert.Empty(t, b.texts(".affected"), "%s is taken", text)
+	}
+	b.open("/silences", "matchers", `{env != prod , alertname=Disk Full, "a.b"=~"x{1,2}", pod=}`)
+	b.sees(".affected", "It matches")
+}

@@ -24,7 +24,9 @@ export function parseMatchers(text: string) {
     .trim()
     .replace(/^\{(.*)\}$/s, "$1")
     .trim();
-  const one = /\s*("(?:[^"\\]|\\.)*"|[^\s"=!~,]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^",]*?)\s*(?:,|$)/gy;
+  // A value without double quotes must not look like further matchers, nor begin with one of PromQL's other quotes.
+  const one =
+    /\s*("(?:[^"\\]|\\.)*"|[^\s"=!~,{}]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^\s",=~'`][^",=~]*?|)\s*(?:,|$)/gy;
   const found = [...list.matchAll(one)];
   if (found.length === 0 || found.map(([whole]) => whole).join("") !== list) return undefined;
   return found.map(([, name, operator, value]): Matcher => ({
