@@ -412,6 +412,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q9](bug-q9-slow-pair-counts-twice.md): a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md): one sender was taken for a pair if its own series had the replica label.
 - [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
+- [Q13](bug-q13-retry-in-one-batch.md): an export of deltas counted twice if its retry came in the same request.
+- [Q14](bug-q14-four-senders.md): with four senders of a series, a graph disagreed with its steps.
+- [Q15](bug-q15-restore-drops-a-half.md): a restore lost the points of a pair's other half.
+- [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
+- [Q17](bug-q17-flaky-half-counts-extra.md) (open): a preferred half that often misses a scrape makes a pair count too many.
+- [U13](bug-u13-silence-form-misreads.md): the UI and `silence add` still misread some matchers as one that mutes every alert.
 
 ### Checking the fixes
 

@@ -34,4 +34,4 @@ Nothing. The first version passed its tests.
 
 We tried series that are really new in the same request as moved ones, a rejected metric, the output of rules, and former partitions without a leader. A node that is short of memory can still refuse a moved series, with 503.
 
-No second reader has attacked it yet.
+A second reader resharded a full tenant that rejects, on three real nodes, under a flood of new series, while two of the nodes were killed in turn every five seconds. Its 300 healthy series came back three at a time over half a minute, and all 100 requests got 204. Series that were really new got 400. By reading, a new leader says "no" only once it has applied all that was committed.

@@ -1,5 +1,7 @@
 # Q10: one sender was taken for a pair if its own series had the replica label
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 With `ha_replica_label` set to `replica`, one request had `db_lag` for three replicas of a database, with the values 1, 2 and 900. It got 204. The complete `sum` was one of those values, and no query could reach the other two.
@@ -28,8 +30,12 @@ Until the setting is changed, a query that does not name the label still counts 
 
 Nothing.
 
+## What is still open
+
+If the series come in separate requests, they count as one and nobody is told. `TestOneSenderIsNotTakenForAPairWhateverItsRequests` in `test/cluster` shows that. Different values at one time could be noticed in the shard, which has all the halves. That has not been tried.
+
 ## How it was attacked
 
 We tried both halves in one request, as a gateway would send them, with the same measurement and with different times, and a repeated point of one half. All are taken.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. With a request for each series, all got 204 and `sum` was 1 in place of 903, which is still open. By reading, a restore kept only one of these series, which was [Q15](bug-q15-restore-drops-a-half.md).

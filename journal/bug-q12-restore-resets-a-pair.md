@@ -30,4 +30,4 @@ Nothing.
 
 The test has either half ahead of the other, at every phase of the interval, since it cannot know which is preferred or when the resharding takes effect.
 
-No second reader has attacked it yet.
+A second reader restored a tenant that had never been resharded, and found the points of one half gone. That was [Q15](bug-q15-restore-drops-a-half.md), since which the halves of all tenants are copied.

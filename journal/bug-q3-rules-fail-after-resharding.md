@@ -1,5 +1,7 @@
 # Q3: after a resharding, rules that had worked failed for as long as their windows
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 With `--memory 1GiB`, a rule with `sum(increase(x[1d]))` over 3,000 series paged. After a resharding it was set aside for `memory` and missed its page, and would have failed for a day. A rule over 300 series failed a `max_query_series` of 1,000.
@@ -32,8 +34,12 @@ The points of these windows still all travel to one node, raw. That is slower th
 
 The check for lagging series sets the count of series aside while it runs. Our first version forgot to do the same with the count of moved ones, which we saw on rereading it.
 
+## What is still open
+
+A query that needed most of `max_query_seconds` can exceed it while its window holds the resharding. `TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding` in `internal/query` shows that. Leaving the slices out of the limit would let a query run without bound, and joining partial results on the nodes has not been tried.
+
 ## How it was attacked
 
 We set both limits to exactly what the rule needs without a resharding, checked that one more series is still refused, and tried functions that Prometheus's engine evaluates. The random comparisons with that engine, which include reshardings, still pass.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. Sixteen rules at once, on nodes with 16 MiB for queries, all gave the same value as without a resharding, in about eight times as long. Of sixteen such dashboard queries over pairs, six were refused for memory, with an error, where none was without a resharding. The limit on time is still open.

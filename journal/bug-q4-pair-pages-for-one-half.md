@@ -32,4 +32,4 @@ A rule does not wait for a late half while the other has no gap. So with our fir
 
 The random histories cut either half off from the target, and require that `up` is never 0.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. So did the test with two real Prometheus servers. `count(up == 0)` of random histories was the same with two reshardings close together as with none.

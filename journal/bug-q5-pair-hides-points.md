@@ -20,7 +20,7 @@ No merge can always tell one scrape from two. So a selector that requires the re
 
 ## What it cost
 
-A new series counts twice until one half has sent its second point. Reading halves apart takes a field in a scan's request, and so cluster version 3. Rules cannot do it, because what holds them back for late data knows only whole pairs. A restore still loads only the merged points, unless [the tenant was resharded](bug-q12-restore-resets-a-pair.md).
+A new series counts twice until one half has sent its second point. Reading halves apart takes a field in a scan's request, and so cluster version 3. Rules cannot do it, because what holds them back for late data knows only whole pairs.
 
 ## What failed first
 
@@ -30,4 +30,4 @@ With no least distance at all between stamped points, halves that scrape at near
 
 We tried a series that has the label as its own, from before the setting named it. A selector still finds that too.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. For targets that stamp their own points more often than they are scraped, 100 gauges and counters showed no reset and up to 22% more points than one server has. Halves that take turns there are not shown in full, and the documents now say so. A restore lost the hidden points, which was [Q15](bug-q15-restore-drops-a-half.md).

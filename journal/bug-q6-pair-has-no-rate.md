@@ -41,4 +41,4 @@ We ran the random comparison with 1,500 hosts for each interval, where the test 
 
 `tidemark-lab verify --pairs --panels --seed 11` kept every promise through 90 s of mixed faults, which included a resharding.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They also played 150 pairs forward in time for each of three intervals, with clocks up to half an interval apart and either half late by up to 15 scrapes. Asked as a rule asks, no window had a reset, an `irate` over three times the true rate, or no `rate` over three intervals. The extra point for each outage is a wrong answer if outages are many, and is open as [Q17](bug-q17-flaky-half-counts-extra.md).

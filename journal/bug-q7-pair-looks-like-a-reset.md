@@ -30,4 +30,4 @@ Nothing.
 
 The random histories have clocks up to half an interval apart, and a half that goes as soon as the other has scraped again. They require no reset, and no `irate` over three times the true rate.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. Their [histories with skewed clocks and a late half](bug-q6-pair-has-no-rate.md#how-it-was-attacked) showed no reset at the newest end either.

@@ -1,5 +1,7 @@
 # Q8: a pair's answer depended on the range that was read, and on resharding
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 If a target returned an hour later, a graph showed a point before the gap that an instant query hid. Across a resharding, with one clock 2 s slow, a rate of 1 read 3,512. And 18 of 20 live series vanished for seconds.
@@ -28,8 +30,12 @@ A new kind of scan task and a field in the reply, so the part about resharding n
 
 Our first version fetched only halves near a resharding. If a single sender had taken over from the pair, its points in the new partition were then replaced by nothing. The random test found that once it had 300 hosts, and `TestASingleSenderGoesOnFromAPairAcrossAResharding` now shows it.
 
+## What is still open
+
+With over eight senders of one series in the range, it still matters which of them the range finds. `TestAnAnswerAboutADozenSendersDoesNotDependOnTheRange` in `internal/query` shows that. With fewer, one decision can in rare cases build on another beyond the margin: we saw none with up to six, and one step in 12,648 with eight. A merge that judges each point by the stored points alone would mend both, and has not been tried.
+
 ## How it was attacked
 
-We ran the random test with 300 hosts for each of eight intervals, where it has 12. A fifth half, or a third for `up`, takes the merge a step further than the margin covers, so there the range may still matter.
+We ran the random test with 300 hosts for each of eight intervals, where it has 12.
 
-No second reader has attacked it yet.
+A second reader ran the first cases again, and they passed. They compared 23 expressions, over native histograms too, with and without two reshardings that were from 7 s to four hours apart, and found no difference. Four senders were enough to make the range matter, which was [Q14](bug-q14-four-senders.md).

@@ -1,5 +1,7 @@
 # Q9: a pair that scraped every five minutes counted twice
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 Over 100 targets, `sum(sum_over_time(n[1h]))` was 1,752 and not 1,200.
@@ -26,8 +28,12 @@ Pairs with intervals of over 72 s, and series that have just begun or ended, are
 
 Nothing.
 
+## What is still open
+
+A pair with an interval of over ten minutes counts twice, as `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` in `internal/query` shows. Any fixed margin has such a bound. A margin that follows from the series has not been tried.
+
 ## How it was attacked
 
 The random histories include intervals of 2, 5 and 10 minutes.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes count as 32, which is still open.

@@ -28,4 +28,4 @@ Nothing.
 
 We checked that raw answers, and exact ones from whole hours, do not claim to be estimates. By reading, the command dropped all notes from an incomplete answer, and now prints them.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They tried nothing further.

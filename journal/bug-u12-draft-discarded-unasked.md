@@ -28,4 +28,4 @@ The guard first listened for `popstate` itself, in the capturing phase. The test
 
 We checked that saving does not ask, with the test that edits a dashboard.
 
-No second reader has attacked it yet.
+A second reader ran its test in Chromium. It failed with the earlier pages and passed with these. They read the change, and tried nothing further.

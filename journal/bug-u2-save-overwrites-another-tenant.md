@@ -30,4 +30,4 @@ Nothing.
 
 We read every other action of the UI. Each makes one request, before any wait. Three of them changed the address afterwards, which would have opened one tenant's dashboard in another, and now do not.
 
-No second reader has attacked it yet.
+A second reader ran the first case again in Chromium. It failed with the earlier pages and passed with these. By reading, every other change that the UI makes is a single request, sent before any wait.

@@ -30,4 +30,4 @@ We meant to have the library build a tree of the group, and set styles in that. 
 
 The random texts are made of spaces, tabs, line breaks of three kinds, quotes and comment signs, in names, expressions, and labels' names and values.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They tried nothing further.

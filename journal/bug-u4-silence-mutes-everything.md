@@ -10,7 +10,7 @@ The parser of one matcher dropped the braces, and escaped any quote that was in 
 
 ## The fix
 
-Each argument is read as a list, as the UI reads it. A value without quotes ends at a comma, and may not hold a quote or an operator, so a list without its commas is refused. The parser of one matcher, which the API's `filter` uses, now refuses a stray quote.
+Each argument is read as a list. A value without quotes ends at a comma, and may not hold a quote or an operator, so a list without its commas is refused. The parser of one matcher, which the API's `filter` uses, now refuses a stray quote.
 
 Refusing stray quotes alone would have left `env!=prod,alertname=Slow` muting everything.
 
@@ -30,4 +30,4 @@ Nothing.
 
 We tried spaces in place of commas, which is how `silence list` prints matchers, a name before the braces as in PromQL, `!==`, and unclosed quotes and braces. All are refused.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. Single quotes, and the UI's own form, could still mute every alert, which was [U13](bug-u13-silence-form-misreads.md).

@@ -30,4 +30,4 @@ Nothing.
 
 We added labels that two rules share by an alias, and a label whose value is the text `null`, which must keep its quotes.
 
-No second reader has attacked it yet.
+A second reader ran the first case again in Chromium. It failed with the earlier pages and passed with these. They read the change, and tried nothing further.

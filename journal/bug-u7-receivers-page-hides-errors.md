@@ -28,4 +28,4 @@ Nothing.
 
 We checked that the page still works for a tenant without receivers, with the test that sets them up.
 
-No second reader has attacked it yet.
+A second reader ran the first case again in Chromium. It failed with the earlier pages and passed with these. They read the change, and tried nothing further.

@@ -30,4 +30,4 @@ Nothing.
 
 We saw by reading that an infinity would have become a gauge's maximum, and flattened its neighbours. It is left out of that.
 
-No second reader has attacked it yet.
+A second reader ran the first case again in Chromium. It failed with the earlier pages and passed with these. They read the change, and tried nothing further.

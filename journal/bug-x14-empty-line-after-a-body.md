@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a client that sends only empty lines gains nothing: the connection counts as idle, and its deadline is not renewed.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They tried nothing further.

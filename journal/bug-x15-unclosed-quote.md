@@ -16,7 +16,7 @@ Forbidding strings of several lines would have stored their inner lines as point
 
 ## The tests
 
-The last case of `testdata/formats/influx` in `internal/intake/decode` begins with the first case. It failed without the fix.
+A case in `testdata/formats/influx` in `internal/intake/decode` begins with the first case. It failed without the fix.
 
 ## What it cost
 
@@ -30,4 +30,4 @@ Simply starting again at the next line is quadratic for lines such as `m ",x="`,
 
 We tried a quote that the next bad line closes, one that a good line closes, and a valid string whose second line looks like a point.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. Bodies of 1 and 4 MiB, made only of quoted lines in six shapes, took time in proportion to their size. Random bodies of good and bad lines found [Q16](bug-q16-backslash-after-an-unclosed-quote.md). Two bad lines that together are a valid entry are read as that entry, since nothing tells them from one.

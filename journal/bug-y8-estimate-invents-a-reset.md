@@ -30,4 +30,4 @@ Nothing.
 
 The random test requires exactly as many falls as there were resets.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They tried nothing further.

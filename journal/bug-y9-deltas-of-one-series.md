@@ -1,5 +1,7 @@
 # Y9: deltas of two streams that became one series were acknowledged, and only one counted
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 One OTLP request had the deltas 1 without `user`, 100 with `user=""`, and 10 with `user="a"`. It got 200, and `increase` was 11.
@@ -16,7 +18,7 @@ Refusing all such requests would have been honest, but senders do not retry a 40
 
 ## The tests
 
-`TestDeltasOfStreamsThatBecomeOneSeriesAllCount` in `test/cluster` is the first case, sent twice. The last case of `testdata/formats/otlp` in `internal/intake/decode` has the other kinds. Both failed without the fix.
+`TestDeltasOfStreamsThatBecomeOneSeriesAllCount` in `test/cluster` is the first case, sent twice. A case in `testdata/formats/otlp` in `internal/intake/decode` has the other kinds. Both failed without the fix.
 
 ## What it cost
 
@@ -28,8 +30,12 @@ Streams that come in different requests, with the same labels and millisecond, s
 
 Nothing.
 
+## What is still open
+
+Deltas of one series and millisecond in different requests are all acknowledged, and count once. `TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that. If their values are equal, nothing tells the second from a retry. If they differ, a shard could refuse the second, which has not been tried. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole.
+
 ## How it was attacked
 
 We tried times that differ only below a millisecond, stale markers before and after a value, histograms of different scales, and cumulative sums, which must not be added.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. The fix made a retry in the same request count twice, which was [Q13](bug-q13-retry-in-one-batch.md). Deltas in different requests are still open.

@@ -693,7 +693,8 @@ The second test also reads the wider margin, and `TestAnAnswerAboutAPairDependsN
 
 The first case of [Q10](bug-q10-one-sender-taken-for-a-pair.md) passed on any of three outcomes, one of which was a 400. It now requires that 400, and that all the points can be read.
 
-No second reader has checked this yet.
+A second reader agrees, by reading. N points in the time of N scrapes, with no gap of over an interval, must all lie on one schedule, so the old figures ruled out a `rate` over two intervals. The new counts are as exact as the old, the limit on gaps is tighter, and the new first test requires that `rate` at every second. What the least gap guarded against did not show in their own histories with skewed clocks. The test of Q10 is stricter than its first case.
+But the old counts did state something that users rely on, and it is lost. It now has a marked test, as [Q17](bug-q17-flaky-half-counts-extra.md).
 
 ## Old copies of the catalog, and late calls
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -121,6 +122,27 @@ func TestAPairThatScrapesEveryFiveMinutesCountsOnce(t *testing.T) {
 		p.send("n", fmt.Sprint(host), p.other, one, scrapeTimes(300, 1+3*float64(host), 10800)...)
 	}
 	assert.InDelta(t, 100*12, p.at(`sum(sum_over_time(n[1h]))`, 7200)[0], 100)
+}
+
+func TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce(t *testing.T) {
+	if knownbug.Open(t, "Q9", "the points of four hours") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(900, 0, 36000)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(900, 200, 36000)...)
+	assert.InDelta(t, 16, p.at(`count_over_time(n[4h])`, 30000)[0], 1, "the points of four hours")
+}
+
+func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {
+	if knownbug.Open(t, "Q17", "the scrapes of a quarter of an hour") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(45, 0, 1800)...)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(45, 15, 1800)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 1800)...)
+	assert.InDelta(t, 60, p.at(`count_over_time(n[15m])`, 1500)[0], 1, "the scrapes of a quarter of an hour")
 }
 
 // Both halves are healthy. The target is away for an hour, as a pod of a StatefulSet or a host that reboots may be.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -88,8 +89,8 @@ func TestAPairIsNoWorseThanOneHealthyServer(t *testing.T) {
 }
 
 // sendDisorder has halves scrape at random, with no regard for each other.
-func (p pairedNode) sendDisorder(r *rand.Rand, host string, interval float64) {
-	for _, half := range []string{p.preferred, p.other, ""}[:2+r.IntN(4)/3] {
+func (p pairedNode) sendDisorder(r *rand.Rand, host string, interval float64, halves []string) {
+	for _, half := range halves {
 		var points, markers []float64
 		at := r.Float64() * interval
 		for range 8 {
@@ -118,7 +119,7 @@ func TestAnAnswerAboutAPairDependsNeitherOnTheRangeNorOnAResharding(t *testing.T
 			}
 			r := rand.New(rand.NewPCG(9, uint64(seed)))
 			for host := range 12 {
-				nodes[i].sendDisorder(r, fmt.Sprint(host), interval)
+				nodes[i].sendDisorder(r, fmt.Sprint(host), interval, []string{nodes[i].preferred, nodes[i].other, ""}[:2+r.IntN(4)/3])
 			}
 			nodes[i].Advance(afterEpoch(1000 * interval))
 		}
@@ -139,4 +140,40 @@ func TestAnAnswerAboutAPairDependsNeitherOnTheRangeNorOnAResharding(t *testing.T
 			require.Equal(t, whole, steps, "%s, every %v s", expr, interval)
 		}
 	}
+}
+
+// requireSameInAnyRange compares a graph of some disorderly senders with its steps, each of which is asked for by itself.
+func requireSameInAnyRange(t *testing.T, senders int) {
+	const interval, last = 600, 120
+	var halves []string
+	for i := range senders {
+		halves = append(halves, fmt.Sprint("pod-", i))
+	}
+	p := newPairedNode(t)
+	r := rand.New(rand.NewPCG(9, 10))
+	for host := range 40 {
+		p.sendDisorder(r, fmt.Sprint(host), interval, halves)
+	}
+	p.Advance(afterEpoch(1000 * interval))
+	for _, expr := range []string{"up", "sum_over_time(n[10m])"} {
+		steps := map[string]uint64{}
+		for step := range last + 1 {
+			maps.Copy(steps, p.graph(expr, float64(step*interval), float64(step*interval), interval))
+		}
+		require.True(t, maps.Equal(p.graph(expr, 0, last*interval, interval), steps), "the graph of %s is not its steps, with %d senders", expr, senders)
+	}
+}
+
+// The replica label may be a pod's name, so that each restart adds a sender.
+func TestAnAnswerAboutSeveralSendersDoesNotDependOnTheRange(t *testing.T) {
+	for _, senders := range []int{4, 6, 8} {
+		requireSameInAnyRange(t, senders)
+	}
+}
+
+func TestAnAnswerAboutADozenSendersDoesNotDependOnTheRange(t *testing.T) {
+	if knownbug.Open(t, "Q8", "is not its steps, with 12 senders") {
+		return
+	}
+	requireSameInAnyRange(t, 12)
 }

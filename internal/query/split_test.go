@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -76,4 +78,23 @@ func TestARuleWithALongWindowIsEvaluatedAfterAResharding(t *testing.T) {
 func TestARuleOverNativeHistogramsIsEvaluatedAfterAResharding(t *testing.T) {
 	w := counters{series: 400, hours: 4, histograms: true, memory: 16 << 20, adjust: func(*tenant.Settings) {}}
 	w.requireSameAfterResharding(t, `histogram_count(sum(increase(n_total[4h])))`)
+}
+
+func TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding(t *testing.T) {
+	if knownbug.Open(t, "Q3", "after the resharding: .*max_query_seconds") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		for _, when := range []string{"before", "after"} {
+			c := querytest.New(t, querytest.Config{Nodes: 1, Partitions: 32, ReadTime: 7 * time.Second})
+			c.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeconds = 10 })
+			if when == "after" {
+				c.Reshard("t", tenant.Span{From: epoch, ShardSize: 32})
+			}
+			c.Write("t", model.Series{Labels: model.FromStrings("__name__", "n_total"), Points: []model.Point{{T: epoch - 15_000}, {T: epoch, V: 1}}})
+			if _, err := c.Nodes[0].Instant(t.Context(), "t", `sum(rate(n_total[5m]))`, time.UnixMilli(epoch), query.Options{}); err != nil {
+				t.Fatalf("%s the resharding: %v", when, err)
+			}
+		}
+	})
 }

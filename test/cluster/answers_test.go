@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // instantValue is the value of a complete instant query with one result. More parameters may follow the expression.
@@ -179,4 +181,49 @@ func TestOneSenderIsNotTakenForAPairInSilence(t *testing.T) {
 		require.Contains(t, a.body, "set ha_replica_label")
 	})
 	require.Equal(t, 903.0, instantValue(t, base, `sum(db_lag{replica=~".+"})`))
+}
+
+// A sender with several queues, as Prometheus has, puts the series of one scrape into different requests.
+func TestOneSenderIsNotTakenForAPairWhateverItsRequests(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "Q10", "nobody was told, and the lags add up to") {
+		return
+	}
+	base := start(t, 1).Nodes[0].URL
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
+	})
+	now, told := time.Now().UnixMilli(), false
+	for replica, lag := range []int{1, 2, 900} {
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", base+"/api/v2/write?precision=ms", fmt.Sprintf("db,replica=db-%d lag=%d %d", replica, lag, now))
+			require.Contains(t, []int{http.StatusNoContent, http.StatusBadRequest}, a.status, a.body)
+			told = told || a.status == http.StatusBadRequest
+		})
+	}
+	sum := instantValue(t, base, "sum(db_lag)")
+	require.True(t, told || sum == 903, "nobody was told, and the lags add up to %v", sum)
+}
+
+// A Collector drops an attribute, and then divides the export between two requests.
+func TestDeltasOfOneSeriesAllCountWhateverTheirRequests(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "Y9", "deltas of 101 were acknowledged, and 1 counted") {
+		return
+	}
+	base := start(t, 1).Nodes[0].URL
+	at, acknowledged := time.Now().Add(-time.Minute).UnixNano(), 0.0
+	for _, count := range []float64{1, 100} {
+		body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "requests",
+			"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": %v}]}}]}]}]}`, at, count)
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", base+"/v1/metrics", body, "Content-Type", "application/json")
+			require.Contains(t, []int{http.StatusOK, http.StatusBadRequest}, a.status, a.body)
+			if a.status == http.StatusOK {
+				acknowledged += count
+			}
+		})
+	}
+	counted := instantValue(t, base, "sum(increase(requests[10m]))")
+	require.Equal(t, acknowledged, counted, "deltas of %v were acknowledged, and %v counted", acknowledged, counted)
 }

@@ -178,6 +178,7 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 			n.Reads.Add(1)
 			n.Reading.Add(1)
 			defer n.Reading.Add(-1)
+			time.Sleep(n.cluster.cfg.ReadTime)
 		} else {
 			n.Probes.Add(1)
 		}

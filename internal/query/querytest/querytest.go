@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,8 @@ type Config struct {
 	Clock clock.Clock
 	// Version is the cluster's; 0 is the newest.
 	Version release.Version
+	// ReadTime is how long each call to read takes.
+	ReadTime time.Duration
 }
 
 // Cluster is some nodes that hold three replicas of each partition, or as many as there are nodes.

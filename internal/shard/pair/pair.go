@@ -11,7 +11,8 @@
 //   - The result follows from the points, and not from the order or the time of their arrival. Only at the newest end
 //     does the clock matter, to tell a half that has stopped from one whose point is on its way.
 //   - Whether a point is used depends only on those within [Near] of it, or within [Far] if they show no short interval.
-//     So a reader that takes a [Merger.Margin] more on either side gets the same points whatever range it reads.
+//     So a reader that takes a [Merger.Margin] more on either side gets the same points whatever range it reads. With many
+//     halves that does not always hold, which is known bug Q8.
 //   - A change of half leaves no gap of over an interval, unless the point that would fill it contradicts its neighbour.
 //   - A stale marker ends the series only when the other half has ended too.
 package pair
@@ -38,6 +39,9 @@ const (
 	// deliveryTime is how long a point that is due may take to arrive, before its half counts as ended.
 	deliveryTime = 15_000
 )
+
+// mostCompared is how many halves are compared each with each. That work is quadratic, and a tenant may send thousands.
+const mostCompared = 8
 
 // UpMetric is the one by which Prometheus says whether a scrape succeeded. Its 0 tells of the half as much as of the target.
 const UpMetric = "up"
@@ -99,13 +103,18 @@ func (m *Merger) LookedFar(minT, maxT int64) bool {
 	return slices.ContainsFunc(m.far, func(t int64) bool { return minT <= t-Near && t+Near <= maxT })
 }
 
-// mergeAll divides the list in two, so that a tenant which sends thousands of halves cannot make the work quadratic.
+// mergeAll merges each half with what those after it give. A half that has no points nearby then changes nothing, so it
+// does not matter whether the range has found it. A list of over mostCompared is divided in the middle.
 func (m *Merger) mergeAll(halves []Series) Series {
 	if len(halves) == 1 {
 		return halves[0]
 	}
-	preferred := m.mergeAll(halves[:len(halves)/2])
-	other := m.mergeAll(halves[len(halves)/2:])
+	first := 1
+	if len(halves) > mostCompared {
+		first = len(halves) / 2
+	}
+	preferred := m.mergeAll(halves[:first])
+	other := m.mergeAll(halves[first:])
 
 	points := len(m.points)
 	m.fillGaps(preferred.Points, other)
@@ -134,8 +143,6 @@ func (m *Merger) fillGaps(preferred []Point, other Series) {
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
 // then stand in, as they do for the target's other series.
 func (m *Merger) withoutFailures(halves []Series) []Series {
-	// Each 0 is compared with each half, so a tenant must not be able to have thousands compared.
-	const mostCompared = 8
 	isFailure := func(p Point) bool { return p.V == 0 }
 	kept := slices.Clone(halves)
 	for n, half := range halves {
