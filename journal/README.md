@@ -214,9 +214,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z5: a page went to a receiver that had been replaced, and the new one never got it](bug-z5-replaced-receiver.md)
 - [W15: a new rule group never started if another tenant's deletion overtook it](bug-w15-overtaken-group.md)
 - [Z11: an intake with an old limit evicted exemplars that had been acknowledged](bug-z11-old-exemplar-limit.md)
-- [Z12: a rule that was deleted or edited goes on paging at a node that is split from the catalog](bug-z12-old-rule.md)
-- [Z13: a deleted tenant's token sees some figures of the next tenant, at a node that is cut off from the catalog](bug-z13-figures-of-later-tenant.md)
-- [Z14: a replica that missed a longer lateness pages falsely if it comes to lead without the catalog](bug-z14-elected-with-old-settings.md)
+- [Z12: a rule that was deleted or edited went on paging at a node that was split from the catalog](bug-z12-old-rule.md)
+- [Z13: a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog](bug-z13-figures-of-later-tenant.md)
+- [Z14: a replica that had missed a longer lateness paged falsely when it came to lead without the catalog](bug-z14-elected-with-old-settings.md)
+- [Z15: a stream of changes shut out a caller on a slow link](bug-z15-far-caller-shut-out.md)
+- [Z16: over slow links, a node could never confirm its copy of the catalog](bug-z16-never-confirmed.md)
+- [Z17: a change of lateness got 503 although nobody could have missed it](bug-z17-settings-refused-without-need.md)
+- [Z18: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name](bug-z18-forgotten-deletion.md)
 
 ### Late data
 

@@ -37,6 +37,6 @@ An existing test of the intake stood for a later tenant by a higher version of t
 
 ## How it was attacked
 
-By reading: a resharding could have handed a request the later tenant along with its layout, and now keeps the request's own. A token that was revoked before its name had any tenant has the next tenant's generation, which is why the token is judged too. A paused node could have run a deleted tenant's rule for the later one, which `TestTheGroupOfADeletedTenantIsNotEvaluatedForTheNext` now forbids. A cut-off node still shows the old token some figures of the later tenant, which is [Z13](bug-z13-figures-of-later-tenant.md).
+By reading: a resharding could have handed a request the later tenant along with its layout, and now keeps the request's own. A token that was revoked before its name had any tenant has the next tenant's generation, which is why the token is judged too. A paused node could have run a deleted tenant's rule for the later one, which `TestTheGroupOfADeletedTenantIsNotEvaluatedForTheNext` now forbids. A cut-off node still showed the old token some figures of the later tenant, which was [Z13](bug-z13-figures-of-later-tenant.md).
 
-No second reader has attacked it yet.
+A second reader ran the original cases against the fixed program, and they passed. A recovery to a catalog from before the deletion left the name refused, which is [Z18](bug-z18-forgotten-deletion.md). A cluster that is not finalized was not tried.

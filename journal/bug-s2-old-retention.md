@@ -32,4 +32,4 @@ The test in `shard` first left the partition's clock at 0, by which nothing ever
 
 By reading, we followed every use of the retention. Exemplars are covered. The cache of results is used only by queries that stay an hour short of the retention, so it cannot keep an answer that was cut. During an upgrade, a node of the older release still hides and drops by its own copy.
 
-No second reader has attacked it yet.
+A second reader ran all five original cases against the fixed program, and they passed. The three races prove little, as is said above, so the fix rests on the other four tests. By reading, a block's unconfirmed retention decides only how blocks are grouped, and drops nothing. Over slow links the retention was never confirmed, which is [Z16](bug-z16-never-confirmed.md).

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 We looked for the other form of the lists, and found usage as text, which is covered.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The rest of the fix was only read.

@@ -28,4 +28,4 @@ The first version would have broken the UI's cluster page during an outage of th
 
 We went through the callers of these routes. Two scripts that each read and write back at the same time can still undo each other, as with any `PUT`.
 
-No second reader has attacked it yet.
+A second reader ran the original cases against the fixed program, and they passed. By reading, the interface promises nothing of these routes without the catalog, and their eight seconds outlast an election.

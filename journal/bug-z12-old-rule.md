@@ -1,19 +1,31 @@
-# Z12: a rule that was deleted or edited goes on paging at a node that is split from the catalog
+# Z12: a rule that was deleted or edited went on paging at a node that was split from the catalog
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A rule is deleted, with 202, while the leader of its partition cannot reach the catalog. The sender that it watched is shut down, and the rule pages. Outside a test this needs five nodes or more, and a split.
+A rule was deleted, with 202, while the leader of its partition could not reach the catalog. The sender that it watched was shut down, and the rule paged. Outside a test this needs five nodes or more, and a split.
 
 ## The cause
 
-Rules must go on without the catalog, and the 202 says only that the catalog has the change.
+Rules must go on without the catalog, and the 202 said only that the catalog had the change.
 
-## The test
+## The fix
 
-`TestADeletedRulePagesNobody`.
+An edit or a deletion now waits for `Catalog.Bind` on the group's partition, as a change of lateness does since [Z6](bug-z6-old-lateness.md), and gets 503 without it. A repeated deletion no longer finds the group, so it waits for all of the tenant's partitions before it answers 404. A new group waits for nothing, since it has no old definition. Stopping the rules of a leader that is split from the catalog would have missed real pages.
 
-## What is planned
+## The tests
 
-`Catalog.Bind`, which mended [Z6](bug-z6-old-lateness.md), could hold the answer back until the group's partition has the change. We have not tried it. A repeated deletion would have to find that partition without the group, and every edit would get 503 while its partition has no leader.
+`TestADeletedOrEditedRulePagesNobody` is the first case, [made stricter](changed-fault-tests.md#old-copies-of-the-catalog-and-late-calls). Both its halves paged without the fix, and pass now.
+
+## What it cost
+
+An edit or a deletion takes one more round trip, and has the partition's nodes save their copies of the catalog at once. We did not measure that with a large catalog. It gets 503 after eight seconds if the partition has no majority, although the change is made. It needs cluster version 3.
+
+## What failed first
+
+Nothing: the first version passed.
+
+## How it was attacked
+
+The test repeats the request while the split lasts, since a 404 for the repeat would have told the client that the rule was gone.
+
+No second reader has attacked it yet.

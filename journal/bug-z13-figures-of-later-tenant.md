@@ -1,19 +1,31 @@
-# Z13: a deleted tenant's token sees some figures of the next tenant, at a node that is cut off from the catalog
+# Z13: a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-At a node that has not heard of the deletion, the old token gets the later tenant's count of series from `/api/v1/status/tenant`. By reading, `/api/v1/watermark` likewise shows what holds that tenant, with its senders' addresses. Its points and documents are safe since [L6](bug-l6-later-tenant.md).
+At a node that had not heard of the deletion, the old token got the later tenant's count of series from `/api/v1/status/tenant`. `/api/v1/watermark` likewise showed what held that tenant, with the names of its metrics. Its points and documents were safe since [L6](bug-l6-later-tenant.md).
 
 ## The cause
 
 The polls for usage and for the watermark's causes name a tenant without its generation.
 
-## The test
+## The fix
 
-`TestARevokedTokenSeesNoFiguresOfALaterTenant`.
+Each replica's answer says when it last deleted the name, and the node that asked drops those that are about a later tenant. The usage is then marked as incomplete, and the watermark is explained as if no replica had answered.
 
-## What is planned
+## The tests
 
-Have each replica's answer say when it last deleted the name, and drop the answers that are about a later tenant. We have not tried it.
+`TestARevokedTokenSeesNoFiguresOfALaterTenant` is the first case, and now also reads the watermark's causes. Both checks failed without the fix, and pass now.
+
+## What it cost
+
+A field in two answers between nodes, which older nodes ignore.
+
+## What failed first
+
+Nothing: the first version passed.
+
+## How it was attacked
+
+By reading, the state of rule groups takes its reasons from the same explanation, so it is covered. The watermark's bare time, as the list of rules gives it, is still that of the name.
+
+No second reader has attacked it yet.

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 By reading, a cut-off node still takes a revoked token for queries, writes, dashboards, silences and releases, which must work without the catalog. [Security](../docs/security.md) says so.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The rest of the fix was only read.

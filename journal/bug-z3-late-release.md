@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 Only by reading. A release that got 503 could still have taken effect, if its confirmation was what the link held up and no later release overtook it. So the leader now waits for the confirmation no longer than for the commit, which is a second and a half.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The bound on the wait for the confirmation was only read, and still has no test.

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 On paper, a stream of near callers could overtake a far one for ever. So a change lets an earlier one finish asking, for up to 100 ms. No test has a round trip longer than that under such a stream.
 
-No second reader has attacked it yet.
+A second reader ran the original cases against the fixed program, and they passed. A test with a longer round trip did shut the far caller out. That is [Z15](bug-z15-far-caller-shut-out.md), whose fix has replaced the turns.

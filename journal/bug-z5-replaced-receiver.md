@@ -28,4 +28,4 @@ The first version compared the time of the notification with that of the new con
 
 We changed the configuration twice, with the page in between. That is now `TestAReceiverHearsOfAnAlertThoughItsConfigurationChangesAgain`.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The rest of the fix was only read.

@@ -12,7 +12,7 @@ Rules must go on without the catalog, and the 200 said only that the catalog had
 
 A change of `lateness_seconds`, `retry_horizon_seconds` or `ha_replica_label` is answered with 200 only once the leader and most replicas of each of the tenant's partitions have confirmed that they have it. Otherwise it gets 503, which says that it is made but must not be relied on. Stopping the rules instead would have missed real pages.
 
-An edited or deleted rule also goes on by its old definition on the smaller side. That is [Z12](bug-z12-old-rule.md).
+An edited or deleted rule also went on by its old definition on the smaller side. That was [Z12](bug-z12-old-rule.md).
 
 ## The tests
 
@@ -20,7 +20,7 @@ An edited or deleted rule also goes on by its old definition on the smaller side
 
 ## What it cost
 
-Those settings get 503 while one of the tenant's partitions has no leader, or for `_default` any tenant's. It needs cluster version 3.
+Those settings get 503 while one of the tenant's partitions has no leader and a replica that does not answer, or for `_default` any tenant's. It needs cluster version 3.
 
 ## What failed first
 
@@ -30,4 +30,4 @@ Nothing: the first version passed.
 
 We had a replica miss the change, and then lead while it still could not reach the catalog. It went by the old value, which is [Z14](bug-z14-elected-with-old-settings.md).
 
-No second reader has attacked it yet.
+A second reader ran the original case, which still pages, and rightly: it stops sending while its change of lateness is being refused. A stalled partition drew a needless 503, which is [Z17](bug-z17-settings-refused-without-need.md). By reading, the leader and a learner counted as a majority. That was mended with Z14.

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 Only by reading. A replica that missed the change, and is elected while it still cannot reach the catalog, would let an equally old intake's batch through. See [Z14](bug-z14-elected-with-old-settings.md).
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The elected replica did store a pair as two series in a test, and no longer does since Z14 was fixed.

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 By reading, a late call that is admitted just before the deletion arrives could be applied after the search. So the deletion first waits for an empty entry, behind which all that was admitted has been applied. No test hits that moment.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. The rest of the fix was only read.

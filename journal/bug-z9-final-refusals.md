@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 By reading: a request whose first fault is of another kind must still be confirmed for a later one, so the decoder notes every breach of a setting and not only the first.
 
-No second reader has attacked it yet.
+A second reader ran the original case against the fixed program, and it passed. Over slow links the 503 never ended, which is [Z16](bug-z16-never-confirmed.md). By reading, a tenant with `over_series_limit: reject` is held while the catalog is down, which makes its pages late and not false.

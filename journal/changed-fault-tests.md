@@ -727,6 +727,17 @@ These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behin
 | Six outlooks in the watermark's scenarios | | The same, "with strangers" |
 | The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same for series with `job` and `instance` too. The ruler's tests now tag each series' sender as an intake would |
 
+A second reader agrees with each. Z6's original, run against the fixed program, gets 503 for its change and sends nothing while it repeats that, so its page is a true one. The new test pauses for as long, and only after the 200. The intake's test and Z5's each demand more than before. Three clusters at once give S2's races as many rounds, but they remain races. The other three changes were judged from their descriptions.
+
+These were changed with the fixes of Z12 to Z14:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestADeletedRulePagesNobody`, now `TestADeletedOrEditedRulePagesNobody` (Z12) | It also edits the rule. It repeats a request that gets 503, keeps sending meanwhile, and heals the split after two refusals. Its lateness is 5 s, where it was 2 s | It ended at the first 503, so with the fix it would have shown nothing. The sender now runs for 16 s longer, and must not be late on a busy machine. It still fails without the fix |
+| `TestALeaderThatMissedALongerLatenessPagesNobody` (Z14) | It also waits until that node leads again | Stricter |
+| `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes | Stricter |
+| `TestADeletionReachesPartitionsThatTheCatalogHasForgotten` | Its steps have moved, as they were, into a helper | Z18's test shares them |
+
 No second reader has checked this yet.
 
 ## A tenant that comes late after a start

@@ -406,6 +406,8 @@ func (p *partition) elect() {
 	p.waiting = nil
 }
 
+func (r replica) DeletedAt(string) uint64 { return 0 }
+
 func (r replica) ProposeRelease(_ context.Context, _ string, entry []byte, done func(any, error)) {
 	r.ProposeWatermark(entry, done)
 }

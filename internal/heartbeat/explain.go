@@ -38,6 +38,8 @@ type explanation struct {
 	Reading   reading
 	Leader    rpc.NodeID
 	Causes    []watermark.Cause
+	// DeletedAt is the version of the catalog that last deleted a tenant of the name.
+	DeletedAt uint64 `json:",omitempty"`
 
 	// The node that asks counts the partition's replicas, and those of them that have answered.
 	replicas, answered int
@@ -47,7 +49,7 @@ func explanationOf(replica Replica, terms watermark.Terms) explanation {
 	state := replica.Watermark()
 	return explanation{
 		Partition: replica.ID(), Reading: reading{Tick: state.LastTick(), Outlook: state.Outlook(terms)},
-		Leader: replica.Status().Leader, Causes: state.ExplainFor(terms),
+		Leader: replica.Status().Leader, Causes: state.ExplainFor(terms), DeletedAt: replica.DeletedAt(terms.Tenant),
 	}
 }
 
@@ -75,13 +77,19 @@ func (a explanation) causes(now int64) []watermark.Cause {
 // Explain returns a tenant's watermark and what keeps it behind, the strictest
 // cause first. It asks every replica, so that all nodes give the same answer.
 func (w *Watermarks) Explain(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	mark, causes := w.Preview(ctx, t)
-	return w.raise(t.ID, mark), causes
+	best := w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
+	// This node may not have heard that the tenant is deleted. What holds a later one of the name is not for it to see.
+	maps.DeleteFunc(best, func(_ model.Partition, a explanation) bool { return a.DeletedAt > t.Generation })
+	mark, causes := w.summarize(t, best)
+	return w.raise(anyTerms(t), mark), causes
 }
 
 // Preview is Explain for a tenant that does not exist yet. Its answer binds no later one.
 func (w *Watermarks) Preview(ctx context.Context, t *tenant.Tenant) (int64, []Cause) {
-	best := w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()})
+	return w.summarize(t, w.explanations(ctx, question{watermark.TermsOf(t), t.Layout.Partitions()}))
+}
+
+func (w *Watermarks) summarize(t *tenant.Tenant, best map[model.Partition]explanation) (int64, []Cause) {
 	mark := int64(math.MaxInt64)
 	now := w.cfg.Clock.Now().UnixMilli()
 	var causes []Cause

@@ -19,6 +19,8 @@ type Replica interface {
 	ID() model.Partition
 	Status() multiraft.Status
 	Watermark() *watermark.State
+	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
+	DeletedAt(tenant string) uint64
 	ProposeWatermark(entry []byte, done func(result any, err error))
 	// ProposeRelease is ProposeWatermark for a release, unless the call that ctx belongs to has been given up.
 	ProposeRelease(ctx context.Context, tenant string, entry []byte, done func(result any, err error))

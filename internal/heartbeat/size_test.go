@@ -123,6 +123,26 @@ func TestMarksOfManyTenants(t *testing.T) {
 	})
 }
 
+func TestRulesRelyOnNoMarkFromAShorterLateness(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 4)
+		tenants, marks := manyTenants(c, 1), c.nodes[0].marks
+		of := func() (forQueries, forRules int64) {
+			c.yield(func() {
+				forQueries = marks.Outlooks(context.Background(), tenants)[0].Tenant
+				forRules = marks.ByTerms().Outlooks(context.Background(), tenants)[0].Tenant
+			})
+			return forQueries, forRules
+		}
+		c.run(5 * sec)
+		before, _ := of()
+		tenants[0].Settings.LatenessSeconds += 600
+		forQueries, forRules := of()
+		require.Equal(t, before, forQueries, "what clients are told never goes back")
+		require.Equal(t, before-600_000, forRules)
+	})
+}
+
 func TestMarksForgetAWrongDate(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const ahead = 15 * time.Minute

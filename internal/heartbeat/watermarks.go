@@ -38,7 +38,7 @@ type Watermarks struct {
 	cfg WatermarksConfig
 
 	mu      sync.Mutex
-	highest map[string]peak // by tenant
+	highest map[watermark.Terms]peak // by tenant
 }
 
 // A peak is a watermark that was returned, and the wall clock less the monotonic one at that time.
@@ -46,7 +46,7 @@ type peak struct{ mark, offset int64 }
 
 // NewWatermarks returns a Watermarks, which also answers other nodes.
 func NewWatermarks(cfg WatermarksConfig) *Watermarks {
-	w := &Watermarks{cfg: cfg, highest: map[string]peak{}}
+	w := &Watermarks{cfg: cfg, highest: map[watermark.Terms]peak{}}
 	cfg.Network.Handle(methodMarks, w.serveMarks)
 	cfg.Network.Handle(methodExplain, w.serveExplain)
 	cfg.Network.Handle(methodRelease, w.serveRelease)
@@ -86,6 +86,25 @@ type slot struct {
 // Outlooks returns each tenant's outlook over all its partitions. The tenant's watermark in it is never
 // less than this node has returned before under the same date, and is zero if it is not known.
 func (w *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
+	return w.outlooks(ctx, tenants, anyTerms)
+}
+
+// ByTerms is Watermarks for those who must not rely on what this node said under other terms. It may have gone on by a
+// short lateness long after that was raised, if it was split from the catalog.
+type ByTerms struct{ *Watermarks }
+
+// ByTerms returns the same watermarks, except that one may go back when its tenant's terms change.
+func (w *Watermarks) ByTerms() ByTerms { return ByTerms{w} }
+
+// Outlooks is Watermarks.Outlooks.
+func (w ByTerms) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []watermark.Outlook {
+	return w.outlooks(ctx, tenants, watermark.TermsOf)
+}
+
+// anyTerms is the key of a tenant's highest watermark under all the terms that it has had. No tenant has such terms.
+func anyTerms(t *tenant.Tenant) watermark.Terms { return watermark.Terms{Tenant: t.ID, Lateness: -1} }
+
+func (w *Watermarks) outlooks(ctx context.Context, tenants []*tenant.Tenant, key func(*tenant.Tenant) watermark.Terms) []watermark.Outlook {
 	var slots []slot
 	for _, t := range tenants {
 		terms := watermark.TermsOf(t)
@@ -101,7 +120,7 @@ func (w *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []w
 		for _, s := range slots[1:n] {
 			o = o.Merge(s.Outlook)
 		}
-		o.Tenant = w.raise(t.ID, o.Tenant)
+		o.Tenant = w.raise(key(t), o.Tenant)
 		o.Unseen = max(o.Unseen, o.Tenant)
 		o.Limit = max(o.Limit, o.Tenant)
 		outlooks[i] = o
@@ -113,16 +132,16 @@ func (w *Watermarks) Outlooks(ctx context.Context, tenants []*tenant.Tenant) []w
 // raise keeps a watermark from going back when its readings come from other
 // replicas than last time, or its tenant's lateness has grown. A mark from
 // the future, or from before the wall clock was set back, may be of a wrong date, and binds nothing.
-func (w *Watermarks) raise(tenant string, mark int64) int64 {
+func (w *Watermarks) raise(key watermark.Terms, mark int64) int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.cfg.Clock.Now().UnixMilli()
 	offset := now - w.cfg.Clock.Mono().Milliseconds()
-	switch highest := w.highest[tenant]; {
+	switch highest := w.highest[key]; {
 	case highest.mark > mark && offset > highest.offset-tolerance:
 		return highest.mark
 	case mark < now+tolerance:
-		w.highest[tenant] = peak{mark, offset}
+		w.highest[key] = peak{mark, offset}
 	}
 	return mark
 }

@@ -33,6 +33,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -54,8 +55,10 @@ type Network interface {
 // Config configures a Service.
 type Config struct {
 	// Seed is the cluster's, for hashing series.
-	Seed      uint64
-	Catalog   Catalog
+	Seed    uint64
+	Catalog Catalog
+	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
+	Inherited func(model.Partition, multiraft.Status) bool
 	Leaders   forward.Leaders
 	Network   Network
 	Replicas  *partition.Set
@@ -84,7 +87,7 @@ func New(cfg Config) *Service {
 	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder, stamps: cfg.Replicas.TakesStamps}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, CatalogVersion: cfg.Catalog.Version,
-		Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
+		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
 	})
 	return s
 }

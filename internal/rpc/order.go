@@ -6,11 +6,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-// turnTimeout is how long a change lets an earlier one of its Order go first. That one's caller may be cut off.
-const turnTimeout = 100 * time.Millisecond
+// maxYield bounds how long a change lets a call that has been overtaken go first. That one's caller may be cut off.
+const maxYield = time.Second
 
 // An Order keeps a call that its caller has given up from taking effect after a change that was sent later.
 //
@@ -23,18 +24,19 @@ const turnTimeout = 100 * time.Millisecond
 // cannot be asked, and is treated likewise.
 type Order struct {
 	term func() uint64
-	// turn is held by a change while it asks, so that a stream of others cannot overtake it again and again.
-	turn chan struct{}
 
 	mu       sync.Mutex
 	lastTerm uint64
 	changed  time.Time
+	// yieldUntil keeps new changes waiting while a call that was overtaken asks again. Otherwise a stream of changes
+	// from near callers would shut out a far one for good.
+	yieldUntil time.Time
 }
 
 // NewOrder returns an Order for the changes that this node proposes to a log. term gives the log's term. When that
 // changes, other leaders may have admitted changes that the Order has not seen.
 func NewOrder(term func() uint64) *Order {
-	return &Order{term: term, turn: make(chan struct{}, 1), changed: time.Now()}
+	return &Order{term: term, changed: time.Now()}
 }
 
 // Change runs propose, unless the call that ctx belongs to has been given up. From then on, the Order admits no call that
@@ -44,10 +46,11 @@ func (o *Order) Change(ctx context.Context, propose func()) error {
 	if call := servedCallOf(ctx); call != nil {
 		arrived = call.arrived
 	}
-	select {
-	case o.turn <- struct{}{}:
-		defer func() { <-o.turn }()
-	case <-time.After(turnTimeout):
+	o.mu.Lock()
+	yield := time.Until(o.yieldUntil)
+	o.mu.Unlock()
+	if yield > 0 {
+		clock.Sleep(ctx, yield)
 	}
 	return o.admit(ctx, arrived, func() {
 		o.changed = later(o.changed, arrived)
@@ -67,11 +70,17 @@ func (o *Order) TryFollow(ctx context.Context, propose func()) bool {
 }
 
 func (o *Order) admit(ctx context.Context, notBefore time.Time, propose func()) error {
+	var roundTrip time.Duration
 	for !o.try(ctx, notBefore, propose) {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		asked := time.Now()
+		o.mu.Lock()
+		o.yieldUntil = later(o.yieldUntil, asked.Add(min(2*roundTrip, maxYield)))
+		o.mu.Unlock()
 		servedCallOf(ctx).ask(ctx)
+		roundTrip = time.Since(asked)
 	}
 	return nil
 }

@@ -24,6 +24,8 @@ type orderedLog struct {
 	far, near *rpc.Network
 	// passing is how many more reads get through from far. One more is then held up, for as long as it stays negative.
 	passing atomic.Int64
+	// distance is added to each of those reads.
+	distance atomic.Int64
 
 	mu      sync.Mutex
 	entries []string
@@ -37,6 +39,7 @@ type heldConn struct {
 // Read is also slow, so that no two events fall on the same instant of the bubble's clock.
 func (c heldConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
+	time.Sleep(time.Duration(c.log.distance.Load()))
 	c.log.passing.Add(-1)
 	for time.Sleep(time.Millisecond); c.log.passing.Load() < 0; {
 		time.Sleep(time.Millisecond)
@@ -137,4 +140,28 @@ func TestASlowCallThatIsStillAwaitedIsAdmitted(t *testing.T) {
 		l.passing.Store(1)
 		require.NoError(t, send(t, l.far, "follow", "next"))
 	})
+}
+
+func TestAStreamOfNearChangesShutsOutNoFarCaller(t *testing.T) {
+	for _, method := range []rpc.Method{"change", "follow"} {
+		t.Run(string(method), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				l := newOrderedLog(t)
+				l.distance.Store(int64(300 * time.Millisecond))
+				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+				var near sync.WaitGroup
+				defer near.Wait()
+				defer cancel()
+				near.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = l.near.Call(ctx, 1, rpc.Write, "change", nil)
+						time.Sleep(20 * time.Millisecond)
+					}
+				})
+				_, err := l.far.Call(ctx, 1, rpc.Write, method, []byte("far"))
+				l.distance.Store(0)
+				require.NoError(t, err)
+			})
+		})
+	}
 }

@@ -43,6 +43,8 @@ import (
 // Config is what a Scheduler needs.
 type Config struct {
 	Catalog Catalog
+	// Inherited, if set, is catalog.Catalog.Inherited. A partition's groups wait for it.
+	Inherited func(model.Partition, multiraft.Status) bool
 	// Replicas lists this node's replicas. See ReplicasOf.
 	Replicas   func() []Replica
 	Marks      Watermarks

@@ -106,7 +106,7 @@ func (s *Scheduler) followLeadership(ctx context.Context) {
 		if h != nil && (!status.Leading || status.Term != h.term || r.Rules() != h.Rules()) {
 			s.stepDown(h)
 		}
-		if status.Leading && s.owned[r.ID()] == nil {
+		if status.Leading && s.owned[r.ID()] == nil && (s.cfg.Inherited == nil || s.cfg.Inherited(r.ID(), status)) {
 			s.lead(ctx, r, status.Term)
 		}
 	}

@@ -99,6 +99,17 @@ func (n *node) saveCatalog(s catalog.Snapshot) error {
 	return nil
 }
 
+// saveCatalogUpTo returns once a version that this node's copy has is on the disk.
+func (n *node) saveCatalogUpTo(version uint64) error {
+	n.saved.mu.Lock()
+	saved := version < n.saved.next
+	n.saved.mu.Unlock()
+	if saved {
+		return nil
+	}
+	return n.saveCatalog(n.catalog.Snapshot())
+}
+
 // awaitTurnToSave keeps a large cluster from saving one change on all its nodes at the
 // same moment, which every wide query would feel. A node whose own replicas move does not wait.
 func (n *node) awaitTurnToSave(ctx context.Context, saved catalog.Snapshot) {

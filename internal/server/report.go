@@ -31,7 +31,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)
 			if s.Leading && q != (statuspoll.Request{}) {
-				r.Usage = tenantsIn(replica, q)
+				r.Usage, r.DeletedAt = tenantsIn(replica, q)
 			}
 		}
 		report.Replicas = append(report.Replicas, r)
@@ -51,14 +51,17 @@ func (n *node) requestedGroups(q statuspoll.Request) (groups []multiraft.Group) 
 	return groups
 }
 
-func tenantsIn(r *partition.Replica, q statuspoll.Request) map[string]statuspoll.Usage {
-	asked := map[string]statuspoll.Usage{}
+func tenantsIn(r *partition.Replica, q statuspoll.Request) (asked map[string]statuspoll.Usage, deletedAt map[string]uint64) {
+	asked, deletedAt = map[string]statuspoll.Usage{}, map[string]uint64{}
 	for id, u := range r.Shard().Usage() {
 		if q.Wants(id) {
 			asked[id] = statuspoll.Usage{Series: u.Series, Points: u.Points, Bytes: u.Bytes}
+			if version := r.DeletedAt(id); version > 0 {
+				deletedAt[id] = version
+			}
 		}
 	}
-	return asked
+	return asked, deletedAt
 }
 
 // exportGauges exports what only the node as a whole knows.

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 const silentRule = `{name: g, interval: 1s, rules: [{alert: Silent, expr: "absent_over_time(cpu.load[5s])"}]}`
@@ -26,32 +28,61 @@ func feedFor(t *testing.T, f *feed, url string, done func() bool) {
 	}
 }
 
-// A rule about a sender is deleted, and then that sender is shut down.
-func TestADeletedRulePagesNobody(t *testing.T) {
+// A rule about a sender is deleted or edited while its leader is split from the catalog. The sender is shut down once
+// that is reported as done. The request is repeated until then, and the split heals after two refusals.
+func TestADeletedOrEditedRulePagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "Z12", "a page from a deleted rule") {
-		return
-	}
-	leader, follower, _ := startOnePartition(t)
-	hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
-	m.configure(hook.URL, true)
-	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2}`)
-	f.write(t, m.url)
-	team{t, leader.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", silentRule)
-	feedFor(t, f, m.url, func() bool { return len(f.acked) > 4 })
+	for method, body := range map[string]string{"DELETE": "", "POST": strings.Replace(silentRule, "[5s]", "[1h]", 1)} {
+		t.Run(method, func(t *testing.T) {
+			t.Parallel()
+			leader, follower, _ := startOnePartition(t)
+			hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
+			m.configure(hook.URL, true)
+			m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 5}`)
+			f.write(t, m.url)
+			team{t, leader.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", silentRule)
+			feedFor(t, f, m.url, func() bool { return len(f.acked) > 4 })
 
-	cutFromCatalog(t, leader, 600)
-	if m.call("DELETE", "/prometheus/config/v1/rules/n", "").status == http.StatusServiceUnavailable {
-		return
+			cutFromCatalog(t, leader, 600)
+			for refusals := 0; ; refusals++ {
+				require.Less(t, refusals, 6)
+				if refusals == 2 {
+					cutFromCatalog(t, leader, 0)
+				}
+				status := make(chan int, 1)
+				go func() { status <- m.call(method, "/prometheus/config/v1/rules/n", body).status }()
+				feedFor(t, f, m.url, func() bool { return len(status) > 0 })
+				if got := <-status; got != http.StatusServiceUnavailable {
+					require.Contains(t, []int{http.StatusAccepted, http.StatusNotFound}, got)
+					break
+				}
+			}
+			assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from an old rule")
+		})
 	}
-	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from a deleted rule")
+}
+
+// Nobody can go by old settings if every replica has the new ones, or if the tenant had none.
+func TestSettingsAreChangedWithoutALeaderIfNobodyCanMissThem(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.must("PUT", "/admin/tenants/a", `{}`)
+	m.must("POST", "/admin/faults", `{"stall_partition": 0, "seconds": 600}`)
+	eventually(t, func(t *assert.CollectT) {
+		require.Empty(t, decode[[]partitionStatus](t, call("GET", m.url+"/admin/partitions", ""))[0].Leader)
+	})
+	changed := m.call("PUT", "/admin/tenants/a", `{"lateness_seconds": 30}`)
+	assert.Equal(t, http.StatusOK, changed.status, changed.body)
+
+	c.Nodes[2].Kill()
+	m.must("PUT", "/admin/tenants/a", `{"max_series": 5}`) // The catalog has a leader again.
+	created := m.call("PUT", "/admin/tenants/b", `{"lateness_seconds": 30}`)
+	assert.Equal(t, http.StatusOK, created.status, created.body)
 }
 
 func TestARevokedTokenSeesNoFiguresOfALaterTenant(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Z13", "the later tenant's series are counted") {
-		return
-	}
 	c, admin := startGuarded(t, 3), bearer(adminToken)
 	well, behind := c.Nodes[0], c.Nodes[2]
 	old := issueForAll(t, behind.URL, "a")
@@ -69,14 +100,21 @@ func TestARevokedTokenSeesNoFiguresOfALaterTenant(t *testing.T) {
 	assert.Never(t, func() bool {
 		return strings.Contains(call("GET", behind.URL+"/api/v1/status/tenant", "", bearer(old.Token)...).body, counted)
 	}, 20*time.Second, time.Second, "the later tenant's series are counted")
+
+	// The later tenant is now held by a refused sender, whose metric the cause names.
+	require.Equal(t, http.StatusOK, call("PUT", well.URL+"/admin/tenants/a", `{"max_series": 3}`, admin...).status)
+	eventually(t, func(t *assert.CollectT) {
+		call("POST", well.URL+"/api/v2/write", "secret value=1", bearer(later.Token)...)
+		require.Contains(t, call("GET", well.URL+"/api/v1/watermark", "", bearer(later.Token)...).body, "secret_value")
+	})
+	assert.Never(t, func() bool {
+		return strings.Contains(call("GET", behind.URL+"/api/v1/watermark", "", bearer(old.Token)...).body, "secret_value")
+	}, 5*time.Second, time.Second, "what holds the later tenant is shown")
 }
 
 // The preferred leader is away while the lateness is raised. It comes back, and leads again, without reaching the catalog.
 func TestALeaderThatMissedALongerLatenessPagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "Z14", "a false page") {
-		return
-	}
 	preferred, follower, _ := startOnePartition(t)
 	hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
 	m.configure(hook.URL, true)
@@ -91,8 +129,29 @@ func TestALeaderThatMissedALongerLatenessPagesNobody(t *testing.T) {
 	preferred.Resume()
 	back := time.Now()
 	feedFor(t, f, m.url, func() bool { return time.Since(back) > 30*time.Second })
+	feedFor(t, f, m.url, func() bool {
+		return decode[[]partitionStatus](t, m.must("GET", "/admin/partitions", ""))[0].Leader == preferred.ID()
+	})
 
 	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a false page")
+}
+
+// The same leader is given a pair's points by its own intake, which has missed the pair's label too.
+func TestALeaderThatMissedAReplicaLabelStoresAPairOnce(t *testing.T) {
+	t.Parallel()
+	preferred, follower, _ := startOnePartition(t)
+	m := team{t, follower.URL, "a"}
+	team{t, preferred.URL, "a"}.must("PUT", "/admin/tenants/a", `{}`)
+	cutFromCatalog(t, preferred, 600)
+	preferred.Pause()
+	m.must("PUT", "/admin/tenants/a", `{"ha_replica_label": "replica"}`)
+	preferred.Resume()
+
+	eventually(t, func(t *assert.CollectT) {
+		pair := fmt.Sprintf("up,replica=a value=1 %[1]d\nup,replica=b value=1 %[1]d", time.Now().UnixNano())
+		require.Equal(t, 2, call("POST", preferred.URL+"/api/v2/write", pair, "X-Scope-OrgID", "a").status/100)
+	})
+	assert.NotContains(t, m.must("GET", "/api/v1/query?partial_response=false&query=up_value", "").body, `"replica"`)
 }
 
 // The point expires 20 seconds after it is written, and the retention never changes.

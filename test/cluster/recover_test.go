@@ -177,31 +177,9 @@ func TestARuleThatWasEditedBeforeARecoveryStillFires(t *testing.T) {
 // The same, but the change that the catalog loses is a resharding. The partitions keep their fences.
 func TestADeletionReachesPartitionsThatTheCatalogHasForgotten(t *testing.T) {
 	t.Parallel()
-	c := start(t, 4)
-	healthy := c.Nodes[slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return !holdsCatalog(t, n) })]
-	others := without(c.Nodes, healthy)
-	behind, lost := others[0], others[1:]
-	partitions := decode[[]partitionStatus](t, call("GET", healthy.URL+"/admin/partitions", ""))
-	m := team{t: t, url: healthy.URL}
-	for i := 0; m.id == ""; i++ {
-		name := "t" + strconv.Itoa(i)
-		status := decode[tenantStatus](t, call("PUT", healthy.URL+"/admin/tenants/"+name, `{"partitions": 1}`))
-		if !slices.Contains(partitions[status.PartitionIDs[0]].Replicas, behind.ID()) {
-			m.id = name
-		}
-	}
-	time.Sleep(2 * time.Second)
-	behind.Stop()
-	forget := keepCatalogCopy(t, healthy)
-	m.must("PUT", "/admin/tenants/"+m.id, `{"partitions": 4}`)
-	eventually(t, func(t *assert.CollectT) { require.Len(t, statusOfTenant(t, healthy, m.id).PartitionIDs, 4) })
-	time.Sleep(6 * time.Second)
-	c.Stop()
-	forget()
-	recoverWithout(t, lost, []*localcluster.Node{behind, healthy})
-	require.NoError(t, c.WaitReady(patiently(t)))
-	eventually(t, func(t *assert.CollectT) {
-		require.Len(t, decode[[]nodeStatus](t, call("GET", healthy.URL+"/admin/nodes", "")), 2)
+	m, healthy := recoverWithOlderCatalog(t, func(m team, healthy *localcluster.Node) {
+		m.must("PUT", "/admin/tenants/"+m.id, `{"partitions": 4}`)
+		eventually(t, func(t *assert.CollectT) { require.Len(t, statusOfTenant(t, healthy, m.id).PartitionIDs, 4) })
 	})
 
 	(&feed{tenant: m.id}).write(t, healthy.URL)

@@ -19,6 +19,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -33,6 +34,8 @@ const (
 // Catalog keeps the definitions.
 type Catalog interface {
 	Sync(ctx context.Context) error
+	Bind(ctx context.Context, partitions []model.Partition) error
+	BindTenant(ctx context.Context, tenant string) error
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
@@ -175,7 +178,23 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	accepted(w, a.catalog.PutRuleGroup(r.Context(), group))
+	if err := a.catalog.PutRuleGroup(r.Context(), group); err != nil {
+		fail(w, err)
+		return
+	}
+	// A new group has no old definition that could page.
+	edited := slices.DeleteFunc(a.named(r, tenant), func(g *catalog.RuleGroup) bool { return g.Name != group.Name || g.Revision == g.Created })
+	accepted(w, a.bind(r, edited))
+}
+
+// bind waits until none of some groups can be evaluated by an old definition, as it would be at a leader that is split from the catalog.
+func (a api) bind(r *http.Request, groups []*catalog.RuleGroup) error {
+	var owners []model.Partition
+	for _, g := range groups {
+		owners = append(owners, g.Owner)
+	}
+	slices.Sort(owners)
+	return a.catalog.Bind(r.Context(), slices.Compact(owners))
 }
 
 // check parses a group's YAML, and fills in what the catalog must know of it.
@@ -199,10 +218,25 @@ func (a api) check(group *catalog.RuleGroup) error {
 }
 
 func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
-	if _, ok := a.configured(w, r, tenant); !ok {
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		fail(w, err)
 		return
 	}
-	accepted(w, a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()))
+	groups := a.named(r, tenant)
+	if len(groups) == 0 {
+		// This may repeat a deletion that got 503, and its client will take a 404 to mean that the groups are gone.
+		if err := a.catalog.BindTenant(r.Context(), tenant); err != nil {
+			fail(w, err)
+		} else {
+			rest.Fail(w, http.StatusNotFound, "no rule groups found")
+		}
+		return
+	}
+	if err := a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()); err != nil {
+		fail(w, err)
+		return
+	}
+	accepted(w, a.bind(r, groups))
 }
 
 func accepted(w http.ResponseWriter, err error) {

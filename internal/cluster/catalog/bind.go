@@ -5,16 +5,19 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const (
 	methodBind rpc.Method = "catalog.bind"
+	methodCopy rpc.Method = "catalog.copy"
 
 	// bindAgainAfter is the pause before a node is asked again, as it may have been elected since.
 	bindAgainAfter = 200 * time.Millisecond
@@ -24,35 +27,66 @@ const (
 var ErrNotBinding = errors.New("the change is made, but the nodes that keep some of the tenant's partitions have not confirmed that they have it; " +
 	"do not rely on it until the same request succeeds")
 
-// A bindRequest asks a node to bring its copy up to a version, and then to say which of some partitions it leads.
+// A bindRequest asks a node to bring its copy up to a version and save it, and then to report on some partitions.
+// With a Version of 0 it only asks for the report.
 type bindRequest struct {
 	Version    uint64            `json:"version"`
 	Partitions []model.Partition `json:"partitions"`
 }
 
-// ServeBinding answers other nodes' calls of Bind.
-func (c *Catalog) ServeBinding(leads func(model.Partition) bool) {
-	rpc.HandleJSON(c.cfg.Network, methodBind, func(ctx context.Context, _ rpc.NodeID, req bindRequest) ([]model.Partition, error) {
-		if c.Version() < req.Version {
-			if err := c.Sync(ctx); err != nil {
-				return nil, err
-			}
-		}
-		return slices.DeleteFunc(req.Partitions, func(p model.Partition) bool { return !leads(p) }), nil
-	})
+type bindReply struct {
+	// Bound is no lower than any version that the node has confirmed, and the node's copy has it.
+	Bound uint64                     `json:"bound"`
+	Terms map[model.Partition]uint64 `json:"terms"`
+	// Led has the voters of those of the partitions that the node leads.
+	Led map[model.Partition][]rpc.NodeID `json:"led,omitempty"`
 }
 
-// Bind returns nil once the leader and most replicas of each of some partitions have every change that this copy has.
+// ServeBinding answers other nodes' calls of Bind and Inherited. save must put this copy on the disk, unless a given
+// version is there already.
+func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, bool), save func(version uint64) error) {
+	var mu sync.Mutex
+	bound := c.Version()
+	rpc.HandleJSON(c.cfg.Network, methodBind, func(ctx context.Context, _ rpc.NodeID, req bindRequest) (bindReply, error) {
+		if c.Version() < req.Version {
+			if err := c.Sync(ctx); err != nil {
+				return bindReply{}, err
+			}
+		}
+		if req.Version > 0 {
+			if err := save(req.Version); err != nil {
+				return bindReply{}, err
+			}
+		}
+		// The terms and the bound are read under one lock, so whoever is told of a later term is also told of this version.
+		mu.Lock()
+		defer mu.Unlock()
+		bound = max(bound, req.Version)
+		rep := bindReply{Bound: bound, Terms: map[model.Partition]uint64{}, Led: map[model.Partition][]rpc.NodeID{}}
+		for _, p := range req.Partitions {
+			s, _ := status(multiraft.Group(p))
+			rep.Terms[p] = s.Term
+			if s.Leading {
+				rep.Led[p] = s.Voters
+			}
+		}
+		return rep, nil
+	})
+	c.cfg.Network.Handle(methodCopy, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) { return c.JSON(ctx) })
+}
+
+// Bind returns nil once whoever leads one of some partitions, now or later, goes by every change that this copy has.
 //
 // Rules and writes go on while their nodes are split from the catalog, by the settings that those nodes have. So a change
-// on which a promise rests must not be reported as done before it has reached them.
+// on which a promise rests must not be reported as done before it has reached them. It is enough that the leader and most
+// voters have it, since a later leader takes it from those. See Inherited.
 func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error {
 	if c.Versions().Current < release.BindingSettings || len(partitions) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	b := binding{replicas: map[model.Partition][]rpc.NodeID{}, led: map[rpc.NodeID][]model.Partition{}}
+	b := binding{replicas: map[model.Partition][]rpc.NodeID{}, replies: map[rpc.NodeID]bindReply{}}
 	held := map[rpc.NodeID][]model.Partition{}
 	for _, p := range partitions {
 		b.replicas[p] = c.Replicas(p)
@@ -65,8 +99,8 @@ func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error 
 	for node, own := range held {
 		askers.Go(func() {
 			for ok := true; ok; ok = clock.Sleep(ctx, bindAgainAfter) {
-				led, err := rpc.CallJSON[[]model.Partition](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{version, own})
-				if err == nil && b.confirm(node, led) {
+				rep, err := rpc.CallJSON[bindReply](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{version, own})
+				if err == nil && b.confirm(node, rep) {
 					cancel()
 				}
 			}
@@ -82,28 +116,112 @@ func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error 
 // A binding collects the answers to one call of Bind.
 type binding struct {
 	mu sync.Mutex
-	// replicas has the partitions that are not bound yet, and led the nodes that have confirmed.
+	// replicas has the partitions that are not bound yet, and replies the nodes that have confirmed.
 	replicas map[model.Partition][]rpc.NodeID
-	led      map[rpc.NodeID][]model.Partition
+	replies  map[rpc.NodeID]bindReply
 }
 
 // confirm notes an answer, and reports whether all partitions are now bound.
-func (b *binding) confirm(node rpc.NodeID, led []model.Partition) bool {
+func (b *binding) confirm(node rpc.NodeID, rep bindReply) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.led[node] = led
-	for p, replicas := range b.replicas {
-		confirmed, hasLeader := 0, false
-		for _, replica := range replicas {
-			if led, ok := b.led[replica]; ok {
-				confirmed++
-				hasLeader = hasLeader || slices.Contains(led, p)
-			}
-		}
-		// While a replica moves, the list has one that does not vote, so half of an even number must do.
-		if hasLeader && 2*confirmed >= len(replicas) {
+	b.replies[node] = rep
+	for p := range b.replicas {
+		if b.binds(p) {
 			delete(b.replicas, p)
 		}
 	}
 	return len(b.replicas) == 0
+}
+
+// binds reports whether all of a partition's replicas have confirmed, or else a leader and most voters in its term.
+func (b *binding) binds(p model.Partition) bool {
+	if !slices.ContainsFunc(b.replicas[p], func(node rpc.NodeID) bool { return b.replies[node].Terms == nil }) {
+		return true
+	}
+	for _, leader := range b.replies {
+		following := 0
+		for _, voter := range leader.Led[p] {
+			if b.replies[voter].Terms[p] == leader.Terms[p] {
+				following++
+			}
+		}
+		if 2*following > len(leader.Led[p]) {
+			return true
+		}
+	}
+	return false
+}
+
+// An inheritance is what Inherited knows of one partition.
+type inheritance struct {
+	// term is the last in which this node has led the partition with every change that was bound.
+	term   atomic.Uint64
+	asking atomic.Bool
+}
+
+// Inherited reports whether this copy has every change that was bound to a partition before this node came to lead it.
+// Until then the node must evaluate none of the partition's rules, and take no writes for it. It does not block: if the
+// answer is no, it begins to ask the other voters, which needs no more than leading does.
+func (c *Catalog) Inherited(p model.Partition, status multiraft.Status) bool {
+	h := &c.inheritances[p]
+	if h.term.Load() == status.Term {
+		return true
+	}
+	// A node may have missed the end of an upgrade, but has confirmed its target.
+	if c.Versions().Target < release.BindingSettings {
+		return true
+	}
+	if h.asking.CompareAndSwap(false, true) {
+		go func() {
+			defer h.asking.Store(false)
+			if c.inherit(p, status) {
+				h.term.Store(status.Term)
+			}
+		}()
+	}
+	return false
+}
+
+// inherit reports whether this copy has come to have all that is bound at most of a partition's voters.
+func (c *Catalog) inherit(p model.Partition, status multiraft.Status) bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	outcomes := make(chan bool, len(status.Voters))
+	for _, voter := range status.Voters {
+		go func() { outcomes <- c.inheritFrom(ctx, voter, p, status.Term) }()
+	}
+	inherited, majority := 0, len(status.Voters)/2+1
+	for answered := 1; answered <= len(status.Voters); answered++ {
+		if <-outcomes {
+			inherited++
+		}
+		if inherited >= majority {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Catalog) inheritFrom(ctx context.Context, voter rpc.NodeID, p model.Partition, term uint64) bool {
+	asking, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	rep, err := rpc.CallJSON[bindReply](asking, c.cfg.Network, voter, rpc.Control, methodBind, bindRequest{Partitions: []model.Partition{p}})
+	// A voter that is still in an earlier term may yet confirm a change for that term's leader.
+	if err != nil || rep.Terms[p] < term {
+		return false
+	}
+	// The catalog's replicas send only what is missing, so they come first.
+	if c.Version() < rep.Bound && !c.Confirm(ctx) {
+		_ = c.fetchSnapshot(ctx, voter, methodCopy, rep.Bound) // The version shows a failure.
+	}
+	return c.Version() >= rep.Bound
+}
+
+// BindTenant is Bind for all of a tenant's partitions, if there is such a tenant.
+func (c *Catalog) BindTenant(ctx context.Context, id string) error {
+	if t, ok := c.Tenant(id); ok {
+		return c.Bind(ctx, t.Layout.Partitions())
+	}
+	return nil
 }

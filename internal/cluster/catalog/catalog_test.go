@@ -315,6 +315,21 @@ func TestChangesMadeTogetherAreNotSentBackToEachCaller(t *testing.T) {
 	})
 }
 
+func TestACopyIsConfirmedOverSlowLinks(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, log := copies(t)
+		for _, replica := range nodes[:2] {
+			rpc.HandleJSON(replica.cfg.Network, methodExchange, func(ctx context.Context, _ rpc.NodeID, req request) (reply, error) {
+				time.Sleep(confirmTimeout + 100*time.Millisecond)
+				return log.replica.exchange(ctx, log, req)
+			})
+		}
+		nodes[2].Confirm(t.Context()) // The first call may be the one that finds out how slow they are.
+		time.Sleep(confirmPause)
+		require.True(t, nodes[2].Confirm(t.Context()))
+	})
+}
+
 func TestACopyFarBehindTakesASnapshot(t *testing.T) {
 	nodes, log := copies(t)
 	require.NoError(t, nodes[0].PutRuleGroup(t.Context(), *put("n", "g", "text", 1).PutGroup))

@@ -36,6 +36,10 @@ type Catalog struct {
 	unconfirmedUntil atomic.Int64
 	// inOutage says that the last Sync found no majority in all of changeTimeout.
 	inOutage atomic.Bool
+	// syncTook is how long the catalog's leader took to answer the last Sync.
+	syncTook atomic.Int64
+	// inheritances has an element for each partition.
+	inheritances []inheritance
 	// encodings keep many nodes that ask for the whole catalog from each costing a copy of it.
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.
@@ -65,7 +69,7 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 	}
 	return &Catalog{
 		cfg: cfg, newerLayouts: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
-		changed: make(chan struct{}), fetching: make(chan struct{}, 1),
+		changed: make(chan struct{}), fetching: make(chan struct{}, 1), inheritances: make([]inheritance, from.InitialCluster.Cluster.Partitions),
 	}, nil
 }
 

@@ -27,7 +27,8 @@ const (
 	attemptTimeout = 1500 * time.Millisecond
 	// changeTimeout is how long a change or a Sync is tried in all.
 	changeTimeout = 8 * time.Second
-	// Confirm waits for confirmTimeout, and does not try again for confirmPause if that was in vain, unless a Sync succeeds.
+	// Confirm waits for confirmTimeout beyond what the links take. If that was in vain it does not try again for
+	// confirmPause, unless a Sync succeeds.
 	confirmTimeout, confirmPause = 500 * time.Millisecond, 2 * time.Second
 
 	snapshotTimeout = 30 * time.Second
@@ -139,7 +140,12 @@ func (c *Catalog) sendChange(ctx context.Context, leader rpc.NodeID, entry []byt
 func (c *Catalog) Sync(ctx context.Context) error {
 	_, err := c.syncs.join(ctx, func() ([]byte, error) {
 		err := c.askLeader(context.WithoutCancel(ctx), func(ctx context.Context, leader rpc.NodeID) (reply, error) {
-			return c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
+			began := c.cfg.Clock.Mono()
+			rep, err := c.exchange(ctx, leader, request{Sync: true}, attemptTimeout)
+			if err == nil && !rep.Redirected {
+				c.syncTook.Store(int64(min(c.cfg.Clock.Mono()-began, attemptTimeout)))
+			}
+			return rep, err
 		})
 		c.inOutage.Store(err != nil)
 		if err == nil {
@@ -157,7 +163,8 @@ func (c *Catalog) Confirm(ctx context.Context) bool {
 	if int64(c.cfg.Clock.Mono()) < c.unconfirmedUntil.Load() {
 		return false
 	}
-	syncing, cancel := context.WithTimeout(ctx, confirmTimeout)
+	// A Sync may have to wait for the one before it.
+	syncing, cancel := context.WithTimeout(ctx, confirmTimeout+2*time.Duration(c.syncTook.Load()))
 	defer cancel()
 	err := c.Sync(syncing)
 	if err != nil && ctx.Err() == nil {
@@ -277,14 +284,14 @@ func (c *Catalog) exchange(ctx context.Context, with rpc.NodeID, req request, ti
 		return reply{}, err
 	}
 	if len(rep.Changes) == 0 && rep.Version > c.Version() {
-		return rep, c.fetchSnapshot(ctx, with, rep.Version)
+		return rep, c.fetchSnapshot(ctx, with, methodSnapshot, rep.Version)
 	}
 	return rep, c.applyChanges(rep)
 }
 
 // fetchSnapshot replaces this copy by another node's whole catalog, if that is newer. It fetches one at a time, and
 // none if the copy has reached the wanted version meanwhile.
-func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, wanted uint64) error {
+func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, method rpc.Method, wanted uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	select {
@@ -296,7 +303,7 @@ func (c *Catalog) fetchSnapshot(ctx context.Context, from rpc.NodeID, wanted uin
 	if c.Version() >= wanted {
 		return nil
 	}
-	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, methodSnapshot, nil)
+	data, err := c.cfg.Network.Call(ctx, from, rpc.Bulk, method, nil)
 	if err != nil {
 		return err
 	}

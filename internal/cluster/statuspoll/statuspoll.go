@@ -75,6 +75,8 @@ type Replica struct {
 	Watermark int64 `json:"watermark,omitempty"`
 	// Usage is reported by the leader alone.
 	Usage map[string]Usage `json:"usage,omitempty"`
+	// DeletedAt has the version of the catalog that last deleted an earlier tenant of each of those names, if one did.
+	DeletedAt map[string]uint64 `json:"deleted_at,omitempty"`
 }
 
 // Usage is what a tenant has in one or more partitions, not counting replicas.
@@ -153,6 +155,10 @@ func (groups Groups) Usage(t *tenant.Tenant) (sum Usage, complete bool) {
 	complete = true
 	for _, p := range t.Layout.Partitions() {
 		g := groups[multiraft.Group(p)]
+		if g.DeletedAt[t.ID] > t.Generation {
+			complete = false // The figures are a later tenant's.
+			continue
+		}
 		u := g.Usage[t.ID]
 		sum = Usage{sum.Series + u.Series, sum.Points + u.Points, sum.Bytes + u.Bytes}
 		complete = complete && g.Leader != 0

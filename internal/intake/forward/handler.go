@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -41,9 +42,11 @@ type AppendHandlerConfig struct {
 	Tenant func(id string) (*tenant.Tenant, bool)
 	// CatalogVersion is that of the copy in which Tenant looks.
 	CatalogVersion func() uint64
-	Scheduler      *scheduler.Scheduler
-	Memory         *budget.Budget
-	Metrics        prometheus.Registerer // optional
+	// Inherited, if set, is catalog.Catalog.Inherited for that copy.
+	Inherited func(model.Partition, multiraft.Status) bool
+	Scheduler *scheduler.Scheduler
+	Memory    *budget.Budget
+	Metrics   prometheus.Registerer // optional
 }
 
 // An AppendHandler is the leader's end of the write path. It takes messages from the Forwarders of all nodes, checks
@@ -208,6 +211,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		status = replica.Status()
 		replica.Warm(m.batches[start:end])
 	}
+	behind := status.Leading && h.cfg.Inherited != nil && !h.cfg.Inherited(m.partitions[start], status)
 	takesSerials := h.cfg.Replicas.TakesSerials()
 	s.shortened = s.shortened[:0]
 	batches := m.batches[start:start]
@@ -215,6 +219,10 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 	for i := start; i < end; i++ {
 		if !status.Leading {
 			r.add(i, Ack{Outcome: notLeader, leader: status.Leader})
+			continue
+		}
+		if behind {
+			r.add(i, Ack{Outcome: unavailable, Detail: "its new leader has yet to learn whether it has missed a change of settings"})
 			continue
 		}
 		data := m.batches[i]
