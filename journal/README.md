@@ -221,6 +221,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z16: over slow links, a node could never confirm its copy of the catalog](bug-z16-never-confirmed.md)
 - [Z17: a change of lateness got 503 although nobody could have missed it](bug-z17-settings-refused-without-need.md)
 - [Z18: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name](bug-z18-forgotten-deletion.md)
+- [Z19: a write that its client had given up brought deleted points back](bug-z19-abandoned-write.md)
 
 ### Late data
 

@@ -32,4 +32,4 @@ The first design took a plain yes from the caller. On paper that only moves the 
 
 We held up the confirmation instead of the call, and changed the term meanwhile. Both are tests. We also found that a message of points stayed awaited after one of its requests had ended, as when a client hangs up and succeeds through another node. The forwarder now gives such a message up when it is asked, and sends the rest again. `TestTheBatchOfARequestThatHasEndedFollowsNoDeletion` fails without that. A caller of the older release cannot be asked, so its calls are as they were.
 
-A second reader ran the original cases against the fixed program, and they passed. Six clients then wrote and deleted for 70 s on three nodes, one of them behind a delay of 160 ms. Each write was first sent to that node by a client that hung up. No point came back after any of 71 deletions. A stream of changes could shut out a far caller, which is [Z15](bug-z15-far-caller-shut-out.md).
+A second reader ran the original cases against the fixed program, and they passed. Six clients then wrote and deleted for 70 s on three nodes, one of them behind a delay of 160 ms. Each write was first sent to that node by a client that hung up. In one run of two, deleted points came back, which is [Z19](bug-z19-abandoned-write.md). A stream of changes could shut out a far caller, which is [Z15](bug-z15-far-caller-shut-out.md).

@@ -22,7 +22,7 @@ A field in two answers between nodes, which older nodes ignore.
 
 ## What failed first
 
-Nothing: the first version passed.
+The test cut the node off so soon after its start that it sometimes still took the catalog from another, and then passed without the fix. It now waits, and checks at the end that the node still accepts the token.
 
 ## How it was attacked
 

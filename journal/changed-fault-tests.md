@@ -735,7 +735,7 @@ These were changed with the fixes of Z12 to Z14:
 |---|---|---|
 | `TestADeletedRulePagesNobody`, now `TestADeletedOrEditedRulePagesNobody` (Z12) | It also edits the rule. It repeats a request that gets 503, keeps sending meanwhile, and heals the split after two refusals. Its lateness is 5 s, where it was 2 s | It ended at the first 503, so with the fix it would have shown nothing. The sender now runs for 16 s longer, and must not be late on a busy machine. It still fails without the fix |
 | `TestALeaderThatMissedALongerLatenessPagesNobody` (Z14) | It also waits until that node leads again | Stricter |
-| `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes | Stricter |
+| `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes, waits six seconds before the cut, and checks that the node has stayed behind | Without the wait it sometimes passed without the fix |
 | `TestADeletionReachesPartitionsThatTheCatalogHasForgotten` | Its steps have moved, as they were, into a helper | Z18's test shares them |
 
 No second reader has checked this yet.

@@ -53,8 +53,8 @@ type Request struct {
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
 	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
 	Seen func(context.Context)
-	// CancelIfGone, unless nil, is called before the outcome is reported. It ends the context if the sender has hung up,
-	// since that sender will back off and try again, even if its points are stored.
+	// CancelIfGone, unless nil, is called before points are forwarded, and before the outcome is reported. It ends the
+	// context if the sender has hung up, since that sender will back off and try again, even if its points are stored.
 	CancelIfGone func(context.Context)
 	// Age, unless nil, is called once the body has been read, and says how long ago its end reached the machine.
 	Age func(context.Context) time.Duration
@@ -488,6 +488,14 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 	if r.Backfill {
 		class = forward.Backfill
 	}
+	j.request.GivenUp = func() bool {
+		if r.CancelIfGone != nil {
+			r.CancelIfGone(ctx)
+		}
+		return ctx.Err() != nil
+	}
+	// The job is pooled, and must not keep the request alive.
+	defer func() { j.request.GivenUp = nil }()
 	r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {

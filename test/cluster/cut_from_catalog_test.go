@@ -87,6 +87,7 @@ func TestARevokedTokenSeesNoFiguresOfALaterTenant(t *testing.T) {
 	well, behind := c.Nodes[0], c.Nodes[2]
 	old := issueForAll(t, behind.URL, "a")
 	fillTenant(t, behind.URL, old.Token, "zero")
+	time.Sleep(6 * time.Second) // A node that is cut off as it starts takes the catalog from any other.
 	require.Equal(t, http.StatusOK, call("POST", behind.URL+"/admin/faults", `{"cut_catalog": true, "seconds": 600}`, admin...).status)
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, http.StatusNoContent, call("DELETE", well.URL+"/admin/tenants/a", "", admin...).status)
@@ -110,6 +111,7 @@ func TestARevokedTokenSeesNoFiguresOfALaterTenant(t *testing.T) {
 	assert.Never(t, func() bool {
 		return strings.Contains(call("GET", behind.URL+"/api/v1/watermark", "", bearer(old.Token)...).body, "secret_value")
 	}, 5*time.Second, time.Second, "what holds the later tenant is shown")
+	require.Equal(t, http.StatusOK, call("GET", behind.URL+"/api/v1/watermark", "", bearer(old.Token)...).status, "the node has heard of the deletion")
 }
 
 // The preferred leader is away while the lateness is raised. It comes back, and leads again, without reaching the catalog.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -96,6 +97,39 @@ func TestALateCopyOfAWriteBringsNoDeletedPointBack(t *testing.T) {
 
 	time.Sleep(time.Until(healed) + time.Second)
 	assert.Equal(t, feedSeries, countPoints(t, n, "a", "cpu.load"), "the deleted points are back")
+}
+
+// A write waits at a node until its client hangs up, and is repeated at another. Its points are deleted, and then the first node goes on.
+func TestAWriteThatItsClientGaveUpBringsNoDeletedPointBack(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"paused", "cut off"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			leader, slow, _ := startOnePartition(t)
+			m := team{t, leader.URL, "a"}
+			team{t, slow.URL, "a"}.must("POST", "/api/v2/write", "kept value=1")
+			point := fmt.Sprint("deleted value=1 ", time.Now().UnixNano())
+			goOn := slow.Resume
+			if fault == "paused" {
+				slow.Pause()
+			} else {
+				team{t, slow.URL, "a"}.must("POST", "/admin/faults", `{"isolate_seconds": 600}`)
+				goOn = func() { team{t, slow.URL, "a"}.must("POST", "/admin/faults", `{"isolate_seconds": 0}`) }
+			}
+			write := markedChange{method: "POST", path: "/api/v2/write", body: point}
+			conn, _ := beginRequest(t, slow, write)
+			fmt.Fprint(conn, point[5:])
+			time.Sleep(100 * time.Millisecond)
+			conn.Close()
+
+			m.must(write.method, write.path, write.body)
+			m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted_value", "")
+			goOn()
+			assert.Never(t, func() bool {
+				return strings.Contains(m.call("GET", "/api/v1/query?query=deleted_value", "").body, "deleted_value")
+			}, 10*time.Second, 500*time.Millisecond, "the deleted point is back")
+		})
+	}
 }
 
 func TestALateCopyOfADashboardUndoesNoLaterChange(t *testing.T) {

@@ -112,12 +112,16 @@ func (fw *Forwarder) dispatch(ctx context.Context, onTimer bool) {
 // takeSendable removes and returns the items that may be sent now: all of them, or a single probe if the partition is
 // failing. The slice is valid until the next enqueue.
 func (q *queue) takeSendable(now time.Duration) []*Item {
-	items := slices.DeleteFunc(q.items, func(item *Item) bool { return item.request.abandoned })
+	// Asking after a sender takes a system call, so that is done only when something may be sent.
+	waits := q.failures > 0 && (q.probe != nil || now < q.retryAt)
+	items := slices.DeleteFunc(q.items, func(item *Item) bool {
+		return item.request.abandoned || (!waits && item.request.isAbandoned(now))
+	})
 	switch {
 	case q.failures == 0:
 		q.items = items[:0]
 		return items
-	case q.probe != nil || now < q.retryAt || len(items) == 0:
+	case waits || len(items) == 0:
 		q.items = items
 		return nil
 	}
@@ -164,12 +168,12 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 	})
 }
 
-// cancelIfAbandoned gives a call up if one of its requests has ended. That one's sender may have had its points stored
-// through another node, and deleted them since. The other batches are sent again.
+// cancelIfAbandoned gives a call up if one of its requests is abandoned. The other batches are sent again.
 func (fw *Forwarder) cancelIfAbandoned(c *call) {
 	fw.mu.Lock()
 	defer fw.mu.Unlock()
-	if slices.ContainsFunc(c.items, func(item *Item) bool { return item != nil && item.request.abandoned }) {
+	now := fw.clock.Mono()
+	if slices.ContainsFunc(c.items, func(item *Item) bool { return item != nil && item.request.isAbandoned(now) }) {
 		c.cancel(errAbandoned)
 	}
 }

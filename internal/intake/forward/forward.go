@@ -127,6 +127,10 @@ type Item struct {
 // A Request tracks the batches of one write. The caller opens it, calls Send and Wait in turn until Wait returns
 // nothing, and closes it. It is used by one goroutine, and may be opened again if Close says so.
 type Request struct {
+	// GivenUp, unless nil, reports whether the sender has stopped waiting, and then Wait's context must have ended. It is
+	// called while the request is open, before batches are sent or confirmed, and must not block.
+	GivenUp func() bool
+
 	forwarder *Forwarder
 	class     Class
 	wake      wakeup.Signal
@@ -139,6 +143,17 @@ type Request struct {
 	returned    []*Item
 	failing     *queue
 	abandoned   bool
+	// checkedAt is when GivenUp was last called.
+	checkedAt time.Duration
+}
+
+// isAbandoned reports whether the request has ended, or its sender has given up. That sender may have had its points
+// stored through another node, and deleted them since. The caller holds the Forwarder's lock.
+func (r *Request) isAbandoned(now time.Duration) bool {
+	if !r.abandoned && r.GivenUp != nil && r.checkedAt != now {
+		r.checkedAt, r.abandoned = now, r.GivenUp()
+	}
+	return r.abandoned
 }
 
 // New returns a Forwarder.

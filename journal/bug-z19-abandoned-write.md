@@ -1,0 +1,31 @@
+# Z19: a write that its client had given up brought deleted points back
+
+## How it showed
+
+Six clients wrote and deleted on three nodes, one of them behind a delay of 160 ms. Each write was first sent to that node by a client that hung up, and then to another. After 71 deletions, nine series of the first round were back. A node that was paused or cut off with such a write did the same in each test.
+
+## The cause
+
+The fix of [L5](bug-l5-late-copies.md) drops a request's batches once the request has ended. But package `writeloop`, which serves small writes, does not notice that a client has hung up, and the intake looked only after the points were stored. So the node went on sending them for eight seconds, and confirmed to their leader that it still waited.
+
+## The fix
+
+The forwarder asks whether a request's client has hung up each time that it is about to send some of its batches, and whenever a leader asks about them. Looking only as the request begins would have missed a client that hangs up while the node tries again. A goroutine that watches each connection is what `writeloop` exists to avoid.
+
+## The tests
+
+`TestAWriteThatItsClientGaveUpBringsNoDeletedPointBack` failed without the fix, for a paused node and for one that is cut off, and passes now. We ran the six clients again with the fix, and no point came back.
+
+## What it cost
+
+A system call for a write each time that some of its batches are sent, under the forwarder's lock. We did not measure the speed. A client that closes its side of the connection after sending, and still reads, now counts as gone for a small write, as it did for a large one.
+
+## What failed first
+
+The first run of those clients showed nothing, and we had begun to write that down.
+
+## How it was attacked
+
+Only by reading. A client whose hanging up does not reach the node, as behind some proxies, still counts as waiting. A write's exemplars are sent after its points, for up to a second, without another look.
+
+No second reader has attacked it yet.
