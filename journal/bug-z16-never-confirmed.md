@@ -6,7 +6,7 @@ In a test of `catalog`, the leader took 600 ms to answer, and `Confirm` never su
 
 ## The cause
 
-The fixes of [S2](bug-s2-old-retention.md) and [Z9](bug-z9-final-refusals.md) wait half a second for the catalog, however far away that is.
+The fixes of [S2](bug-s2-old-retention.md) and [Z9](bug-z9-final-refusals.md) wait half a second for the catalog, however far away that is. The fix of [P22](bug-p22-an-election-refused-writes.md), which was made at the same time, has writes wait longer in any case.
 
 ## The fix
 

@@ -14,7 +14,7 @@ The forwarder asks whether a request's client has hung up each time that it is a
 
 ## The tests
 
-`TestAWriteThatItsClientGaveUpBringsNoDeletedPointBack` failed without the fix, for a paused node and for one that is cut off, and passes now. We ran the six clients again with the fix, and no point came back.
+`TestAWriteThatItsClientGaveUpBringsNoDeletedPointBack` failed without the fix, for a paused node and for one that is cut off, and passes now. We ran the six clients twice more with the fix, and no point came back.
 
 ## What it cost
 
