@@ -38,6 +38,15 @@ One case of P16 has no sign, and cannot be mended: a lone tenant whose senders r
 
 `TestAnOutageOfOverTenMinutesPagesNobody` in the simulation, `TestASplitHoldsForAsLongAsItLasts` and `TestOneDirectWriterDoesNotEndAnOutage` tell the four stories. They fail on 18c2b0d, and pass now.
 The scenarios `stranded` and `unreachable` have each way for a wait to end, and `TestEachRemedyEndsTheWaitForALostNode` tries a release, a return and a removal after 70 minutes.
+
+We ran two of the cases again on three real nodes, with HAProxy, a real Prometheus and default settings.
+
+- **Prometheus knew only a node that was down for 23 minutes.** `TidemarkAlertsDelayed` came after five. Fourteen minutes in, another sender's host breached and a third died. They paged after 25 and 45 s, of which the second rule's range is 25.
+  A breach of one minute behind Prometheus paged 93 s after the node was back. There was no false page.
+- **HAProxy was down for 21 minutes.** `TidemarkAlertsDelayed` came after five, and a breach of one minute paged 93 s after HAProxy was back. There was no false page.
+  A first run of this did page for all ten hosts, because Prometheus had dropped twelve minutes of points as not worth retrying. The nodes counted no refusal and no late point. Other programs were using nearby ports, so one
+  probably answered in HAProxy's place, but we had not kept Prometheus's log. The second run had a network namespace of its own, and Prometheus dropped nothing.
+
 Tests that demanded the old limits [were changed](changed-fault-tests.md#waits-that-end-on-evidence).
 
 ## What it cost
