@@ -229,7 +229,8 @@ func TestReceiversAndSilencesAreSetUpInTheBrowser(t *testing.T) {
 	b.fill(".config", "alertmanager_config: 'route: {receiver: nobody}'")
 	b.click(".save")
 	b.sees(".notice.bad", "nobody")
-	b.fill(".config", "alertmanager_config: '{route: {receiver: team, group_wait: 0s}, "+
+	// A retry that meets the silence below sends nothing and clears the failure, until the next group_interval.
+	b.fill(".config", "alertmanager_config: '{route: {receiver: team, group_wait: 0s, group_interval: 1s}, "+
 		`receivers: [{name: team, webhook_configs: [{url: "http://127.0.0.1:1/secret-path"}]}]}'`)
 	b.click(".save")
 	b.sees(".receiver", "team")
