@@ -783,7 +783,7 @@ No second reader has checked this yet.
 
 ## A retry that met a silence
 
-`TestReceiversAndSilencesAreSetUpInTheBrowser` has a webhook that always fails, silences its alert for a moment, and then waits for the page to say "failing since". It hung in 3 runs of 34.
+`TestReceiversAndSilencesAreSetUpInTheBrowser` has a webhook that always fails, silences its alert for a moment, and then waits for the page to say "failing since". It hung in 3 runs of 33.
 A retry had fallen within the silence. That flush rightly sends nothing and clears the failure, and the next is due after `group_interval`, whose default of five minutes is also the test's patience.
 
 The test's route now has a `group_interval` of one second, and it asserts what it did before. With the silence held for nine seconds, the old test hung in both of two runs, and the new one passed in both.
