@@ -169,7 +169,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [L1](bug-l1-a-second-cluster-is-founded.md): a zone that returned with empty disks founded a second cluster.
 - [L20](bug-l20-founders-return-empty.md), open: founders that all return empty while the rest are down serve as a new cluster for a time.
-- [K8](bug-k8-a-new-cluster-is-swallowed.md): a new cluster was swallowed by one that had once had one of its addresses.
+- [K8](bug-k8-a-new-cluster-is-swallowed.md), open: a new cluster is swallowed by one that has had two of its addresses. One used to be enough.
 - [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
 - [L12](bug-l12-a-node-that-began-alone.md), open: a node that began alone serves an empty or old disk as complete.
 - [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
@@ -187,8 +187,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
 - [L18](bug-l18-the-smallest-messages-never-catch-up.md), open: with the smallest limits, a replica in the log's simulation may never catch up.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md), open: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
-- [L11](bug-l11-recover-brings-back-deletions.md): `recover` brought back deleted series, and gave a deleted tenant's data to a later one.
+- [L11](bug-l11-recover-brings-back-deletions.md), open: `recover` brings back deleted data, unless a survivor knows of the deletion.
 - [L21](bug-l21-recover-brings-back-exemplars.md): `recover` brought back the exemplars of deleted series.
+- [L22](bug-l22-a-refused-copy-runs-on.md): a copy that its peers refused ran on, and lost writes or answered short.
+- [L23](bug-l23-a-survivor-without-storage-is-passed-over.md): `recover` passed over a survivor without storage, and its newer catalog.
+- [L24](bug-l24-an-outdated-report-goes-unchecked.md): a survivor that was not given its own report did not notice that it was out of date.
+- [L25](bug-l25-a-voter-waits-for-a-lost-node.md): after a recovery with two survivors, partitions stayed on one voter.
+- [L26](bug-l26-an-empty-node-ends-a-copys-wait.md): an old copy went on as soon as an empty node stood in for the one that it awaited.
 
 ### Old copies of the catalog, and late calls
 

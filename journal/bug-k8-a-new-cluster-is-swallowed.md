@@ -1,5 +1,7 @@
 # K8: a new cluster was swallowed by one that had once had one of its addresses
 
+**This bug is open** where two addresses are reused.
+
 ## How it showed
 
 A founder was given the address of another cluster's dead member, with the same secret, and started 20 s before its two peers. It followed the old cluster's call, they followed it, and each side read the other's points.
@@ -28,4 +30,4 @@ The rule first covered every node with `--expect`. `TestAWipedNodeIsFoundThoughI
 
 A new cluster that is given two of another's addresses and its secret still joins it. That is the evidence on which [L1](bug-l1-a-second-cluster-is-founded.md) rests, so give each cluster its own secret.
 
-No second reader has attacked it yet.
+A second reader added that case as `TestANewClusterIsNotSwallowedByOneThatHadTwoOfItsAddresses`, which is expected to fail. Two founders that have lost their disks have the same flags, disks and callers, and must rejoin. So only a name for the cluster in the flags could tell the two apart, which is what the secret is.

@@ -32,4 +32,4 @@ Waiting for the seeds alone does not help when the seeds are the ones that were 
 
 Wiping the founders while the rest were down is what led to the check after founding, and to L20.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first case, and tried nothing else.

@@ -28,4 +28,4 @@ As first written, both tests would have lost nothing under the new `recover`, si
 
 Only in that way.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first case, and tried nothing else.

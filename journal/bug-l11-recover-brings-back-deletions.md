@@ -1,5 +1,7 @@
 # L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one
 
+**This bug is open** where no survivor knows of the deletion.
+
 ## How it showed
 
 A replica was down while one tenant was deleted and its name used again, and while another deleted its series. The other two replicas were then lost. After `recover` the series were back, and the later tenant read the earlier one's points and dashboard, although the catalog had kept its majority. It was also found as P15.
@@ -12,7 +14,7 @@ A deletion that was complete lived only in the partitions' logs, and nothing rep
 
 The survivors' [reports](bug-l4-recover-splits-a-partition.md) list the deletions that they know of. `recover` appends those that the kept replica lacks to its log, so they are applied before anything is read.
 
-The catalog already knew when each name was deleted. It now also keeps each deletion of series, with its place in each partition's log, until every replica has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
+The catalog already knew when each name was deleted. It now also keeps each deletion, with its place in each partition's log, until every replica has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
 
 ## The tests
 
@@ -20,9 +22,9 @@ The catalog already knew when each name was deleted. It now also keeps each dele
 
 ## What it cost
 
-A deletion of series makes one change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
+A deletion makes one more change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
 
-What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere. A tenant's is not repeated for a replica that lagged while its node heard of it.
+What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion of series repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere.
 
 ## What failed first
 
@@ -32,4 +34,6 @@ By reading, repeating every tenant's deletion would be wrong: a partition that w
 
 The tests write to the same names afterwards, and require those points.
 
-No second reader has attacked it yet.
+A second reader showed that a later tenant still read the earlier one's points if only the replica had lagged, and its node had heard of the deletion. The catalog now keeps the places of a tenant's deletion in the logs too. `TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed` was seen to fail without that.
+
+`TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack` shows what is left, and is expected to fail. No recovery can repeat what no surviving disk holds. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. The other two cases have no test, and would need the catalog to keep deletions without a bound.

@@ -28,4 +28,4 @@ Nothing.
 
 We compared the list with all scopes. Only `read`, `metrics`, `public` and the rest of `admin` are left out.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first case, and tried nothing else.

@@ -28,4 +28,4 @@ Nothing.
 
 As for L4.
 
-No second reader has attacked it yet.
+A second reader reran the first case, and revived the catalog on a node without the storage role. It moved to a storage node from there.

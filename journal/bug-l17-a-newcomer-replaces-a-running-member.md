@@ -28,4 +28,4 @@ Nothing.
 
 The call is one that release 0.1.0 answers too, so a mixed cluster is not affected. Nothing else was tried.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first case, and tried nothing else.

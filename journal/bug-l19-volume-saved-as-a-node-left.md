@@ -4,7 +4,7 @@
 
 ## How it shows
 
-One node leaves. Within about three seconds of that, a second node's volume is saved. Later it is rolled back to that snapshot while the third node is down. The first two then go on, and their complete answers lack what the second and third had acknowledged. When the third returns its replicas halt, and an operator must choose a side. The same goes for a snapshot of a stopped node, if the first node is cut off before that one restarts.
+One node leaves. Within about three seconds of that, a second node's volume is saved. Later it is rolled back to that snapshot while the third node is down. The first two then go on, and their complete answers lack what the second and third had acknowledged. When the third returns its replicas halt, and an operator must choose a side. The same goes for a snapshot of a stopped node, if the first node is cut off before that one restarts, and for any snapshot from the first node's absence if the third returns with an empty disk.
 
 ## The cause
 

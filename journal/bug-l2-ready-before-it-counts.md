@@ -28,4 +28,4 @@ Nothing.
 
 Nothing beyond those tests.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first case, and tried nothing else.

@@ -32,4 +32,4 @@ Nothing.
 
 The plan's tests include a recovery that was left half done, a survivor with only an outdated replica, and a joint change that lost its first voter.
 
-No second reader has attacked it yet.
+A second reader reran the first case, and killed `recover` at four moments, once just after it had saved the new catalog. New reports and another run then gave a working cluster. Survivors without storage and outdated reports broke it: see [L23](bug-l23-a-survivor-without-storage-is-passed-over.md) and [L24](bug-l24-an-outdated-report-goes-unchecked.md).

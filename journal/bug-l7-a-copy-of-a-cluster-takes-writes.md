@@ -28,4 +28,4 @@ By reading, the peers' check is not enough alone: a copy that keeps running is b
 
 A copy that starts while its original is down is still taken for that node having moved, which it cannot be told from. Its disk is then checked for being old, as any is.
 
-No second reader has attacked it yet.
+A second reader reran the first case, and then started the copy 300 ms before the original, which did no harm. At the same moment it still lost writes, which is [L22](bug-l22-a-refused-copy-runs-on.md).

@@ -28,4 +28,4 @@ Nothing.
 
 A new mix of the fault test starts single nodes without their volumes under load, as `late-mount`, and passes.
 
-No second reader has attacked it yet.
+A second reader reran the first case. One of three nodes was then started eight times under load, by turns with and without its volume, one or two seconds apart. It took its place back, the cluster settled, and no point was missing after another node was killed.

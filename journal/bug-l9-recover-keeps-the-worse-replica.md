@@ -28,4 +28,4 @@ Nothing.
 
 As for L4.
 
-No second reader has attacked it yet.
+A second reader reran the first case, with reports. [L23](bug-l23-a-survivor-without-storage-is-passed-over.md) lost the same changes by another route.

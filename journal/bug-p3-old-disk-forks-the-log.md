@@ -41,4 +41,4 @@ Rebuilding a replica whenever a stale disk is found was the first idea, but one 
 
 The tests roll back with three and five replicas, idle and loaded, with the lagging node off, cut off or deaf, and with further restarts. 500 seeds of the log's simulation pass, and so do 125 of its new story `TestOldDisksBesideALaggingNode`. So does a new mix of the fault test, with `hidden-relapse`. A virtual machine that is restored with its memory never starts, and was not tried.
 
-No second reader has attacked it yet.
+A second reader reran the first cases, and killed and restarted nodes beside a dead one in five mixes of this program with the one from before the fix, with a rollback of one node. None waited. An empty node at the awaited address let an old copy go on, which is [L26](bug-l26-an-empty-node-ends-a-copys-wait.md). The runbook's cure for a fork worked for the third node's side. For the other it failed, since the restored node had put its disk aside and could not report, and the runbook now says to name it as lost.

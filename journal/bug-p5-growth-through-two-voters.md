@@ -28,4 +28,4 @@ Promoting both in quick succession still left 26 of 800 moments fatal. No order 
 
 The test loses either newcomer at each of 400 moments. The simulation moves groups between one and three voters under all its faults.
 
-No second reader has attacked it yet.
+A second reader reran the first cases, and found that the wait for both newcomers also waited for a lost node, which is [L25](bug-l25-a-voter-waits-for-a-lost-node.md).

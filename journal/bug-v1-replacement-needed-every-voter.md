@@ -28,4 +28,4 @@ Nothing. One moment is left: if the leader fails after it has committed the prom
 
 500 seeds of the log's simulation pass, which cut the power at promotions and demotions.
 
-No second reader has attacked it yet.
+A second reader read the change and reran the first cases, and tried nothing else.

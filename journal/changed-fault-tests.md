@@ -707,13 +707,17 @@ But the old counts did state something that users rely on, and it is lost. It no
 | `TestARevokedTokenReachesNoLaterTenant` (L6) | Both tenants also have rules, dashboards, a pager and silences, which the old token must not read or change | Stricter |
 | W15's test | Its stand-in for the catalog counts the deletion. A new test in `catalog` demands that the real one does | The fix is in the catalog |
 | `TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted` | The later tenant gets its generation, and a write without that must still be refused | The test let the deleted tenant's write into the later one, which is L6 |
+
 ## Recovery with reports
 
 `tidemark recover` now [needs every survivor's report](bug-l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
 `TestForceRevivesAGroupThatLostItsMajority` no longer asks the log which groups have lost their majority. That question, with "two of three are a majority", has moved to `internal/cluster/recovery`.
 
 The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. That of L11 is now two, for tenants and for series. The test of L14 injects its read errors in the process, and no longer with strace.
-The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. The test of L14 injects its read errors in the process, and no longer with strace.
+
+A second reader judged these to be right, and as strict. The first forms of the tests of L4, L9, L10 and L11 pass with nothing but the reports added. That of L16 asked only for status 0 from one node, where the new one also requires an empty, working partition. The tests of L14 no longer show that a process comes back, only that the log calls the error damage, which other tests take from there.
+`TestADamagedOnlyCopyIsReset` makes the same reset through its new name. The chart's test counts five objects because there is one more, and still requires that growing restarts no pod. `TestACopyOfAClusterOnTheSameBucketIsNoticed` asserts what it did, and passes.
+
 ## A stuck sender holds wide alerts
 
 These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behind-a-waiting-sender.md) and [F11](bug-f11-hosts-of-a-stuck-relay.md). No check of false or missed pages was touched.

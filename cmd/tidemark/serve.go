@@ -80,7 +80,7 @@ func (o *serveOptions) addFlags(f *pflag.FlagSet) {
 	f.StringVar(&cfg.Advertise, "advertise", "", "the `address` at which other nodes reach --peer-listen")
 	f.StringSliceVar(&cfg.Join, "join", nil, "peer `addresses` of some other nodes")
 	f.IntVar(&cfg.Expect, "expect", 0,
-		"create a cluster once this many nodes have met (default: 1 without --join, else only join)")
+		"create a cluster once this many nodes have met, and all of --join have answered (default: 1 without --join, else only join)")
 	f.IntVar(&cfg.Partitions, "partitions", 512, "partitions of a new cluster")
 	f.IntVar(&cfg.Replicas, "replicas", 3, "replicas of each partition of a new cluster, once it has that many nodes")
 	f.StringVar(&cfg.Zone, "zone", "", "this node's failure zone; a partition's replicas are kept in different ones")

@@ -72,7 +72,7 @@ func (c *invocation) status([]string) (err error) {
 		}
 		if len(n.Awaits) > 0 {
 			s.Problems = append(s.Problems, fmt.Sprintf("%s cannot tell whether its disk is old until the nodes %v are started, "+
-				"replaced, or given to tidemark recover --lost", n.URL, n.Awaits))
+				"or given to tidemark recover --lost", n.URL, n.Awaits))
 		}
 		if n.Halted > 0 {
 			s.Problems = append(s.Problems, fmt.Sprintf("%d of the replicas on %s cannot apply a log entry, as its log explains", n.Halted, n.URL))

@@ -7,7 +7,7 @@
 // Deleting a tenant is. It begins as one change of the catalog, which hides the tenant and keeps its name from being
 // used. The catalog's leader then tells the partitions for as long as it takes, and frees the name.
 //
-// The catalog also keeps each deletion of series until every replica has it, in case of a recovery from one that does not.
+// The catalog also keeps each deletion until every replica has it, in case of a recovery from one that does not.
 package deletion
 
 import (
@@ -26,7 +26,6 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -151,8 +150,8 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	d.ID = rand.Uint64()
 	series := d.Encode()
 	committed, err := s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: series, Generation: &t.Generation})
-	if err == nil && s.cfg.Catalog.Versions().Current >= release.RecentDeletions {
-		err = s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &catalog.RecentDeletion{ID: d.ID, Series: series, Committed: committed}})
+	if err == nil {
+		err = s.note(ctx, catalog.RecentDeletion{ID: d.ID, Series: series, Committed: committed})
 	}
 	if err != nil {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)
@@ -182,7 +181,11 @@ func (s *Service) Run(ctx context.Context) error {
 }
 
 func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant) error {
-	if _, err := s.send(ctx, id, d.ShardSize, request{Tenant: id, CatalogVersion: d.Version}); err != nil {
+	committed, err := s.send(ctx, id, d.ShardSize, request{Tenant: id, CatalogVersion: d.Version})
+	if err == nil {
+		err = s.note(ctx, catalog.RecentDeletion{ID: rand.Uint64(), Tenant: id, Version: d.Version, Committed: committed})
+	}
+	if err != nil {
 		return fmt.Errorf("tenant %s: %w", id, err)
 	}
 	return s.cfg.Catalog.Apply(ctx, catalog.Change{FinishDeletion: &catalog.FinishDeletion{Tenant: id, Version: d.Version}})

@@ -8,10 +8,19 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const forgetEvery = 5 * time.Second
+
+// note has the catalog keep a deletion that every partition has committed, if the cluster version allows that.
+func (s *Service) note(ctx context.Context, d catalog.RecentDeletion) error {
+	if s.cfg.Catalog.Versions().Current < release.RecentDeletions {
+		return nil
+	}
+	return s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &d})
+}
 
 // ForgetRecent takes the deletions that every replica has out of the catalog, while this node leads that, until ctx ends.
 func (s *Service) ForgetRecent(ctx context.Context) error {

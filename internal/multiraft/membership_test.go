@@ -53,6 +53,17 @@ func TestGrowthSurvivesTheLossOfANewcomer(t *testing.T) {
 	})
 }
 
+// After a recovery with two survivors, the catalog has no third node to put in a lost one's place.
+func TestAnOnlyVoterDoesNotWaitForANodeThatIsGone(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.gone = 3
+		c.bootstrapped(1, 1).write(0, "a")
+		c.start(2, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2, 3)
+		c.eventually("both survivors vote", func() bool { return len(c.status(1, 0).Voters) == 2 })
+	})
+}
+
 // However quickly two newcomers are promoted in turn, there is a moment at which the loss of one is fatal.
 func TestGrowthSurvivesTheLossOfANewcomerAtAnyMoment(t *testing.T) {
 	for _, lost := range []rpc.NodeID{2, 3} {

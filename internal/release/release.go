@@ -104,7 +104,7 @@ const (
 	Reinstatement Version = 3
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.
 	CheckedDrains Version = 3
-	// RecentDeletions has the catalog keep each deletion of series until every replica has it, and a recovery repeat it.
+	// RecentDeletions has the catalog keep each deletion until every replica has it, and a recovery repeat it.
 	RecentDeletions Version = 3
 )
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -99,6 +100,12 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 		err = fmt.Errorf("%s hung up; check that both nodes have the same --cluster-secret: %w", address, err)
 	case answer.kind != kindHello:
 		err = fmt.Errorf("%s %w: %s", address, ErrRejected, answer.body)
+		if bytes.HasSuffix(answer.body, []byte(callerIsDuplicate)) {
+			select {
+			case n.duplicate <- err:
+			default: // One such refusal is enough.
+			}
+		}
 	default:
 		return conn, nil
 	}
@@ -127,7 +134,7 @@ func (n *Network) acceptHello(conn net.Conn) (hello, error) {
 // checkHello returns an error unless the caller belongs to this cluster and wants this node, or is looking
 // for a cluster.
 func (n *Network) checkHello(h hello) error {
-	_, known := n.cfg.Resolve(h.from)
+	listed, known := n.cfg.Resolve(h.from)
 	if h.to != 0 && (!known || h.cluster != n.cluster.Load()) {
 		select {
 		case n.unknown <- h.address:
@@ -147,12 +154,23 @@ func (n *Network) checkHello(h hello) error {
 	case h.to != 0 && !known && n.cfg.Alone != nil && n.cfg.Alone():
 		return fmt.Errorf("node %s is alone in its catalog, so its disk may be old", n.cfg.Self)
 	}
-	was, found := n.addressOf(h.from)
-	if found && was != h.address && n.cfg.RunsAt != nil && n.cfg.RunsAt(n.ctx, n, h.from, was) {
-		return fmt.Errorf("node %s runs at %s, so the caller's --data is a copy of its folder", h.from, was)
+	switch was, found := n.addressOf(h.from); {
+	case !found || was == h.address || n.cfg.RunsAt == nil || !n.cfg.RunsAt(n.ctx, n, h.from, was):
+		return nil
+	case was == listed:
+		return fmt.Errorf("node %s runs at %s, %s", h.from, was, callerIsDuplicate)
+	default:
+		// The other process has only its own word for its address so far, and may be the one that has to stop.
+		return fmt.Errorf("another process at %s says that it is node %s", was, h.from)
 	}
-	return nil
 }
+
+// callerIsDuplicate ends the refusal of a caller whose ID runs at the address that the catalog lists for it.
+const callerIsDuplicate = "so the caller's --data is a copy of its folder"
+
+// Duplicate yields the refusal of a member that knows another process as this node. This one must then stop. Otherwise it would
+// be taken for that node at its next restart, or form a second majority with others of its kind.
+func (n *Network) Duplicate() <-chan error { return n.duplicate }
 
 // UnknownCallers yields the addresses of nodes that expected a member of their cluster here, and that this
 // node does not know as members of its own. The callers report these addresses themselves, so they are

@@ -35,12 +35,13 @@ type Config struct {
 
 // Network is one node's connections to the others. It is safe for concurrent use.
 type Network struct {
-	cfg     Config
-	cluster atomic.Uint64
-	unknown chan string
-	ctx     context.Context
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	cfg       Config
+	cluster   atomic.Uint64
+	unknown   chan string
+	duplicate chan error
+	ctx       context.Context
+	stop      context.CancelFunc
+	running   sync.WaitGroup
 
 	handshakes handshakes
 
@@ -71,6 +72,7 @@ func Start(cfg Config) (*Network, error) {
 	n := &Network{
 		cfg:         cfg,
 		unknown:     make(chan string, 1),
+		duplicate:   make(chan error, 1),
 		handlers:    map[Method]Handler{},
 		receivers:   map[Method]func(NodeID, []byte){},
 		clientConns: map[connKey]*clientConn{},

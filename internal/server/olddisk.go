@@ -2,22 +2,26 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
 const diskCheckEvery = 200 * time.Millisecond
 
-// gone reports whether a member will never come back, so that the logs need not wait for its word.
+// gone reports whether a member will never come back, so that the logs need not wait for its word. A folder that is known to be
+// a copy takes only the operator's word for that: the member may have acknowledged writes with the original, which are then lost.
 func (n *node) gone(id rpc.NodeID) bool {
 	m, _ := n.catalog.Member(id)
 	_, superseded := n.superseded.Load(id)
-	return m.State.Gone() || slices.Contains(n.lost, id) || superseded
+	replaced := superseded || m.State == catalog.Replaced
+	return m.State == catalog.Removed || slices.Contains(n.lost, id) || (replaced && !n.copied)
 }
 
 // followDiskCheck runs until the peers have confirmed that this disk is not an old one. It says what the node waits for,
@@ -53,6 +57,17 @@ func (n *node) findSuperseded(ctx context.Context, ids []rpc.NodeID) {
 		if err == nil && !there.InCluster && there.Member.ID != id && there.Member.Peer == m.Peer {
 			n.superseded.Store(id, true)
 		}
+	}
+}
+
+// stopIfDuplicate ends the node once a peer says that it runs elsewhere too. A start cannot see that if the other process starts later,
+// or has taken over at an address that this disk does not know.
+func (n *node) stopIfDuplicate(ctx context.Context) error {
+	select {
+	case refusal := <-n.network.Duplicate():
+		return fmt.Errorf("%w; start this node with an empty --data, or to run a copy of a cluster, give all its nodes another --cluster-secret", refusal)
+	case <-ctx.Done():
+		return nil
 	}
 }
 

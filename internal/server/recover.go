@@ -27,7 +27,7 @@ type RecoveryRequest struct {
 	Lost []rpc.NodeID
 	// Reset are partitions to start again empty.
 	Reset []model.Partition
-	// Reports are those of the survivors, with or without this node's own.
+	// Reports are those of the survivors, with this node's own. A sole survivor needs none.
 	Reports []recovery.Report
 	// Accept is false for a dry run, which changes nothing.
 	Accept bool
@@ -69,7 +69,7 @@ type survivor struct {
 func withSurvivor(data string, use func(*survivor) error) error {
 	s := &survivor{dir: datadir.Dir{FS: vfs.OS(data)}}
 	if !s.dir.HasLogs() {
-		return fmt.Errorf("%s is not the data folder of a node", data)
+		return fmt.Errorf("%s is not the data folder of a node; one that is still waiting to join is no survivor, so name its former id in --lost", data)
 	}
 	if err := checkFormats(data); err != nil {
 		return err
@@ -138,8 +138,8 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 		case !q.Accept:
 			return nil
 		case !plan.Settled():
-			return fmt.Errorf("nothing has been changed, as the nodes %v survive too and may have newer replicas; "+
-				"run tidemark recover --report on each survivor, and give all the files to --reports", plan.Unreported)
+			return fmt.Errorf("nothing has been changed, as the nodes %v survive too and may have newer replicas, or a newer catalog; "+
+				"run tidemark recover --report on each survivor and give all the files to --reports, or name those that are gone in --lost", plan.Unreported)
 		}
 		return s.carryOut(plan, q.Lost)
 	})
@@ -162,6 +162,10 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 			return recovery.Plan{}, errors.New("this folder has changed since its report was made; unless that is because it has been recovered, " +
 				"stop all survivors, make all reports again, and run this on each")
 		}
+	}
+	// Only this node can tell that the report by which the others decide is out of date.
+	if len(reports) > len(q.Reports) && len(q.Reports) > 0 {
+		return recovery.Plan{}, fmt.Errorf("--reports lacks this node's own, that of %s; give every survivor the same files", s.report.Node)
 	}
 	return recovery.Decide(reports, q.Lost, reset)
 }
@@ -188,7 +192,7 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 			}
 			revival.Restart[g] = state
 		default:
-			entries, err := deletionEntries(c.MissedSeries, missed[model.Partition(g)])
+			entries, err := deletionEntries(c.Missed, missed[model.Partition(g)])
 			if err != nil {
 				return err
 			}
@@ -198,9 +202,14 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 	return multiraft.Revive(self, s.logs, revival)
 }
 
-func deletionEntries(series [][]byte, tenants []recovery.Deletion) (entries [][]byte, _ error) {
-	for _, d := range series {
-		entries = append(entries, partition.RepeatedDeletionEntry(d))
+// deletionEntries may repeat a tenant's deletion twice, which does no harm.
+func deletionEntries(recent []catalog.RecentDeletion, tenants []recovery.Deletion) (entries [][]byte, _ error) {
+	for _, d := range recent {
+		if d.Series != nil {
+			entries = append(entries, partition.RepeatedDeletionEntry(d.Series))
+		} else {
+			tenants = append(tenants, recovery.Deletion{Tenant: d.Tenant, Version: d.Version})
+		}
 	}
 	for _, d := range tenants {
 		entry, err := partition.DeleteTenantEntry(d.Tenant, d.Version)

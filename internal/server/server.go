@@ -11,7 +11,7 @@
 //   - server.go joins or bootstraps the cluster.
 //   - assemble.go creates the components and connects them.
 //   - node.go runs them, reports readiness, and shuts down gracefully.
-//   - olddisk.go follows the check that the disk is not an old one.
+//   - olddisk.go follows the check that the disk is not an old one, nor a copy of a running node's.
 //   - follow.go saves the catalog, and keeps the node's replicas where the catalog wants them.
 //
 // recover.go is for a cluster that has lost a majority. displaced.go is for a node that ran alone although its
@@ -256,7 +256,8 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	}
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
-	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin, n.followDiskCheck, follow)
+	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin,
+		n.followDiskCheck, n.stopIfDuplicate, follow)
 	return n.run(ctx)
 }
 

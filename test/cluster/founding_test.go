@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -143,12 +144,29 @@ func TestASecondClusterStopsWhenTheFirstReturns(t *testing.T) {
 // A founder is given the address of another cluster's dead member, and starts well before the other two.
 func TestANewClusterIsNotSwallowedByOneThatHadItsAddress(t *testing.T) {
 	t.Parallel()
-	const secret = "a-secret-that-both-clusters-have"
-	old := start(t, 3, "--cluster-secret", secret)
-	require.Equal(t, 2, post(old.Nodes[0].URL, upAt(time.Now()), "X-Scope-OrgID", "old").status/100)
-	old.Nodes[2].Kill()
+	foundOnAddressesOfAnother(t, 1)
+}
 
-	peers := []string{old.Nodes[2].Peer, localcluster.FreeAddress(), localcluster.FreeAddress()}
+func TestANewClusterIsNotSwallowedByOneThatHadTwoOfItsAddresses(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "K8", "the new cluster has the old one's points") {
+		return
+	}
+	foundOnAddressesOfAnother(t, 2)
+}
+
+// foundOnAddressesOfAnother founds a cluster of three, of which some have the addresses of a working cluster's dead members.
+func foundOnAddressesOfAnother(t *testing.T, reused int) {
+	const secret = "a-secret-that-both-clusters-have"
+	size := 2*reused + 1
+	old := start(t, size, "--cluster-secret", secret, "--replicas", strconv.Itoa(size))
+	require.Equal(t, 2, post(old.Nodes[0].URL, upAt(time.Now()), "X-Scope-OrgID", "old").status/100)
+	peers := []string{localcluster.FreeAddress(), localcluster.FreeAddress(), localcluster.FreeAddress()}
+	for i, n := range old.Nodes[reused+1:] {
+		n.Kill()
+		peers[i] = n.Peer
+	}
+
 	var urls []string
 	for i, peer := range peers {
 		listen := localcluster.FreeAddress()

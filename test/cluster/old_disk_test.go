@@ -78,6 +78,36 @@ func TestACopiedFolderLosesNothing(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
+// The only node that could find the copy old starts without its volume, and later with it.
+func TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits(t *testing.T) {
+	t.Parallel()
+	c, f, old := start(t, 3), &feed{tenant: "a"}, filepath.Join(t.TempDir(), "old")
+	lagging, restored, knowing := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	f.write(t, lagging.URL)
+	lagging.Kill()
+	restored.Kill()
+	require.NoError(t, restored.SaveDisk(old))
+	require.NoError(t, restored.Start())
+	f.write(t, knowing.URL)
+	c.Kill()
+	require.NoError(t, restored.RestoreDisk(old))
+	require.NoError(t, os.Rename(knowing.Data, knowing.Data+".volume"))
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	comesTrue(15*time.Second, func() bool {
+		got, complete := countAllOnce(lagging, "cpu.load", "X-Scope-OrgID", "a")
+		require.False(t, complete && got < 2*feedSeries, "%d points in an answer that is marked complete", got)
+		return complete
+	})
+
+	knowing.Kill()
+	require.NoError(t, knowing.Wipe())
+	require.NoError(t, os.Rename(knowing.Data+".volume", knowing.Data))
+	require.NoError(t, knowing.Start())
+	f.check(t, c.Nodes...)
+}
+
 // Nothing shows that a volume was rolled back, so the log may fork. But then a replica must halt.
 func TestAVolumeThatWasRolledBackForksNothingUnnoticed(t *testing.T) {
 	t.Parallel()

@@ -190,7 +190,8 @@ func TestADeletionReachesPartitionsThatTheCatalogHasForgotten(t *testing.T) {
 
 // Of five nodes, one is down while tenant a is deleted and its name is used again, and while b deletes its series.
 // The two other replicas of their partition are then lost. The catalog keeps its majority, and knows of the deletion.
-func recoverFromBeforeDeletions(t *testing.T) *localcluster.Node {
+// If nodeHeard, only the replica has lagged, and its node's copy of the catalog is as new as any.
+func recoverFromBeforeDeletions(t *testing.T, nodeHeard bool) *localcluster.Node {
 	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Partitions: 1})
 	replicas := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas
 	holders := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *localcluster.Node) bool { return !slices.Contains(replicas, n.ID()) })
@@ -214,8 +215,12 @@ func recoverFromBeforeDeletions(t *testing.T) *localcluster.Node {
 	a.must("PUT", "/admin/tenants/a", "{}")
 	b.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
 	require.Zero(t, countPoints(t, n, "a", "cpu.load")+countPoints(t, n, "b", "cpu.load"))
+	eventually(t, func(t *assert.CollectT) { require.NotZero(t, savedCatalog(t, n).Tenants["a"].Generation) })
 	time.Sleep(time.Second)
 	c.Kill()
+	if nodeHeard {
+		require.NoError(t, datadir.Dir{FS: vfs.OS(behind.Data)}.SaveCatalog(*savedCatalog(t, n)))
+	}
 
 	recoverWithout(t, lost, without(c.Nodes, lost...))
 	require.NoError(t, c.WaitReady(patiently(t)))
@@ -226,13 +231,13 @@ const exemplarsOfLoad = "/api/v1/query_exemplars?query=cpu.load"
 
 func TestRecoverBringsBackNoDeletedExemplars(t *testing.T) {
 	t.Parallel()
-	b := team{t: t, id: "b", url: recoverFromBeforeDeletions(t).URL}
+	b := team{t: t, id: "b", url: recoverFromBeforeDeletions(t, false).URL}
 	require.NotContains(t, b.must("GET", exemplarsOfLoad, "").body, "trace_id", "deleted exemplars are back")
 }
 
 func TestRecoverGivesALaterTenantNothingOfTheDeletedOne(t *testing.T) {
 	t.Parallel()
-	n := recoverFromBeforeDeletions(t)
+	n := recoverFromBeforeDeletions(t, false)
 	assert.Zero(t, countPoints(t, n, "a", "cpu.load"), "the later tenant reads the earlier one's points")
 	assert.Equal(t, http.StatusNotFound, team{t: t, id: "a", url: n.URL}.call("GET", "/api/v1/dashboards/private", "").status, "and its dashboard")
 	f := &feed{tenant: "a"}
@@ -240,9 +245,37 @@ func TestRecoverGivesALaterTenantNothingOfTheDeletedOne(t *testing.T) {
 	f.check(t, n)
 }
 
+func TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed(t *testing.T) {
+	t.Parallel()
+	n := recoverFromBeforeDeletions(t, true)
+	assert.Zero(t, countPoints(t, n, "a", "cpu.load"), "the later tenant reads the earlier one's points")
+	f := &feed{tenant: "a"}
+	f.write(t, n.URL)
+	f.check(t, n)
+}
+
+// One of three nodes is down while series are deleted, and the other two are then lost.
+func TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L11", "deleted series are back") {
+		return
+	}
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	lost[0].Kill() // So the write needs the node that will be behind.
+	(&feed{tenant: "a"}).write(t, behind.URL)
+	require.NoError(t, lost[0].Restart(patiently(t)))
+	behind.Stop()
+	team{t: t, id: "a", url: lost[0].URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
+	c.Kill()
+
+	recoverWithout(t, lost, c.Nodes[:1])
+	require.Zero(t, countPoints(t, behind, "a", "cpu.load"), "deleted series are back")
+}
+
 func TestRecoverBringsBackNoDeletedSeries(t *testing.T) {
 	t.Parallel()
-	n := recoverFromBeforeDeletions(t)
+	n := recoverFromBeforeDeletions(t, false)
 	assert.Zero(t, countPoints(t, n, "b", "cpu.load"), "deleted series are back")
 	f := &feed{tenant: "b"}
 	f.write(t, n.URL)
@@ -268,6 +301,25 @@ func TestRecoverOnANodeThatHasOnlyACopyOfTheCatalog(t *testing.T) {
 	assert.Equal(t, http.StatusOK, last.status, "a change of the catalog: %s", last.body)
 	assert.Len(t, decode[[]nodeStatus](t, call("GET", heir.URL+"/admin/nodes", "")), 1, "the lost nodes are removed")
 	require.True(t, heir.Running())
+}
+
+// A survivor runs again after the reports were made. The others would decide by what it was, so it must not go on by what it is.
+func TestRecoverTakesNoReportThatIsOutOfDate(t *testing.T) {
+	t.Parallel()
+	c := start(t, 4)
+	changed := c.Nodes[0]
+	c.Kill()
+	own, others := reportsOf(t, c.Nodes[:1]), reportsOf(t, c.Nodes[1:2])
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(patiently(t)))
+	(&feed{tenant: "a"}).write(t, changed.URL)
+	c.Kill()
+
+	command := "recover --accept-loss --data " + changed.Data + " --lost " + c.Nodes[2].ID() + "," + c.Nodes[3].ID()
+	shell{node: changed}.run(t, command+own+others, 1, "has changed since its report")
+	shell{node: changed}.run(t, command+others, 1, "lacks this node's own")
 }
 
 // keepCatalogCopy returns a function that puts a stopped node's copy of the catalog back to what it is now, as if

@@ -134,6 +134,67 @@ func TestACopyOfAClusterTakesNoWritesOfTheOriginal(t *testing.T) {
 	assert.GreaterOrEqual(t, got, len(f.acked)*feedSeries, "points in the original once the copy is gone")
 }
 
+// A copy of one node's folder starts while the cluster is down, so it cannot see that it is one.
+func TestACopyThatStartedBeforeItsOriginalStops(t *testing.T) {
+	t.Parallel()
+	c, copied := start(t, 3), start(t, 1).Nodes[0]
+	copied.Kill()
+	c.Stop()
+	require.NoError(t, copied.RestoreDisk(c.Nodes[0].Data))
+	require.NoError(t, copied.Start())
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("GET", copied.URL+"/metrics", "").body, "tidemark_raft")
+	})
+	copied.Pause()
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(patiently(t)))
+	copied.Resume()
+	require.True(t, comesTrue(time.Minute, copied.Crashed), "the copy runs on, and is believed at its original's next restart")
+	copied.Kill() // Its end was no crash.
+	require.NotEmpty(t, logLines(copied, "another --cluster-secret"))
+	require.NoError(t, c.WaitReady(patiently(t)))
+}
+
+// Two of three nodes are moved to other machines, with their folders. Later the old machines are switched on again.
+func TestTheOldFoldersOfNodesThatHaveMovedFormNoMajority(t *testing.T) {
+	t.Parallel()
+	c, moved, f := start(t, 3), start(t, 2), &feed{tenant: "a"}
+	old, stays := c.Nodes[:2], c.Nodes[2]
+	moved.Kill()
+	f.write(t, stays.URL)
+	c.Stop()
+	require.NoError(t, stays.Start())
+	for i, n := range moved.Nodes {
+		require.NoError(t, n.RestoreDisk(old[i].Data))
+		n.Command = append(n.Command, "--join", stays.Peer)
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, moved.WaitReady(patiently(t)))
+	eventually(t, func(t *assert.CollectT) {
+		for _, n := range moved.Nodes {
+			_, listed := savedCatalog(t, stays).MemberAt(n.Peer)
+			require.True(t, listed)
+		}
+	})
+	f.write(t, stays.URL)
+
+	for _, n := range old {
+		require.NoError(t, n.Start())
+	}
+	require.True(t, comesTrue(time.Minute, func() bool {
+		got, complete := countAllOnce(old[0], "cpu.load", "X-Scope-OrgID", "a")
+		require.False(t, complete && got < 2*feedSeries, "%d points in an answer that is marked complete", got)
+		return old[0].Crashed() && old[1].Crashed()
+	}), "the old nodes run on")
+	for _, n := range old {
+		n.Kill() // Its end was no crash.
+	}
+	f.write(t, stays.URL)
+	f.check(t, append(moved.Nodes, stays)...)
+}
+
 // Two of five nodes start once before their volumes are mounted, and so with empty folders. The operator mounts the
 // volumes and restarts them. No disk has lost a byte.
 func TestIntactDisksThatHoldAMajorityAreNotThrownAway(t *testing.T) {

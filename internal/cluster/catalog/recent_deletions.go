@@ -10,12 +10,15 @@ import (
 // keep anyone from deleting.
 const recentDeletionBytes = 4 << 20
 
-// A RecentDeletion is one of series that every partition has committed, but that some replica may still lack. It is kept so that
-// a recovery from such a replica can repeat it.
+// A RecentDeletion is one of series or of a tenant that every partition has committed, but that some replica may still lack. It is kept
+// so that a recovery from such a replica can repeat it.
 type RecentDeletion struct {
 	ID uint64 `json:"id"`
 	// Series is an encoded shard.Deletion.
-	Series []byte `json:"series"`
+	Series []byte `json:"series,omitempty"`
+	// Without Series, it is the deletion of the whole Tenant by a Version of the catalog.
+	Tenant  string `json:"tenant,omitempty"`
+	Version uint64 `json:"version,omitempty"`
 	// Committed has, for each partition, a place in its log that was reached with the deletion, before the client was answered.
 	Committed map[model.Partition]LogPosition `json:"committed"`
 }
@@ -28,7 +31,7 @@ type LogPosition struct {
 
 func (d RecentDeletion) bytes() int {
 	const perDeletion, perPartition = 64, 48
-	return perDeletion + len(d.Series) + perPartition*len(d.Committed)
+	return perDeletion + len(d.Series) + len(d.Tenant) + perPartition*len(d.Committed)
 }
 
 func (s *state) noteDeletion(d RecentDeletion) {

@@ -47,7 +47,7 @@ func note(all map[string]Deletion, id string, d Deletion) {
 
 // Missed returns, for each partition, the deletions that a node's replica may lack, going by the node's copy of the catalog.
 // It leaves out those that the copy has seen finished: a partition that was reset since would take one for new, and delete
-// the later tenant.
+// the later tenant. Choice.Missed has those, for as long as the catalog keeps their places in the logs.
 func (p Plan) Missed(own catalog.Snapshot) map[model.Partition][]Deletion {
 	missed, cluster := map[model.Partition][]Deletion{}, own.InitialCluster.Cluster
 	for _, id := range slices.Sorted(maps.Keys(p.deletions)) {
@@ -63,14 +63,14 @@ func (p Plan) Missed(own catalog.Snapshot) map[model.Partition][]Deletion {
 	return missed
 }
 
-// missedSeries returns the deletions of series that a replica's log ends before. Their order does not matter, as no point comes between them.
-func (p planner) missedSeries(g multiraft.Group, kept multiraft.Remains) (missed [][]byte) {
+// missedRecent returns the recent deletions that a replica's log ends before. Their order does not matter, as no point comes between them.
+func (p planner) missedRecent(g multiraft.Group, kept multiraft.Remains) (missed []catalog.RecentDeletion) {
 	seen := map[uint64]bool{}
 	for _, r := range p.reports {
 		for _, d := range r.RecentDeletions {
 			at := d.Committed[model.Partition(g)]
 			if !seen[d.ID] && cmp.Or(cmp.Compare(kept.LastTerm, at.Term), cmp.Compare(kept.Last, at.Index)) < 0 {
-				missed = append(missed, d.Series)
+				missed = append(missed, d)
 			}
 			seen[d.ID] = true
 		}

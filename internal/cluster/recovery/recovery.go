@@ -27,8 +27,8 @@ type Choice struct {
 	Reset, FromCopy bool
 	// Outdated says that the group had already been moved off that node, and lacks all that it has taken since.
 	Outdated bool
-	// MissedSeries are the encoded deletions of series that the partition had committed, and that the replica lacks.
-	MissedSeries [][]byte
+	// Missed are the recent deletions that the partition had committed, and that the replica lacks.
+	Missed []catalog.RecentDeletion
 }
 
 // A Plan is what the survivors do.
@@ -37,8 +37,8 @@ type Plan struct {
 	Choices map[multiraft.Group]Choice
 	// Beyond are the partitions that have no replica left, and stay down.
 	Beyond []multiraft.Group
-	// Unreported are the surviving members that hold replicas, or may, and whose report is missing. They are taken to be
-	// as the others remember them, so the Choices are only a guess while there are any.
+	// Unreported are the surviving members whose report is missing. Even one without replicas may have the newest copy of the catalog.
+	// They are taken to be as the others remember them, so the Choices are only a guess while there are any.
 	Unreported []rpc.NodeID
 	// Replaced are the nodes whose addresses empty nodes have taken, but that were not named as lost.
 	Replaced []rpc.NodeID
@@ -61,9 +61,8 @@ func (p Plan) Settled() bool {
 type planner struct {
 	reports []Report // in the order of their nodes
 	// latest is the report with the newest copy of the catalog.
-	latest     Report
-	lost       []rpc.NodeID
-	unreported []rpc.NodeID
+	latest Report
+	lost   []rpc.NodeID
 }
 
 // Decide makes the plan. There must be at least one report.
@@ -84,11 +83,10 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 		case p.isLost(id) || p.hasReport(id):
 		case m.State == catalog.Replaced:
 			plan.Replaced = append(plan.Replaced, id)
-		case m.Has(catalog.Storage):
-			p.unreported = append(p.unreported, id)
+		default:
+			plan.Unreported = append(plan.Unreported, id)
 		}
 	}
-	plan.Unreported = p.unreported
 	for _, g := range slices.Sorted(maps.Keys(p.latest.Placements)) {
 		holders := p.holders(g)
 		switch {
@@ -106,7 +104,7 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 		default:
 			best := newest(g, holders)
 			outdated := !slices.Contains(p.latest.Placements[g].Holders(), best.Node)
-			plan.Choices[g] = Choice{Node: best.Node, Outdated: outdated, MissedSeries: p.missedSeries(g, best.Replicas[g])}
+			plan.Choices[g] = Choice{Node: best.Node, Outdated: outdated, Missed: p.missedRecent(g, best.Replicas[g])}
 		}
 		for _, r := range holders {
 			plan.LastLife = max(plan.LastLife, r.Replicas[g].Life)

@@ -78,7 +78,7 @@ func TestOnlyTheDeletionsThatTheKeptReplicaLacksAreRepeated(t *testing.T) {
 	other.RecentDeletions = []catalog.RecentDeletion{deletion(2, 0, 2, 11), deletion(3, 0, 3, 9), deletion(4, 1, 3, 99), deletion(5, 0, 1, 99)}
 	plan, err := Decide([]Report{kept, other}, ids{3, 4, 5}, nil)
 	require.NoError(t, err)
-	require.Equal(t, [][]byte{{2}, {3}}, plan.Choices[0].MissedSeries)
+	require.Equal(t, other.RecentDeletions[:2], plan.Choices[0].Missed)
 }
 
 func TestNothingIsForcedWithoutEverySurvivorsReport(t *testing.T) {
@@ -91,6 +91,15 @@ func TestNothingIsForcedWithoutEverySurvivorsReport(t *testing.T) {
 	plan, err = Decide(own, ids{3}, nil)
 	require.NoError(t, err)
 	require.True(t, plan.Settled(), "nothing has lost its majority")
+}
+
+func TestASurvivorWithoutStorageMustReportItsCopyOfTheCatalog(t *testing.T) {
+	own := holder(1, 5, catalog.Group, ids{1, 3, 4}, 1, 7)
+	own.Members[2] = catalog.Member{ID: 2, State: catalog.Active, Roles: []catalog.Role{catalog.Query}}
+	plan, err := Decide([]Report{own}, ids{3, 4, 5}, nil)
+	require.NoError(t, err)
+	require.False(t, plan.Settled())
+	require.Equal(t, ids{2}, plan.Unreported)
 }
 
 func TestReportsThatDoNotFitTogetherAreRefused(t *testing.T) {

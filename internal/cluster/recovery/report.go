@@ -26,7 +26,7 @@ type Report struct {
 	Replicas    map[multiraft.Group]multiraft.Remains `json:"replicas"`
 	// Deletions has the latest finished deletion of each tenant's name, as far as the node knows.
 	Deletions map[string]Deletion `json:"deletions,omitempty"`
-	// RecentDeletions are those of series that its copy or its replica of the catalog has.
+	// RecentDeletions are those that its copy or its replica of the catalog has.
 	RecentDeletions []catalog.RecentDeletion `json:"recent_deletions,omitempty"`
 }
 
