@@ -297,6 +297,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W19: an edit during a hold applied to the windows before it, and could lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md)
 - [W21: a new group recorded for the time before it was made](bug-w21-a-new-group-records-the-past.md)
 - [W26: a slow notification came twice when a leadership was handed back](bug-w26-a-leadership-that-is-handed-back.md)
+- [W27: the last page of a renamed group resolves the same alert of its successor](bug-w27-a-renamed-group-resolves-its-successor.md) (open)
+- [W28: a long `query_offset` or negative `offset` could not be taken back](bug-w28-a-long-offset-cannot-be-taken-back.md)
 - [W22: a total over series of which one was left out misses a breach](bug-w22-a-total-with-left-out-series-misses-a-breach.md) (open)
 - [W23: an outside Alertmanager with a long `group_interval` can miss a late alert](bug-w23-a-long-group-interval-outside.md) (open)
 - [W24: a node that is cut off reports a delay that there is not](bug-w24-a-cut-off-node-reports-a-delay.md) (open)

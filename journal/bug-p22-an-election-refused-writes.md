@@ -32,4 +32,4 @@ Nothing.
 
 By reading: the wait is bounded by what is left of the write's own time, so its answer still comes within 9 s.
 
-No second reader has attacked it yet.
+A second reader cut one of three real nodes from the catalog for 25 s. The first write with a point beyond the retention got 503 after 8 s, the next ones after half a second, and the first after the cut got its 400. Other writes were never refused or slowed.

@@ -28,4 +28,4 @@ Nothing.
 
 The test also has the token that may not read, which must still be able to delete.
 
-No second reader has attacked it yet.
+A second reader deleted a tenant that never existed, at a real node that was cut from the catalog, and again as the cut ended. The command failed both times, with the 503 and then with the 404. The story `commands` held.

@@ -31,4 +31,4 @@ The first tests passed without the fix. They looked for a silence in the state `
 
 By reading: a node with only the query role never compared its clock, and would have waited for ever. So this fix needs that of [K16](bug-k16-node-without-replicas.md). The story `roles` has such nodes.
 
-No second reader has attacked it yet.
+A second reader killed three real nodes and started only two, to see whether the wait could last. The silences were served after 3 s. No clock was wrong in that run.

@@ -28,4 +28,4 @@ See W19.
 
 The random edits move the rule to a new and to a running group, with and without new labels, and delete the old one first or last.
 
-No second reader has attacked it yet.
+A second reader ran 16 histories of the old workload and 8 of the new, after [tightening their check](changed-fault-tests.md#edits-that-take-effect-at-their-own-time) of the sum. No series was counted twice. In one, the window that neither group records made the sum wrong for that window.

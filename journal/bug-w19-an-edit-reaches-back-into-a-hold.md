@@ -46,4 +46,10 @@ The [random edits](edits-and-holds.md) got a second workload, which found three 
 
 After those fixes, 80 histories of the new workload and 160 of the old agreed with holds and without. A recorder that catches up long before its reader would have been forgotten too soon, and `TestARealAbsencePagesThoughItsRecorderIsRenamedInTheSameHold` fails if the leader does not wait for the readers.
 
-No second reader has attacked it yet.
+A second reader broke it twice, in the ruler's simulated world. A long offset could not be taken back, which is [W28](bug-w28-a-long-offset-cannot-be-taken-back.md). A renamed group's last resolution ends its successor's alert, which is [W27](bug-w27-a-renamed-group-resolves-its-successor.md).
+These held there: a rule that is removed and put back in a hold; a group that is edited, deleted and then held for 45 minutes, whose alert did not page again and whose revisions were forgotten; and an edit or deletion that is dated a minute back, as its leader sees one that it hears of late.
+
+On three real nodes, 500 groups were applied six times, with one kill, and were deleted, first by namespace and then with their tenant. Each definition that was looked for showed within 9 s, a sampled series changed once for each edit, and no group was left running.
+Applying 500 edits took 4 to 8 s, and making the groups took 2 s. The test of Z12, whose leader is cut from the catalog, passes with both fixes.
+
+By reading, the kept revisions are bounded by the tenant's room, and go with their tenant. But an edit no longer frees a group that waits for [a lost block](bug-d15-lost-block-stops-a-group.md).

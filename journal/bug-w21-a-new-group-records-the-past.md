@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader renamed an alert's group in two kinds of hold and without one, in the ruler's simulated world. The new group never fired for a time before it was made. The old one's last page is [W27](bug-w27-a-renamed-group-resolves-its-successor.md).

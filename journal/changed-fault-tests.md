@@ -768,7 +768,8 @@ The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-
 | `commands` | Its rule files name their namespace | It took the namespace to be the file's name, where it is the file's path |
 | `transfer` | The nodes are restarted by the story's own thread, and the command runs in the other | A node is killed when the thread that started it ends |
 
-No second reader has checked this yet.
+A second reader compared the files with those of 18c2b0d, and read each change. The judge, the forgeries and the clients differ only in comments. The old steps of `recover` and of growth are ones that the program now refuses, and no claim was dropped or loosened.
+One change is not in the table: `grow-wipe` names only the first node in its fault, where it named the newcomers too, which excuses no more than before. `failing-rule` judges its pages later than it did, so a wrong page has more time to show.
 
 ## Edits that take effect at their own time
 
@@ -783,7 +784,9 @@ These came with the fix of [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), i
 | `TestGroupsThatWaitForAnotherStopNoOthers` | It stops once the page has come. Its deadline is the same | It ran on for 14 simulated minutes, and checked nothing more |
 | The alert simulation | Its catalog has three more methods, and keeps no revisions | The ruler's interface has them |
 
-No second reader has checked this yet.
+A second reader found two of these less strict than they could be, and tightened both. One such rename excused the comparing alert for its whole history. It may now start only in the window that was missed, and must end in the next, which 24 histories bear out.
+The old check could not stay, since no group may record that window without breaking R5. And W2's test was the only one of two edits in a hold and then a new leader, with exact points. It now runs with revisions too, where it expects each edit at its own time.
+The scenario's new points are what its edits' times call for. The last two rows were judged from their descriptions.
 
 ## A retry that met a silence
 

@@ -198,11 +198,9 @@ func TestLateSeriesCannotTakeAResultOverItsLimit(t *testing.T) {
 	assert.Empty(t, history(true), "a false page")
 }
 
-// The catalog has no room for the old rules. The rule state has them, so any leader can finish their windows. The late host gets the same series as the other.
+// The catalog or else the rule state has the old rules, so any leader can finish their windows. The late host gets the same series as the other.
 func TestAnEditDuringAHoldTakesEffectAfterWhatWasRecordedAhead(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.fail("revisions", true)
+	withAndWithoutRevisions(t, func(t *testing.T, w *world) {
 		w.send(`load{host="a"} 0-1000=3` + "\n" + `load{host="b",late="yes"} 0-1000=1`)
 		w.load(`{name: recorder, interval: 20s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`, 0)
 		w.load(`{name: reader, interval: 10s, rules: [{alert: Wrong, expr: 'sum(peak) != 4'}]}`, 1)
@@ -217,11 +215,19 @@ func TestAnEditDuringAHoldTakesEffectAfterWhatWasRecordedAhead(t *testing.T) {
 		w.elect(0, 1, false)
 		w.fail("sender", false)
 		assert.Empty(t, w.runTo(180))
-		assert.Equal(t, `{__name__="peak", host="a"} 0s=3 20s=3 40s=3 60s=3 80s=3 100s=3 120s=stale
+		want := `{__name__="peak", host="a"} 0s=3 20s=3 40s=3 60s=3 80s=3 100s=3 120s=3 140s=stale
+{__name__="peak", host="a", v="2"} 140s=3 160s=3
+{__name__="peak", host="b"} 0s=1 20s=1 40s=1 60s=1 80s=1 100s=1 120s=1 140s=stale
+{__name__="peak", host="b", v="2"} 140s=1 160s=1
+`
+		if w.fails("revisions") {
+			want = `{__name__="peak", host="a"} 0s=3 20s=3 40s=3 60s=3 80s=3 100s=3 120s=stale
 {__name__="peak", host="a", v="3"} 120s=3 140s=3 160s=3
 {__name__="peak", host="b"} 0s=1 20s=1 40s=1 60s=1 80s=1 100s=1 120s=stale
 {__name__="peak", host="b", v="3"} 120s=1 140s=1 160s=1
-`, w.points("peak"))
+`
+		}
+		assert.Equal(t, want, w.points("peak"))
 	})
 }
 

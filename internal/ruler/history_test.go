@@ -26,8 +26,8 @@ const historyEnd = 400
 type editor struct {
 	*world
 	bold bool
-	// missedWindow says that the rule was moved after the new group's window, and before the old one's. Neither records that one.
-	missedWindow bool
+	// missedWindows are the tens of seconds in which the rule was moved after the new group's window, and before the old one's. Neither records that one.
+	missedWindows []int64
 	// recorder is the name of the group that records peak, and version is in a label of that metric.
 	recorder, version int
 	byService         bool
@@ -80,8 +80,9 @@ func (e *editor) move(lodging, leavesFirst bool) {
 			e.delete(old)
 		}
 	}
-	second := (time.Now().UnixMilli() - e.epoch) / 1000 % 10
-	e.missedWindow = e.missedWindow || second == 1 || second == 2
+	if second := (time.Now().UnixMilli() - e.epoch) / 1000; second%10 == 1 || second%10 == 2 {
+		e.missedWindows = append(e.missedWindows, second/10)
+	}
 	e.recorder++
 	e.lodging = lodging && !wasLodging
 	if leavesFirst {
@@ -199,6 +200,20 @@ func (e *editor) sendRandomPoints(r *rand.Rand) {
 	}
 }
 
+// requireMiscountsOnlyInMissedWindows lets the alert Miscounted start only in such a window, and end only in the next.
+func (e *editor) requireMiscountsOnlyInMissedWindows(pages, story []string) {
+	for _, page := range pages {
+		var second int64
+		if _, err := fmt.Sscanf(page, "a: Miscounted{} fires from %ds", &second); err == nil {
+			require.Contains(e.t, e.missedWindows, second/10, "%s%q", page, story)
+		} else if _, err := fmt.Sscanf(page, "a: Miscounted{} resolved at %ds", &second); err == nil {
+			require.Contains(e.t, e.missedWindows, second/10-1, "%s%q", page, story)
+		} else {
+			require.NotContains(e.t, page, "Miscounted", "%q", story)
+		}
+	}
+}
+
 // playHistory returns the pages and the recorded points, and what was done. The seed alone decides
 // the points and the edits.
 func playHistory(t *testing.T, seed uint64, bold, holds bool) (outcome string, story []string) {
@@ -228,9 +243,7 @@ func playHistory(t *testing.T, seed uint64, bold, holds bool) (outcome string, s
 		lines := slices.Collect(strings.Lines(rulePages(pages + e.runTo(2*historyEnd))))
 		alertOf := func(line string) string { return line[:strings.Index(line, "}")] }
 		slices.SortStableFunc(lines, func(a, b string) int { return cmp.Compare(alertOf(a), alertOf(b)) })
-		if !e.missedWindow {
-			require.Empty(t, regexp.MustCompile("Miscounted.*").FindAllString(strings.Join(lines, ""), -1), "%q", story)
-		}
+		e.requireMiscountsOnlyInMissedWindows(lines, story)
 		outcome = strings.Join(lines, "") + e.points(`{__name__=~"floor|doubled|peak"}`)
 	})
 	return outcome, story

@@ -92,14 +92,20 @@ func (s *step) laterGroups(yield func(*rules.Group) bool) {
 //
 // A group that loses a recording rule waits for the first window of any other that records the metric. Only then is it
 // known which of its series go on, since the rule may be put into the other group a moment later, or edited again.
+//
+// A revision that waits for longer than its successors keeps only the windows that were due when it ended. Otherwise nothing could
+// take back an offset of a year.
 func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
-	end := s.source.EndedAt
+	end, next := s.source.EndedAt, state.Next
+	if s.work.succession.WaitsLess {
+		next += s.wait()
+	}
 	switch {
 	case !s.source.Superseded() || state.Revision != s.source.Revision:
 		return 0, false
 	case s.work.succession.OnlyAddsAlerts, end > s.Now()+farAhead.Milliseconds():
 		return immediately, true
-	case state.Next < end:
+	case next < end:
 		return 0, false
 	case len(s.work.succession.Unrecorded) == 0:
 		return immediately, true

@@ -191,3 +191,59 @@ func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
 		assert.Contains(t, w.runTo(400), "fires", "a missed page")
 	})
 }
+
+// The first revision would evaluate its first window a day or more from now.
+func TestAnEditThatEndsAGroupsLongWaitNeedNotWaitAsLong(t *testing.T) {
+	const mended = `{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`
+	for _, slow := range []string{
+		`{name: g, interval: 10s, query_offset: 1d, rules: [{alert: High, expr: load > %d}]}`,
+		`{name: g, interval: 10s, rules: [{alert: High, expr: load offset -1w > %d}]}`,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-20=1 20-300=9`)
+			w.load(fmt.Sprintf(slow, 6), 0)
+			w.runTo(40)
+			w.load(fmt.Sprintf(slow, 5), 0)
+			w.runTo(60)
+			w.load(mended, 0)
+			assert.Regexp(t, `^a: High{host="a"} fires from 2\ds\n$`, w.runTo(120), "a missed page")
+			assert.Len(t, w.RuleRevisions(""), 1)
+		})
+	}
+}
+
+func TestADeletedGroupThatReadsFarAheadHoldsUpNoReader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-300=9`)
+		w.load(`{name: old, interval: 10s, rules: [{record: peak, expr: load offset -1y}]}`, 0)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: peak > 5}]}`, 1)
+		w.runTo(60)
+		w.load(`{name: new, `+peakRecorder, 0)
+		w.delete("old")
+		assert.Contains(t, w.runTo(150), `High{host="a"} fires`, "a missed page")
+	})
+}
+
+// The breach begins in an outage, before the group is renamed, and never ends.
+func TestARenamedGroupsLatePageDoesNotResolveItsSuccessors(t *testing.T) {
+	if knownbug.Open(t, "W27", "a false resolution") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const high = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-100=1 100-900=9`)
+		w.load(`{name: old, `+high, 0)
+		w.runTo(60)
+		w.fail("agents", true)
+		w.runTo(200)
+		w.load(`{name: new, `+high, 1)
+		w.delete("old")
+		w.runTo(260)
+		w.fail("agents", false)
+		require.Regexp(t, `fires from 20\ds`, w.runTo(280))
+		assert.NotContains(t, w.runTo(500), "resolved", "a false resolution")
+	})
+}

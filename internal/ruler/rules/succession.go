@@ -13,6 +13,8 @@ import (
 type Succession struct {
 	// OnlyAddsAlerts says that the next revision may take over at once. It has every rule as it was, and its new alerts judge no earlier time.
 	OnlyAddsAlerts bool
+	// WaitsLess says that a later revision reads less far ahead, as a deletion does, or has a shorter query_offset.
+	WaitsLess bool
 	// Unrecorded are the metrics that the next revision no longer records.
 	Unrecorded []string
 	// Lasting are the rules that every later revision evaluates in the same way.
@@ -26,8 +28,9 @@ func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
 	newest := g
 	for next := range later {
 		if next == nil {
-			next = &Group{}
+			next = &Group{QueryOffset: g.QueryOffset}
 		}
+		s.WaitsLess = s.WaitsLess || next.Ahead < g.Ahead || next.QueryOffset < g.QueryOffset
 		same := g.sameIn(next)
 		if newest == g {
 			s.Lasting = same
