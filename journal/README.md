@@ -390,7 +390,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X13: a web page could administer a node without credentials](bug-x13-dns-rebinding.md)
 - [K9: a stranger at the peer port kept members from connecting](bug-k9-costly-key-exchange.md)
 - [C1: with TLS, a fleet that reconnected never got in again](bug-c1-rush-of-handshakes.md)
-- [X6: a flood of TLS handshakes held every tenant's missing-data alerts](bug-x6-handshake-flood-holds-all.md)
+- [X6: a flood of TLS handshakes holds every tenant's missing-data alerts](bug-x6-handshake-flood-holds-all.md) (open)
+- [X16: a sender that was stuck in another tenant's flood of handshakes was paged for](bug-x16-unseen-tenant-behind-a-flood.md)
+- [X17: a sender that is throttled together with a stranger is paged for](bug-x17-throttled-with-a-stranger.md) (open)
+- [X18: an agent's ping was refused under another name](bug-x18-ping-under-another-name.md)
 - [C3: with TLS, a node at its budget of connections failed writes with no fault](bug-c3-tls-not-in-keep-alive.md)
 - [N7: forty seconds after a start, a backlog shut the window for writes](bug-n7-window-shuts-after-a-start.md)
 - [N8: after a start, the largest tenant's queries were paced for time that they never had](bug-n8-paced-for-time-never-had.md)

@@ -32,4 +32,4 @@ On paper, a handshake counted as begun once it had been signed. But a hello take
 
 We thought through clients that drag a begun handshake out, a byte at a time. That is why begun handshakes also take turns by address, and do not get every turn.
 
-No second reader has attacked it yet.
+A second reader ran the first cases in `api/conntrack` again, and they passed. They also sent a tenant's writes to a real node from within a flood of 3,000 handshakes. That showed [X16](bug-x16-unseen-tenant-behind-a-flood.md) and [X17](bug-x17-throttled-with-a-stranger.md), and neither comes from this fix.

@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond those tests.
 
-No second reader has attacked it yet.
+A second reader ran the first cases in `api/conntrack` again, and they passed. The run on real processes was not repeated.

@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond the first case. A flood with the nodes' own key exchange delayed a member by seconds when the bug was found, and this fix does not change that.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed. They tried no other route.

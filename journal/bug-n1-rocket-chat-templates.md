@@ -28,4 +28,4 @@ Nothing.
 
 We read how Alertmanager's integrations get their templates. All use the one set that the node gives them, so the delimiter of N2 covers them all.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and no node ended in three minutes. They also sent a label that is itself a template through 15 integrations, which is now `TestEveryIntegrationExpandsItsTemplatesOnce`. Each expanded it once. A setting that its integration never expands, such as Discord's `username`, is sent as our placeholder if it holds a template.

@@ -30,4 +30,4 @@ Nothing.
 
 We tried to spell the delimiter in a template's result, with `"\xff"`, which the test still does. We also tried it in a setting, with YAML's `!!binary`, which the configuration's parser already refuses.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and no node ended in three minutes. They also sent a label that is itself a template through 15 integrations, which is now `TestEveryIntegrationExpandsItsTemplatesOnce`. Each expanded it once. A setting that its integration never expands, such as Discord's `username`, is sent as our placeholder if it holds a template.

@@ -28,4 +28,4 @@ Nothing.
 
 The existing tests of floods that begin later, and of one that lasts half an hour, pass unchanged.
 
-No second reader has attacked it yet.
+A second reader ran the first case again in the model, and it passed. By reading, what the fix leaves makes writes slow, and a refused write still holds its watermark. It was not tried on real processes.

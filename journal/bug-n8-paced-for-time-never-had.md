@@ -28,4 +28,4 @@ Nothing.
 
 We looked for work that could hide in a first turn. The sort of [Q11](bug-q11-sorting-cannot-pause.md) was such work, and now pauses. Nothing here mends a real shortage of processors.
 
-No second reader has attacked it yet.
+A second reader ran the three first cases in `scheduler` again, and they passed. The fault test was not repeated.

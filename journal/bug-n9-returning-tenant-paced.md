@@ -30,4 +30,4 @@ The second test gave the scheduler nothing by which to tell its tenant from the 
 
 We tried a flood whose share of the series grows as it goes, which is now the guard.
 
-No second reader has attacked it yet.
+A second reader had a tenant send a real node 400 writes a second, pause for 80 s, and later come back 50 s after a restart. No write got 503. That shows little, since the old program refused none at this load either, though it stored 13% fewer in the half minute after the late return.

@@ -28,4 +28,4 @@ Nothing.
 
 We looked for other sorts in a read. The one before downsampled points are added had the same fault, and is mended too.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed: with 20 million points out of order, another tenant's slowest answer took under a second. They tried no other route.

@@ -28,4 +28,4 @@ The first case passed on the old program on a faster machine, although both quer
 
 We looked for parts that have a plan which is then turned down, as for native histograms. Those are still compiled at each level, but their patterns are remembered, and they can be stopped.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed. They tried no other route.

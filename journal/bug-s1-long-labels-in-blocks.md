@@ -40,4 +40,6 @@ The test of the heap first used a file system in memory, and so measured its own
 
 We tried labels that all differ, which the first cases did not. That is what showed the third cause.
 
-No second reader has attacked it yet.
+A second reader ran the first cases of sealing and purging again, and they passed. They then filled the disk at ever later points of a purge that spills, with its input on the disk and only in a bucket. Nothing was lost, no temporary table was left on the disk, and no file was taken for damaged. That is now the slow test `TestAPurgeThatSpillsOutlastsAFullDisk`.
+
+The merge's peak of about 222 MiB is no near miss. It comes while the series are written, and is where the node sets the collector's limit, at 85% of `--memory`. Five runs on two crowded cores had peaks of 220 to 225 MiB by then.

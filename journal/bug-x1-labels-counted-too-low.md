@@ -32,4 +32,4 @@ Nothing.
 
 We tried new names, new values and long values against the real index. We also had the tenant send smaller requests for 25 s, whatever the answer, and then had its series sealed. It got 24,000 in, and the nodes peaked at 411 MiB. A leader still goes by its own memory, so nodes need the same `--memory`, as the documents say.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with a peak of 450 of 512 MiB. They tried no other route.

@@ -28,4 +28,4 @@ Nothing.
 
 We listed the routes of the other scopes. Those that take rules and dashboards admit only a few requests at a time.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with a peak of 94 of 256 MiB. They tried no other route.

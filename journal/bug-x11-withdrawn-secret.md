@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a secret that is withdrawn in the middle of a handshake closes the connection as soon as it is verified.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They tried no other route.

@@ -28,4 +28,4 @@ Nothing.
 
 We tried reads and writes under the other name, and the test still does.
 
-No second reader has attacked it yet.
+A second reader sent a real node requests under another name. Agents' writes, `/-/ready` and queries by POST were answered. A browser's write was refused, also on a connection that had just carried an agent's. Queries by GET and `/metrics` got the 403 that says to set `--external-url`, which is the cost above. `/ping` was refused too, which is [X18](bug-x18-ping-under-another-name.md).

@@ -28,4 +28,4 @@ Nothing.
 
 We read the other public routes. Their answers are a few bytes.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with clients that never pause. They tried no other route.

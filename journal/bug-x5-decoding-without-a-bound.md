@@ -30,4 +30,4 @@ Nothing.
 
 We looked for decoding outside the queue. That of an interrupted body still is, and is bounded at 64 KiB.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with its limits on real time. They tried no other route.

@@ -1,33 +1,29 @@
-# X6: a flood of TLS handshakes held every tenant's missing-data alerts
+# X6: a flood of TLS handshakes holds every tenant's missing-data alerts
 
-## How it showed
+**This bug is open.**
 
-One open connection with a `read` token spares its address from being throttled. 3,000 replayed handshakes from there held a tenant at another address: no page came in two minutes, where 10 s is usual.
+## How it shows
+
+One open connection with a `read` token spares its address from being throttled. 3,000 replayed handshakes from there held a tenant at another address: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time.
 
 ## The cause
 
-All handshakes waited in one line. When that was slow, any sender could be stuck in it, so the node reported that it might have missed anyone's.
+While handshakes are slow, any sender may be stuck among them, so the node reports that it may have missed anyone's.
 
-## The fix
+## The test
 
-Addresses take turns, so a flood delays only its own. If the slow handshakes are all from addresses that are known to waste them, and that at most four tenants have used in 15 minutes, the node holds just those tenants. Such an address may also fill only half of the budget of connections.
+`TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress`, a slow test in `test/cluster`, is the first case.
 
-In any other case all tenants are still held. A slow address that wastes nothing may be a real fleet behind NAT, with a tenant that this node has not seen yet, and holding too few would page falsely. Behind a load balancer that passes TLS through, nothing tells senders apart.
+## What was tried
 
-## The tests
+Addresses now take turns, so senders at other addresses get through a flood. That part stays, and `TestAFloodOfHandshakesDelaysOnlyItsOwnAddress` in `api/conntrack` covers it.
 
-`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` and `TestAFloodOfHandshakesDelaysOnlyItsOwnAddress` in `api/conntrack`. The first case is now the slow test `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress`. It fails on the old program, and with the fix the page came after 9.6 s.
+The node also held only the tenants that it had lately seen at a flooding address, if those were four or fewer. The page then came after 9.6 s. But a second reader showed that this paged falsely, which is [X16](bug-x16-unseen-tenant-behind-a-flood.md), and it was undone.
 
-## What it cost
+It had also been no defence against intent. The same token could end each handshake with a request, which looks like a fleet's rush, and still held everyone. And a starved node once held everyone as the flood began, before it had signed enough to call the address wasteful. That page came after 83 s.
 
-A node remembers up to five tenants for each address that has used TLS. As a flood begins, one heartbeat may be two seconds late.
+## Why no rule on the node can mend it
 
-## What failed first
+Take this bug's test and X16's. In one the host has died, and in the other it is stuck in the flood. The node sees the same in both: the host's series stops, and there are more handshakes from one address than it can sign. Nothing in an unfinished handshake says whose it is. So it must page in both cases or in neither, and a page may be late but never false.
 
-Nothing.
-
-## How it was attacked
-
-We tried a load balancer's address and a rush behind NAT, which the test still does. With fifteen heavy tests on four cores, the node once reported that it might have missed anyone, three seconds into the flood. It had probably not yet signed enough handshakes to call the address wasteful. That held every tenant once, and the page came after 83 s. A tenant that floods with whole handshakes, each ending in its token, looks like that rush, and still holds everyone's missing-data alerts. So does a flood from very many addresses. [Known limits](../docs/known-limits.md) says so.
-
-No second reader has attacked it yet.
+A fix needs evidence from outside, such as a list of each tenant's addresses. Until then, have a load balancer end TLS, and limit each client's rate of connections there.

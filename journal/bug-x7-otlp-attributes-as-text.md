@@ -28,4 +28,4 @@ Nothing.
 
 One element is still spelled before it is charged, and may take 6 MB. Since [X5](bug-x5-decoding-without-a-bound.md) only a few requests can be at that point at once.
 
-No second reader has attacked it yet.
+A second reader ran both first cases again on a real node, which peaked at 152 and 87 MiB. They tried no other route.

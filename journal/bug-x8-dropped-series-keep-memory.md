@@ -28,4 +28,4 @@ The first fix only let the list go. Its test then found 260 kB more, in the buff
 
 We followed that up with a series whose one label has 8 MB. It left 8 MB held and 8 kB charged, which led to the last part of the fix. That first charged only what the buffers had grown by, and the same request, sent again, found them in the pool and held them for nothing.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with a peak of 439 of 512 MiB. They tried no other route.

@@ -28,4 +28,4 @@ Nothing.
 
 We read the other two pools. A job and a decompressor are picked only after the body has arrived, and are charged by an estimate from the same size.
 
-No second reader has attacked it yet.
+A second reader ran the first case again on real processes, and it passed, with a peak of 186 of 1,024 MiB. They tried no other route.

@@ -675,6 +675,12 @@ None was changed because it failed. Each form below fails on the old program, an
 | `TestAStalledUploadHoldsOnlyWhatItIsChargedFor`, `TestSeriesWithManyNewLabelsCannotTakeAllReplicasOverTheirMemory` | Another tenant's one write succeeds | It is repeated if it ran out of time, and still must never be refused for memory |
 | `TestAFewQueriesThatAreSlowToPlanStopNoOtherTenant` | It passed on the old program on a fast machine | It also checks that no query is still being planned |
 | `TestARushOfHandshakesIsWorkedOff` | 1,000 of 2,500 senders are served in 40 s | All are served in three minutes. Three in four signatures must still be of use |
+
+A second reader compared these with their first forms, and ran the first forms of X4, X5, X9, X1, Q2 and C1 on the fixed program. The new forms are looser about real time, which no test may assert here, and otherwise as strict.
+Three cases are kept only as shorter tests: [N3](bug-n3-error-that-is-not-text.md)'s takes seven minutes, [K9](bug-k9-costly-key-exchange.md)'s has 8,000 clients, and [Q11](bug-q11-sorting-cannot-pause.md)'s asserts real time. The shorter tests check each cause, and not its effect on a cluster.
+
+`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` demanded what caused [X16](bug-x16-unseen-tenant-behind-a-flood.md). It is now `TestSlowHandshakesHoldEveryTenant`, with the same three cases, and `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` is marked as an open bug's. No second reader has checked this yet.
+
 ## A change of half adds one point
 
 Four tests stop the halves of a pair in turn, and required what the old merge did: as many points as one server has, and gaps of up to one and a half intervals. That is [bug Q6](bug-q6-pair-has-no-rate.md), whose page shows that no merge can keep both the count and the gaps of one server.
@@ -748,6 +754,8 @@ No second reader has checked this yet.
 
 `TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bug-n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
 The test now also gives the tenants' shares of the series, as a node does. Its load and its limits are as they were.
+
+A second reader ran the first form, which still fails, and agrees that it was wrong: a node gives its scheduler those shares, and without them the two tests ask for opposite answers to the same input. What the change leaves out, a node that holds none of the tenant's series, is on N9's page.
 ## The second checker's stories
 
 The [second checker](../test/promises/README.md) came into the project as it was at 18c2b0d, with its fixed stories spread over five files. The next commit has these changes. The judge and the clients are the same.

@@ -44,10 +44,6 @@ func (n *node) overflowed(id string) {
 	n.holdFor(id, "", "the tenant opens connections faster than the node accepts them, so some may have been turned away")
 }
 
-func (n *node) flooded(id string) {
-	n.holdFor(id, "", "an address that the tenant uses floods the node with TLS handshakes, so its senders may not be getting through")
-}
-
 // A refusal is a write that reached a node without the intake role.
 type refusal struct{ Tenant, Sender, Node string }
 

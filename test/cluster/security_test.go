@@ -205,6 +205,7 @@ func TestAnotherSiteCannotUseAnOpenNodeByRebinding(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, send("PUT", "/admin/tenants/default", `{"retention_days": 0.001}`, other, true))
 	require.Equal(t, http.StatusForbidden, send("GET", "/api/v1/labels", "", other, true))
 	require.Equal(t, http.StatusForbidden, send("POST", "/write", "load value=1", other, true))
+	require.Equal(t, http.StatusNoContent, send("GET", "/ping", "", other, false), "an agent may check the server first")
 	for _, own := range []string{"localhost:9400", "[::1]:9400", "127.0.0.1", "Tidemark.localdomain"} {
 		require.Equal(t, http.StatusOK, send("GET", "/api/v1/status/buildinfo", "", own, true), own)
 	}

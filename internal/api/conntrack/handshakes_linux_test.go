@@ -10,11 +10,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.T) {
@@ -81,14 +83,14 @@ func TestAHandlerLearnsThatItsClientHasGoneThoughTLSSaidGoodbye(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 }
 
-func TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress(t *testing.T) {
+// Whatever the node knows of an address, a tenant that it has not seen there may be behind it.
+func TestSlowHandshakesHoldEveryTenant(t *testing.T) {
 	for name, c := range map[string]struct {
-		tenants   int
-		wasteful  bool
-		heldAlone []string
+		tenants  int
+		wasteful bool
 	}{
-		"a flood":                       {tenants: 1, wasteful: true, heldAlone: []string{"tenant0"}},
-		"a flood at a load balancer":    {tenants: maxSuspectTenants + 1, wasteful: true},
+		"a flood":                       {tenants: 1, wasteful: true},
+		"a flood at a load balancer":    {tenants: 5, wasteful: true},
 		"a rush of senders, behind NAT": {tenants: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,23 +114,45 @@ func TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress(t *testing.T) {
 				require.NoError(t, conn.Handshake())
 				require.NoError(t, conn.Close())
 			}
-			var held []string
 			missed := false
 			in.Missed = func(string) { missed = true }
-			in.Flooded = func(tenant string) { held = append(held, tenant) }
 			stuck := dial(suspect)
 			require.NoError(t, stuck.Handshake())
 			takeAllTurns(in)
-			_, err := io.WriteString(stuck, get("tenant0", "/"))
+			_, err := io.WriteString(stuck, get("unseen", "/"))
 			require.NoError(t, err)
 			awaitHandshakes(t, in, 1)
 
 			require.True(t, in.CatchUp(t.Context()))
-			require.Equal(t, c.heldAlone, slices.Compact(held))
-			require.Equal(t, c.heldAlone == nil, missed)
+			require.True(t, missed)
 			in.turns.give()
 		})
 	}
+}
+
+// The connection may be that of a tenant's sender, which shares its address with the stranger who wasted the handshakes.
+func TestAConnectionThatIsTurnedAwayIsReportedAsMissed(t *testing.T) {
+	if knownbug.Open(t, "X17", "a connection was turned away, and no watermark waits for it") {
+		return
+	}
+	limits := limitsOf(10_000, 1<<30)
+	limits.Handshakes = 1
+	in := listenWithin(t, limits)
+	var missed atomic.Bool
+	in.Missed = func(string) { missed.Store(true) }
+	server := &httptest.Server{Listener: in, Config: &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}}
+	ConfigureServer(server.Config)
+	server.StartTLS()
+	defer server.Close()
+	for {
+		c, err := tls.Dial("tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+		if err != nil {
+			break
+		}
+		_ = c.Close()
+	}
+	require.True(t, in.CatchUp(t.Context()))
+	require.True(t, missed.Load(), "a connection was turned away, and no watermark waits for it")
 }
 
 func isThrottled(in *Listener, address string) bool {

@@ -100,10 +100,10 @@ func TestAgentsWithoutTLSTakeTurnsBeforeAWriteIsEvicted(t *testing.T) { overBudg
 func orderOfTurns(t *testing.T, arrivals ...string) (order []string) {
 	bubble.Test(t, func(t *testing.T) {
 		turns := newTurns(1)
-		require.True(t, turns.take("", false, 0, nil))
+		require.True(t, turns.take("", false, nil))
 		for _, name := range arrivals {
 			go func() {
-				turns.take(strings.ToLower(name[:1]), name[0] < 'a', 0, nil)
+				turns.take(strings.ToLower(name[:1]), name[0] < 'a', nil)
 				order = append(order, name)
 				turns.give()
 			}()
@@ -143,11 +143,11 @@ func TestNoHandshakeIsSignedForAClientThatHasGone(t *testing.T) {
 
 func takeAllTurns(in *Listener) {
 	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		in.turns.take("", true, 0, nil)
+		in.turns.take("", true, nil)
 	}
 }
 
 // awaitHandshakes waits until so many addresses have a handshake that waits for its turn.
 func awaitHandshakes(t *testing.T, in *Listener, addresses int) {
-	require.Eventually(t, func() bool { return len(in.turns.waitingSince(in.now())) == addresses }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return in.turns.waiting() == addresses }, time.Minute, time.Millisecond)
 }

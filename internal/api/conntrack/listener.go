@@ -53,8 +53,6 @@ type Listener struct {
 	Missed func(how string)
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
-	// Flooded, if it is set, is told by CatchUp of a tenant whose senders may be stuck in a flood of handshakes from an address that it uses.
-	Flooded func(tenant string)
 
 	fd      int32
 	limits  Limits
@@ -88,11 +86,6 @@ type Listener struct {
 	tenantsAt map[string]int
 	wasteful  map[string]*wasteful
 	forgetAt  time.Duration
-	// usersAt is pruned with it. It may lack some addresses until usersUnknownUntil.
-	usersAt           map[string]*users
-	usersUnknownUntil time.Duration
-	// floods are the addresses that CatchUp last passed over.
-	floods map[string]bool
 }
 
 // Listen opens a TCP port.
@@ -105,7 +98,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
 		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
-		usersAt: map[string]*users{}, turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2)),
+		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil
@@ -169,9 +162,6 @@ func (in *Listener) count(c *conn, change int) {
 	if tenant == "" {
 		return
 	}
-	if c.secure {
-		in.noteUse(c)
-	}
 	in.identified.Add(int64(change))
 	in.tenants[tenant] += change
 	if in.tenants[tenant] == 0 {
@@ -194,17 +184,26 @@ func (in *Listener) Close() error {
 }
 
 // CatchUp waits until every request whose headers had reached the machine at the
-// time of the call has been Seen or answered, or Missed or Flooded has been told. It reports false if ctx ends first.
+// time of the call has been Seen or answered, or Missed has been told. It reports false if ctx ends first.
 func (in *Listener) CatchUp(ctx context.Context) bool {
 	if !in.secure.Load() || in.Missed == nil {
-		return in.catchUpWithAll(ctx, nil)
+		return in.catchUpWithAll(ctx)
 	}
-	return in.catchUpDespiteHandshakes(ctx)
+	patient, cancel := context.WithTimeout(ctx, handshakePatience)
+	defer cancel()
+	if in.catchUpWithAll(patient) {
+		return true
+	}
+	if in.turns.waiting() == 0 {
+		return in.catchUpWithAll(ctx) // Something else is slow.
+	}
+	in.Missed("TLS handshakes wait for processor time")
+	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
+	return awaitConns(ctx, established, in.round.Add(1))
 }
 
-// catchUpWithAll passes over the handshakes of some addresses.
-func (in *Listener) catchUpWithAll(ctx context.Context, except map[string]bool) bool {
-	for in.readAll(ctx, except) {
+func (in *Listener) catchUpWithAll(ctx context.Context) bool {
+	for in.readAll(ctx) {
 		if !in.backlogHigh.Load() || in.closed.Load() || in.blameOverflow() {
 			return true
 		}
@@ -235,7 +234,7 @@ func (in *Listener) blameOverflow() bool {
 }
 
 // readAll is one round of CatchUp.
-func (in *Listener) readAll(ctx context.Context, except map[string]bool) bool {
+func (in *Listener) readAll(ctx context.Context) bool {
 	in.mu.Lock()
 	in.accepted = 0
 	clear(in.opened)
@@ -248,8 +247,7 @@ func (in *Listener) readAll(ctx context.Context, except map[string]bool) bool {
 		_ = in.SetDeadline(time.Unix(1, 0)) // Wakes Accept, which alone can tell that it has nothing in hand.
 		return false
 	})
-	passedOver := func(c *conn) bool { return c.handshaking.Load() && except[c.address] }
-	return accepted && awaitConns(ctx, slices.DeleteFunc(in.openConns(), passedOver), round)
+	return accepted && awaitConns(ctx, in.openConns(), round)
 }
 
 func (in *Listener) openConns() []*conn {

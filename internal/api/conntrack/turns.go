@@ -25,7 +25,7 @@ type turns struct {
 func newTurns(processors int) *turns { return &turns{free: processors, fresh: line{newestFirst: true}} }
 
 // take waits for a turn, which must be given back. It gives up if expired, which may be nil, yields first.
-func (t *turns) take(address string, begun bool, now time.Duration, expired <-chan time.Time) (granted bool) {
+func (t *turns) take(address string, begun bool, expired <-chan time.Time) (granted bool) {
 	l := &t.fresh
 	if begun {
 		l = &t.begun
@@ -36,7 +36,7 @@ func (t *turns) take(address string, begun bool, now time.Duration, expired <-ch
 		t.mu.Unlock()
 		return true
 	}
-	w := &waiter{address: address, since: now, granted: make(chan struct{})}
+	w := &waiter{address: address, granted: make(chan struct{})}
 	l.add(w)
 	t.mu.Unlock()
 	select {
@@ -68,18 +68,11 @@ func (t *turns) give() {
 	}
 }
 
-// waitingSince returns the addresses at which a handshake has been waiting since some time, or longer.
-func (t *turns) waitingSince(since time.Duration) (addresses []string) {
+// waiting counts the addresses that have a handshake in each line.
+func (t *turns) waiting() int {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, l := range []*line{&t.begun, &t.fresh} {
-		for address, q := range l.queues {
-			if q.waiters.Front().Value.(*waiter).since <= since {
-				addresses = append(addresses, address)
-			}
-		}
-	}
-	return addresses
+	return len(t.begun.queues) + len(t.fresh.queues)
 }
 
 // A line serves its waiters in rounds, in each of which an address has one turn.
@@ -99,7 +92,6 @@ type queue struct {
 
 type waiter struct {
 	address string
-	since   time.Duration
 	granted chan struct{}
 	place   *list.Element // nil once it has left its queue
 }
