@@ -28,4 +28,4 @@ Nothing.
 
 We went through the other strings of a record. A receiver's name is checked when it is posted, and Slack's channel and timestamp come out of a JSON decoder, which makes them valid.
 
-No second reader has attacked it yet.
+A second reader ran both first cases again on real processes. The last node lived for the seven minutes, and the failure was shown and waited out. They tried no other route.

@@ -30,4 +30,4 @@ Nothing.
 
 We tried a long stream that covers the same times again and again. A slice of one millisecond cannot be halved, so a seal now stops at its first point.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. They also wrote 2.7 million points to one series at random times, with repeats, eight times over, with snapshots and a deletion in between. Reads from the head, after snapshots and after the seal all agreed with a plain map of first values.
