@@ -343,6 +343,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D16: a later tenant of a name inherited a deleted one's record of loss](bug-d16-later-tenant-inherits-a-loss.md)
 - [D17: a verbatim write could store a histogram that no query can show](bug-d17-verbatim-zero-bucket.md)
 - [D18: blocks from before a leader went back stay in the bucket, deleted points and all](bug-d18-blocks-from-before-going-back.md) (open)
+- [D19: a copy that is restarted at once overwrites the newer dashboards in the bucket](bug-d19-copy-that-is-restarted-at-once.md) (open)
+- [D20: a PUT that is delayed across a recovery hides what was saved after it](bug-d20-put-from-before-a-recovery.md) (open)
 
 ### Clocks
 
@@ -369,6 +371,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K21: pagers stood still for ten minutes after a wrong date was set right](bug-k21-pagers-wait-after-a-correction.md)
 - [K22: one agent that shared an old date made the node reject all the others](bug-k22-one-agent-vouches-for-an-old-date.md)
 - [K23: rule groups and tokens were dated by a time that was in doubt](bug-k23-dated-by-a-time-in-doubt.md)
+- [K24: a query that named no time was answered by a time that was in doubt](bug-k24-query-by-a-time-in-doubt.md)
+- [K25: a deletion of rules was dated by a time that was in doubt](bug-k25-deletion-dated-by-a-time-in-doubt.md)
 
 ### Tenants, strangers and overload
 

@@ -28,4 +28,4 @@ Nothing.
 
 D5's three cases still pass, in one of which the object gets 404.
 
-No second reader has attacked it yet.
+A second reader ran the first case again, and restored healthy clusters of one and of three nodes into new ones, also with junk in `latest`. Every point came back.

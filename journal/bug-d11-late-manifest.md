@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a late `manifest.1.json` does no harm, since its run never wrote `manifest.json`.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed. By reading, a restore now asks for an object that is not there. A store that answers 403 for that, as Amazon's does without the right to list, makes the restore fail with an error until that right is given.

@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-By reading, once a log has gone back the order rests on the listing, and a PUT that is delayed across a whole recovery can still come out on top. Neither was reproduced.
+By reading, once a log has gone back the order rests on the listing, and a PUT that is delayed across a whole recovery can still come out on top.
 
-No second reader has attacked it yet.
+A second reader reproduced the second with a test of the record alone, and it is now [D20](bug-d20-put-from-before-a-recovery.md).

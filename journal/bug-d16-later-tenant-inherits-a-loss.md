@@ -28,4 +28,4 @@ Nothing.
 
 The test also demands that the other tenant's reads stay marked.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed, and read the change. No new case was tried.

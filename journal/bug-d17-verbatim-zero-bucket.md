@@ -28,4 +28,4 @@ Nothing.
 
 Only by that test, with a positive count, a negative one and NaN.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed, and read the change. No new case was tried.

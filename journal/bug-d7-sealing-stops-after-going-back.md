@@ -28,4 +28,4 @@ The first fix went through `sealAgain`, which refuses a list with a block that t
 
 Only by that test, and the simulation of three replicas.
 
-No second reader has attacked it yet.
+A second reader ran its test again, and read the new case beside the others in which a leader is behind. In a trial with a follower that never saw a block which the bucket lost, that follower stayed at its old list until the block was replaced, and answered with every point throughout.

@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-By reading, a copy is still not noticed if its log passes the saved index and it then changes leaders, both before its first save, which comes within ten seconds. That was not reproduced.
+By reading, a copy is still not noticed if its log passes the saved index and it then changes leaders, both before its first save, which comes within ten seconds.
 
-No second reader has attacked it yet.
+A second reader reproduced that with a restart, and it is now [D19](bug-d19-copy-that-is-restarted-at-once.md). On healthy clusters of one and of three real processes, a dashboard that was deleted just before every node was killed did not come back in the bucket.

@@ -30,4 +30,4 @@ Skipping alone. The early pass that the freeze started went through the 20 years
 
 With a wrong leap forwards of two years that is taken back before the group has evaluated anything.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed. By reading, an edit that shortens a long interval can make a group look as if it had skipped ahead. Setting it back then skips no window, and drops no alert that began in the past.

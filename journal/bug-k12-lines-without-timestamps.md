@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond the first case.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed, and sent such a line to a healthy single node as soon as it was ready after its first start. It got 204, and the point was read back.

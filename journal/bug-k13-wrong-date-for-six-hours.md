@@ -28,4 +28,4 @@ Nothing.
 
 With senders that all share the wrong date. That is [K19](bug-k19-wrong-date-that-nobody-contradicts.md).
 
-No second reader has attacked it yet.
+A second reader ran its tests again, and read what goes by the proven time on a cluster that stays idle after a long stop. Points and ended silences are kept for longer, and no page waits for it.

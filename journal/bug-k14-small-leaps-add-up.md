@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond the first case.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed, and read the change. No new case was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 With a second wrong start, which finds the wrong date in the logs.
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed. By reading, a log that is still being replayed gives a time that is too early, which only delays expiry.

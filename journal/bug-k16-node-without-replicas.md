@@ -28,4 +28,4 @@ Intakes without replicas asked every second too, which the test that counts the 
 
 Not beyond those cases.
 
-No second reader has attacked it yet.
+A second reader ran its tests again, and asked such a node from the moment of its start, which showed [K24](bug-k24-query-by-a-time-in-doubt.md).

@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond the first case.
 
-No second reader has attacked it yet.
+A second reader asked in those first seconds, and asked a single node that was behind its logs. Both gave wrong answers, which is [K24](bug-k24-query-by-a-time-in-doubt.md).

@@ -30,4 +30,4 @@ Nothing.
 
 By reading: once the old date is believed, the token works again. That is part of [K19](bug-k19-wrong-date-that-nobody-contradicts.md).
 
-No second reader has attacked it yet.
+A second reader ran its test again, which passed, and read the change. A token that has not expired is never refused for the doubt just after a start.

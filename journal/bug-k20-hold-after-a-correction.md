@@ -28,4 +28,4 @@ Nothing.
 
 By reading: a later date that had been proven is still remembered. That is part of [K19](bug-k19-wrong-date-that-nobody-contradicts.md).
 
-No second reader has attacked it yet.
+A second reader ran the scenario again, and read the change. No new case was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond those cases.
 
-No second reader has attacked it yet.
+A second reader posted a group to a healthy single node as soon as it was ready after its first start, which took 9 ms. A deletion of rules was not covered, which is [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md). By reading, in a cluster of over 100 nodes a storage node that has no intake and leads nothing may hear no intake, and so refuse these requests until it leads.

@@ -621,7 +621,7 @@ and the rows still demand no false page and no short window. The scenario's last
 `TestALeapIsProvenOnlyByHoursOfRunning` and `TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan` demanded that a cluster without any sender destroy by a new date after six hours, which is bug [K13](bug-k13-wrong-date-for-six-hours.md).
 Each now has a sender that agrees with the date. Their times and checks are as they were, and they have moved to the slow tests. The simulated nodes of `internal/heartbeat` can now be suspended and can ask for the time, and those of the ruler have a proven time.
 
-No second reader has checked this yet.
+A second reader agrees. The old tests demanded K13 itself. Every wait and bound is the same, and the sender comes before the five hours in which nothing may be proven, so that check is no easier. The case without a sender is kept, with the opposite demand, in `TestALeapThatSendersDoNotShareIsNeverProven`.
 
 ## Storage, backups and imports
 
@@ -647,7 +647,8 @@ It is back as `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, and marked as [D1
 real processes that the table names also passes as it was written. The new mode of the simulation draws no random number unless it is switched on, so the old seeds are as they were.
 The first two of the last three rows are the reader's own changes.
 
-No second reader has checked this yet.
+Another reader checked those two, and ran them. The copy's other secret changes no check, and both tests still demand that the bucket notice the copy. A copy with the same secret does not get that far, by the fix of [L7](bug-l7-a-copy-of-a-cluster-takes-writes.md).
+The test of the old disk is stricter: it keeps its demand with a log that has passed the saved index, and adds that a true successor keeps nothing. The first case of D9 has since become a helper that it shares with D19, with the same steps.
 
 ## Waits that end on evidence
 

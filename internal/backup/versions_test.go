@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -36,4 +37,18 @@ func TestAFormerLeadersLatePutSetsNothingBackWhateverItsClock(t *testing.T) {
 			require.Equal(t, "newer", string(got))
 		})
 	}
+}
+
+// The request of a leader at position 510 is carried out after the cluster has been recovered to position 5.
+func TestAPutFromBeforeARecoverySetsNothingBack(t *testing.T) {
+	if knownbug.Open(t, "D20", "the save from before the recovery is on top") {
+		return
+	}
+	record, stored := catalogRecord("cluster"), bucket.InFolder(vfstest.NewMemory())
+	require.NoError(t, record.write(t.Context(), stored, []byte("first"), 500, release.VersionedRecords))
+	require.NoError(t, record.write(t.Context(), stored, []byte("recovered"), 5, release.VersionedRecords))
+	require.NoError(t, bucket.WriteRecord(t.Context(), stored, record.versionName(510), []byte("late")))
+	got, err := record.read(t.Context(), stored)
+	require.NoError(t, err)
+	require.Equal(t, "recovered", string(got), "the save from before the recovery is on top")
 }

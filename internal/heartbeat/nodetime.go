@@ -16,12 +16,14 @@ const (
 	probation = 6 * 60 * minute
 )
 
+// ErrUncompared is the doubt with which every node starts.
+var ErrUncompared = errors.New("this node has yet to compare its clock with the others'")
+
 var (
-	errUncompared = errors.New("this node has yet to compare its clock with the others'")
-	errDisputed   = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
-	errSetBack    = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
-	errRanLater   = errors.New("this node has run with a later date than its clock now shows; check the clock")
-	errAllAhead   = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
+	errDisputed = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
+	errSetBack  = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
+	errRanLater = errors.New("this node has run with a later date than its clock now shows; check the clock")
+	errAllAhead = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
 )
 
 // NodeTime is the one time that a node trusts. It is the node's own steady time, which a step of the wall clock does not
@@ -62,7 +64,7 @@ func NewNodeTime(machine clock.Clock, proven int64) *NodeTime {
 	wall := machine.Now().UnixMilli()
 	t.own.Store(wall - t.mono())
 	t.proven.Store(cmp.Or(proven, wall) - t.mono())
-	t.doubt.Store(&errUncompared)
+	t.doubt.Store(&ErrUncompared)
 	return t
 }
 
@@ -96,7 +98,7 @@ func (t *NodeTime) Earliest() time.Time {
 // the time is in doubt.
 func (t *NodeTime) Span() (earliest, latest time.Time) {
 	switch doubt := t.Doubt(); {
-	case errors.Is(doubt, errUncompared):
+	case errors.Is(doubt, ErrUncompared):
 		return time.Time{}, t.Now()
 	case errors.Is(doubt, errSetBack):
 		return t.Earliest(), time.UnixMilli(t.mono() + max(t.offset(), t.proven.Load()))

@@ -315,7 +315,7 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 	case v.setBack:
 		doubt = errSetBack
 	case p.awaitsOthers():
-		doubt = errUncompared
+		doubt = ErrUncompared
 	case v.disputed:
 		doubt = errDisputed
 	}

@@ -25,7 +25,7 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 	case s.skew != 0:
 		return s.outvoted()
 	case !s.inTouch:
-		return errUncompared
+		return ErrUncompared
 	case tooNew && t.proven.Load()-t.offset() > maxLeap:
 		return errRanLater
 	case allAhead && alone:

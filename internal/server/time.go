@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,22 +43,38 @@ func (n *node) keepProvenTime(ctx context.Context) error {
 	}
 }
 
-// dated makes the routes that post something wait for a time that is not in doubt, since what they store is dated by it.
-// A node is in doubt for a second or two after each start.
-func (n *node) dated(routes []rest.Route) []rest.Route {
+// awaitTime waits while the time is in doubt, as it is for a second or two after a start. It returns the reason if that lasts.
+func (n *node) awaitTime(ctx context.Context) error {
 	const patience, poll = 8 * time.Second, 20 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if err := n.time.Doubt(); err == nil || !clock.Sleep(ctx, poll) {
+			return err
+		}
+	}
+}
+
+// doubtForQuery returns why the time of a query that names none may be wrong. It waits only for a doubt that is about to end.
+// A node that is not ready may be cut off, and should say at once what it has.
+func (n *node) doubtForQuery(ctx context.Context) error {
+	err := n.time.Doubt()
+	if errors.Is(err, heartbeat.ErrUncompared) && n.ready() == nil {
+		return n.awaitTime(ctx)
+	}
+	return err
+}
+
+// dated makes the routes with some methods wait for a time that is not in doubt, since what they store is dated by it.
+func (n *node) dated(routes []rest.Route, methods ...string) []rest.Route {
 	for i, route := range routes {
-		if !strings.HasPrefix(route.Pattern, "POST ") {
+		if method, _, _ := strings.Cut(route.Pattern, " "); !slices.Contains(methods, method) {
 			continue
 		}
 		routes[i].Serve = func(w http.ResponseWriter, r *http.Request, tenant string) {
-			ctx, cancel := context.WithTimeout(r.Context(), patience)
-			defer cancel()
-			for err := n.time.Doubt(); err != nil; err = n.time.Doubt() {
-				if !clock.Sleep(ctx, poll) {
-					rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
-					return
-				}
+			if err := n.awaitTime(r.Context()); err != nil {
+				rest.Fail(w, http.StatusServiceUnavailable, "%v", err)
+				return
 			}
 			route.Serve(w, r, tenant)
 		}

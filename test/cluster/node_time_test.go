@@ -3,9 +3,11 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -129,4 +131,52 @@ func TestNoGroupIsDatedByAClockThatHasYetToBeCompared(t *testing.T) {
 		require.Len(t, listed.Data.Alerts, 1)
 	})
 	require.False(t, listed.Data.Alerts[0].ActiveAt.Before(began.Add(-time.Second)), "it pages for %v, before it was made", listed.Data.Alerts[0].ActiveAt)
+}
+
+// Each node is asked over and over from the moment that it starts two hours ahead.
+func TestNoQueryIsAnsweredByAClockThatHasYetToBeCompared(t *testing.T) {
+	t.Parallel()
+	roles := func(i int) []string { return [][]string{nil, nil, nil, {"--roles", "query"}}[i] }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 2, Args: roles})
+	reader, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	for _, n := range []*localcluster.Node{reader, c.Nodes[2]} {
+		writeHosts(t, c.Nodes[0], "a", "m", 1, time.Now().Add(-10*time.Second))
+		n.Kill()
+		require.NoError(t, n.StartWithClock(2*time.Hour))
+		var first answer
+		require.Eventually(t, func() bool {
+			first = team{t, n.URL, "a"}.call("GET", "/api/v1/query?query=m", "")
+			return strings.Contains(first.body, `"complete":true`)
+		}, waitLimit, time.Millisecond)
+		require.Contains(t, first.body, `"__name__":"m"`)
+	}
+}
+
+func TestAQueryByADateThatIsBehindTheLogsIsMarked(t *testing.T) {
+	t.Parallel()
+	n, restart := startSealingAlone(t)
+	writeAged(t, n, 0)
+	restart(-2 * time.Hour)
+	m := team{t, n.URL, "a"}
+	eventually(t, func(t *assert.CollectT) {
+		named := fmt.Sprint("/api/v1/query?query=m&time=", time.Now().Unix())
+		require.True(t, decode[reading](t, m.call("GET", named, "")).Tidemark.Complete)
+	})
+	r := decode[reading](t, m.call("GET", "/api/v1/query?query=m", ""))
+	require.False(t, r.Tidemark.Complete)
+	require.Regexp(t, "^incomplete: the query names no time", r.Warnings[0])
+	require.Equal(t, http.StatusServiceUnavailable, m.call("GET", "/api/v1/query?query=m&partial_response=false", "").status)
+}
+
+// The deletion would reach back over the windows that the group still owes.
+func TestNoDeletionOfRulesIsDatedByATimeInDoubt(t *testing.T) {
+	t.Parallel()
+	n, restart := startSealingAlone(t)
+	writeAged(t, n, 0)
+	m := team{t, n.URL, "a"}
+	m.must("POST", "/prometheus/config/v1/rules/n", "{name: g, rules: [{alert: High, expr: m > 0}]}")
+	restart(-2 * time.Hour)
+	a := m.call("DELETE", "/prometheus/config/v1/rules/n/g", "")
+	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
 }

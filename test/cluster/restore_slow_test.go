@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -96,6 +97,22 @@ func TestAnOldCopyOfAClusterOverwritesNothingNewerInTheBucket(t *testing.T) {
 // The disk is copied just before a dashboard is changed and another added. The copy's log soon grows longer than the original's was.
 func TestACopyThatIsSecondsOldOverwritesNoNewerDashboard(t *testing.T) {
 	t.Parallel()
+	testCopyThatIsSecondsOld(t, func(*localcluster.Node) {})
+}
+
+// The restart must come before the copy's first save.
+func TestACopyThatIsRestartedAtOnceOverwritesNoNewerDashboard(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "D19", `does not contain "newer"`) {
+		return
+	}
+	testCopyThatIsSecondsOld(t, func(n *localcluster.Node) {
+		n.Kill()
+		require.NoError(t, n.Restart(patiently(t)))
+	})
+}
+
+func testCopyThatIsSecondsOld(t *testing.T, afterWrites func(*localcluster.Node)) {
 	bucket := t.TempDir()
 	args := func(int) []string { return []string{"--bucket", "file://" + bucket} }
 	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: args}).Nodes[0]
@@ -115,6 +132,7 @@ func TestACopyThatIsSecondsOldOverwritesNoNewerDashboard(t *testing.T) {
 	for range 200 {
 		writeHosts(t, n, "a", "m", 1, time.Now())
 	}
+	afterWrites(n)
 	a.must("PUT", dashboardPath+"3", `{"title":"of the copy"}`)
 	saved := awaitObject(t, bucket+"/*/documents/0000", "of the copy")
 	assert.Contains(t, saved, "newer")

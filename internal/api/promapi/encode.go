@@ -44,7 +44,7 @@ func write(out *stream, r *response) {
 			r.infos = append([]string{estimated}, r.infos...)
 		}
 		if !c.Complete {
-			r.warnings = append([]string{incomplete(c)}, r.warnings...)
+			r.warnings = append([]string{r.whyIncomplete()}, r.warnings...)
 		}
 	}
 	if len(r.warnings) > 0 {

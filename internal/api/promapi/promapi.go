@@ -46,6 +46,8 @@ type Config struct {
 	// Watermark gives a tenant's, or 0, for the answers that do not come from the Engine.
 	Watermark func(ctx context.Context, tenant string) int64
 	Clock     clock.Clock
+	// Doubt, if set, returns why Clock may be wrong. It may first wait for that to pass.
+	Doubt func(context.Context) error
 	// Version names this build.
 	Version string
 }
@@ -96,6 +98,8 @@ type response struct {
 	data            func(*encoder)
 	warnings, infos []string
 	coverage        *query.Coverage // nil if the answer holds no data
+	// doubt is why the query's time may be wrong, if that is all that makes the answer incomplete.
+	doubt error
 	// remoteRead, if set, is the whole answer.
 	remoteRead *remoteread.Response
 }
@@ -131,11 +135,18 @@ func (a api) handler(serve func(*request) (*response, error)) func(http.Response
 		case answer.remoteRead != nil:
 			writeRemoteRead(w, answer.remoteRead)
 		case !partial && answer.coverage != nil && !answer.coverage.Complete:
-			rest.Fail(w, http.StatusServiceUnavailable, "%s", incomplete(answer.coverage))
+			rest.Fail(w, http.StatusServiceUnavailable, "%s", answer.whyIncomplete())
 		default:
 			write(&stream{w: w, helpers: a.helpers, gzip: acceptsGzip(r)}, answer)
 		}
 	}
+}
+
+func (r *response) whyIncomplete() string {
+	if r.doubt != nil {
+		return "incomplete: the query names no time, and may have been evaluated at a wrong one: " + r.doubt.Error()
+	}
+	return incomplete(r.coverage)
 }
 
 func incomplete(c *query.Coverage) string {

@@ -14,6 +14,10 @@ const maxAnnotations = 10
 
 func (a api) query(q *request) (*response, error) {
 	q.require("query")
+	var doubt error
+	if a.Doubt != nil && q.Form.Get("time") == "" {
+		doubt = a.Doubt(q.ctx)
+	}
 	at := q.millis("time", a.Clock.Now().UnixMilli())
 	limit := q.limit()
 	o := q.options()
@@ -24,7 +28,11 @@ func (a api) query(q *request) (*response, error) {
 	if err != nil {
 		return nil, err
 	}
-	return q.result(answer, limit), nil
+	r := q.result(answer, limit)
+	if doubt != nil && r.coverage.Complete {
+		r.coverage.Complete, r.doubt = false, doubt
+	}
+	return r, nil
 }
 
 func (a api) queryRange(q *request) (*response, error) {
