@@ -769,12 +769,13 @@ The [second checker](../test/promises/README.md) came into the project as it was
 | `alone` | That `--join` is taken away again before the node loses its disk. The new `alone-joined` keeps it | The story is about a node without one |
 | All | The receiver answers 400 to a request with the word "poison", and also stands in for Slack | For the new `pager-trouble`. No other story sends either |
 
-The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy`, `commands` and `grow-pause`. Three of them were wrong in their first run:
+The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-bucket`, `failing-rule`, `crowded`, `greedy`, `commands` and `grow-pause`. Four of them were wrong at first:
 
 | Story | Change | Why |
 |---|---|---|
 | `failing-rule` | It waits until the group has been evaluated past the failure, and then judges both the pages and the error | It looked while the tenant was held. The rule had then been evaluated only early, and had not failed yet |
 | `commands` | Its rule files name their namespace | It took the namespace to be the file's name, where it is the file's path |
+| `grow-pause` | A partition must be led by one of the other two nodes, and each answer is recorded | The first node sometimes answered once more before it stopped, and its own leadership passed |
 | `transfer` | The nodes are restarted by the story's own thread, and the command runs in the other | A node is killed when the thread that started it ends |
 
 A second reader compared the files with those of 18c2b0d, and read each change. The judge, the forgeries and the clients differ only in comments. The old steps of `recover` and of growth are ones that the program now refuses, and no claim was dropped or loosened.

@@ -316,15 +316,16 @@ def grow_pause(run):
         c = run.cluster(name=f"cluster{turn}", tls=False)
         first, = c.form(1)
         asked, _ = c.grow(2)
-        end, all_up = now() + 120, lambda: (a := first.call("GET", "/admin/nodes")).ok and [n["state"] for n in a.json()] == ["up"] * 3
-        while not all_up():
+        end = now() + 120
+        while not (listed := first.call("GET", "/admin/nodes")).ok or [n["state"] for n in listed.json()] != ["up"] * 3:
             assert now() < end, "the cluster did not grow"
+        others = [n["id"] for n in listed.json() if n["peer"] != first.peer]
         with run.fault(c, "pause", [first], frozen=True):
             first.pause()
 
             def led():
                 a = asked.call("GET", "/admin/partitions")
-                leaderless = [p["id"] for p in a.json() if not p["leader"]] if a.ok else None
+                leaderless = [p["id"] for p in a.json() if p["leader"] not in others] if a.ok else None
                 run.record.add("answer", leaderless=leaderless, **a.facts())
                 return leaderless == []
             run.claim("G7 O1", until(led, 10), "three nodes that are up can spare the first")
