@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -271,5 +272,28 @@ func TestASaveThatGot503ReplacesNoLaterOne(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		require.Contains(t, m.must("GET", path, "").body, fmt.Sprint("second of round ", round))
+	}
+}
+
+// A node that is cut off answers 503 to an edit of a group. The group is then deleted at another node, and the split heals.
+func TestAnEditThatGot503BringsNoDeletedGroupBack(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "P28", "the deleted group is back") {
+		return
+	}
+	const groups, group = "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Never, expr: "nothing > 0"}]}`
+	c := start(t, 3)
+	for i, node := range c.Nodes {
+		cut, well := team{t, node.URL, "a"}, team{t, c.Nodes[(i+1)%3].URL, "a"}
+		cut.must("POST", groups, group)
+		cut.must("POST", "/admin/faults", `{"isolate_seconds": 600}`)
+		time.Sleep(6 * time.Second) // Its connections are given up, and the others elect their leaders.
+		require.Equal(t, http.StatusServiceUnavailable, cut.call("POST", groups, strings.Replace(group, "> 0", "> 1", 1)).status)
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, []int{http.StatusAccepted, http.StatusNotFound}, well.call("DELETE", groups, "").status)
+		})
+		cut.must("POST", "/admin/faults", `{"isolate_seconds": 0}`)
+		time.Sleep(3 * time.Second)
+		require.NotEqual(t, http.StatusOK, well.call("GET", groups+"/g", "").status, "the deleted group is back")
 	}
 }

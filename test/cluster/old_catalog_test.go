@@ -366,3 +366,15 @@ func TestAnIntakeWithAnOldLimitEvictsNoExemplars(t *testing.T) {
 	send(behind, 100, 101)
 	assert.Equal(t, 101, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept"))
 }
+
+// The node hears nothing from the catalog for four seconds, which is longer than it waits to look a token up.
+func TestRevokingATokenThatNeverExistedIsNoSuccess(t *testing.T) {
+	t.Parallel()
+	const root = "an-administrators-token-0123456789"
+	node := start(t, 3, "--admin-token", root, "--cluster-secret", "a-secret-of-the-cluster-0123456789").Nodes[0]
+	as := func(method, path, body string) int {
+		return call(method, node.URL+path, body, "Authorization", "Bearer "+root).status
+	}
+	require.Equal(t, http.StatusOK, as("POST", "/admin/faults", `{"cut_catalog": true, "seconds": 4}`))
+	assert.Contains(t, []int{http.StatusNotFound, http.StatusServiceUnavailable}, as("DELETE", "/admin/tokens/typo", ""))
+}

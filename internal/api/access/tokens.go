@@ -137,7 +137,11 @@ func (a *Authorizer) revoke(w http.ResponseWriter, r *http.Request, _ string) {
 	err := a.sync(r.Context())
 	token, known := a.catalog.Token(id)
 	rest.Describe(r, "name", token.Name, "tenant", token.Tenant)
-	if err == nil && !known {
+	if err != nil && !known {
+		rest.Fail(w, http.StatusServiceUnavailable, "this node knows no token %q, and %v", id, err)
+		return
+	}
+	if !known {
 		rest.Fail(w, http.StatusNotFound, "there is no token %q; GET /admin/tokens lists them", id)
 		return
 	}
