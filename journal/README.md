@@ -448,3 +448,5 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md): deleting a tenant that never existed reported success at the end of an outage.
 - [P26](bug-p26-silence-dated-by-a-wrong-clock.md): a silence was dated by a clock that had yet to be compared, and muted nothing.
 - [P27](bug-p27-up-before-the-growth-had-ended.md): three nodes were `up` while some partitions still needed the first.
+- [P28](bug-p28-edit-after-503.md): an edit of a rule group that got 503 brought the group back after its deletion.
+- [P29](bug-p29-revoking-no-token.md): revoking a token that never existed reported success.

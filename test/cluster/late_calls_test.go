@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -278,9 +277,6 @@ func TestASaveThatGot503ReplacesNoLaterOne(t *testing.T) {
 // A node that is cut off answers 503 to an edit of a group. The group is then deleted at another node, and the split heals.
 func TestAnEditThatGot503BringsNoDeletedGroupBack(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "P28", "the deleted group is back") {
-		return
-	}
 	const groups, group = "/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Never, expr: "nothing > 0"}]}`
 	c := start(t, 3)
 	for i, node := range c.Nodes {

@@ -29,6 +29,7 @@ type Log interface {
 
 // Replica is the state machine of the catalog's Raft group. It is open only on the nodes that hold that group.
 type Replica struct {
+	order     *rpc.Order
 	initial   InitialCluster
 	encodings coalescer
 
@@ -54,7 +55,10 @@ func (c *recentChanges) add(entry []byte) {
 }
 
 // NewReplica returns a replica that is not open yet.
-func NewReplica(c InitialCluster) *Replica { return &Replica{initial: c, changed: make(chan struct{})} }
+func NewReplica(c InitialCluster) *Replica {
+	// Every change asks its caller afresh, so the order needs no term.
+	return &Replica{initial: c, changed: make(chan struct{}), order: rpc.NewOrder(func() uint64 { return 0 })}
+}
 
 // Open is multiraft.Config.Open for Group.
 func (r *Replica) Open(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
@@ -137,7 +141,7 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 	var err error
 	switch {
 	case req.Change != nil:
-		err = propose(ctx, log, req.Change)
+		err = propose(ctx, log, r.order, req.Change)
 	case req.Sync:
 		_, err = log.Barrier(ctx, Group)
 	default:
@@ -159,17 +163,23 @@ func (r *Replica) exchange(ctx context.Context, log Log, req request) (reply, er
 }
 
 // propose checks that an entry decodes before it proposes it, because one that does not would halt every replica.
-func propose(ctx context.Context, log Log, entry []byte) error {
+// A call that was given up is not proposed, since its client may have been refused and have made a later change.
+func propose(ctx context.Context, log Log, order *rpc.Order, entry []byte) error {
 	if err := CheckEntry(entry); err != nil {
 		return invalid("%v", err)
 	}
 	outcome := make(chan error, 1)
-	log.Propose(Group, entry, func(result any, err error) {
-		if err == nil {
-			err, _ = result.(error)
-		}
-		outcome <- err
+	err := order.Change(ctx, func() {
+		log.Propose(Group, entry, func(result any, err error) {
+			if err == nil {
+				err, _ = result.(error)
+			}
+			outcome <- err
+		})
 	})
+	if err != nil {
+		return err
+	}
 	select {
 	case err := <-outcome:
 		return err

@@ -16,6 +16,6 @@ func TestAChangeThatCannotBeDecodedIsNeitherProposedNorSkipped(t *testing.T) {
 	} {
 		_, err := NewReplica(InitialCluster{}).Apply(1, []byte(entry))
 		assert.ErrorIs(t, err, want, entry)
-		assert.ErrorAs(t, propose(t.Context(), nil, []byte(entry)), new(*Invalid), entry)
+		assert.ErrorAs(t, propose(t.Context(), nil, nil, []byte(entry)), new(*Invalid), entry)
 	}
 }
