@@ -10,7 +10,7 @@ A new group began at the present, and its readers were behind. Only readers that
 
 ## The fix
 
-A new group with recording rules begins an interval before the next window of the earliest older group that names it. During a hold it begins at the watermark at the latest, since the edit that makes a group read it may come second. Its alerts still judge no time before they were made.
+The early start that this paragraph describes was later replaced: see [W21](bug-w21-a-new-group-records-the-past.md). A new group with recording rules begins an interval before the next window of the earliest older group that names it. During a hold it begins at the watermark at the latest, since the edit that makes a group read it may come second. Its alerts still judge no time before they were made.
 
 That leaves a rule that is added to a running group, and a reader that is edited later. So an alerting rule now stays as it was in a window that comes before the first of the rule that it reads, if the metric then has no series at all. In an early pass, an alert on recorded series does not resolve until its group has passed the latest edit, since its new input may not have been written yet.
 
