@@ -22,7 +22,7 @@ const (
 	severalTenants = 3
 
 	// longestOutage is how long failed probes are believed while no tenant is missed. It is also how long
-	// a silent tenant is remembered, unless it stopped when a sign began that still lasts.
+	// a silent tenant is remembered, unless it stopped when a sign began, or is part of one, that still lasts.
 	longestOutage = 10 * time.Minute
 
 	// sampleSize is how many tenants are followed: those with the lowest hashes, so that all intakes choose the same.
@@ -64,6 +64,8 @@ type history struct {
 	first, last time.Duration
 	gaps        []time.Duration // oldest first
 	refused     bool
+	// missedSince is when its silence became part of a sign, or zero if it is not.
+	missedSince time.Duration
 }
 
 func newEvidence() *evidence {
@@ -114,7 +116,7 @@ func (e *evidence) advance() {
 	e.now += interval
 	gone := func(_ uint64, h *history) bool {
 		if e.regular(h) {
-			return e.now-h.last > longestOutage && !e.stoppedWithSign(h)
+			return e.now-h.last > longestOutage && !e.stoppedWithSign(h) && h.missedSince == 0
 		}
 		return e.now-h.last > longestBackoff
 	}
@@ -128,6 +130,20 @@ func (e *evidence) advance() {
 
 func (e *evidence) stoppedWithSign(h *history) bool {
 	return e.since != 0 && e.since-2*longestBackoff <= h.last && h.last <= e.since+longestBackoff
+}
+
+// hasSignFrom reports whether there would be a sign even without the tenants and checkers that fell silent before a time.
+// One sign may last for good, as when most tenants have left, and a later outage begins under it.
+func (e *evidence) hasSignFrom(at time.Duration) bool {
+	later := *e
+	later.tenants, later.checkers = e.tenants.seenSince(at), e.checkers.seenSince(at)
+	return later.sign() != ""
+}
+
+func (hs histories) seenSince(at time.Duration) histories {
+	seen := maps.Clone(hs)
+	maps.DeleteFunc(seen, func(_ uint64, h *history) bool { return h.last < at })
+	return seen
 }
 
 func (e *evidence) regular(h *history) bool {
@@ -159,16 +175,32 @@ func (e *evidence) outage() string {
 	} else if e.since == 0 {
 		e.since = e.now
 	}
+	e.noteMissed()
 	return sign
 }
 
-// signAge returns how long ago the sign began, or a tenant was last missed that has been silent since.
+// noteMissed notes whose silence is part of a sign. That of a tenant which stops alone, long after a sign began, is not.
+func (e *evidence) noteMissed() {
+	all := slices.AppendSeq(slices.Collect(maps.Values(e.tenants)), maps.Values(e.checkers))
+	earliest := e.now
+	for _, h := range all {
+		earliest = min(earliest, h.last)
+	}
+	for _, h := range all {
+		from := h.last - longestBackoff
+		if e.since == 0 || !e.overdue(h) || (earliest < from && !e.hasSignFrom(from)) {
+			h.missedSince = 0
+		} else if h.missedSince == 0 {
+			h.missedSince = e.now
+		}
+	}
+}
+
+// signAge returns how long ago the sign began, or a tenant's silence last became part of one.
 func (e *evidence) signAge() time.Duration {
 	latest := e.since
 	for _, h := range e.tenants {
-		if e.overdue(h) {
-			latest = max(latest, h.due()+writeOverdue)
-		}
+		latest = max(latest, h.missedSince)
 	}
 	return e.now - latest
 }

@@ -209,3 +209,40 @@ func TestOneDirectWriterDoesNotHideAnOutageAfterAStart(t *testing.T) {
 	edges := outages(&sender{every: sec, silentUntil: start}, several(3, behind), several(1, sender{every: sec}))
 	require.NotEmpty(t, edges, "the outage goes unnoticed")
 }
+
+// Six tenants have left at one moment, which is a sign for good. Later the way to the few that remain
+// is cut for 20 minutes. A partition waits for those only while it is told of a sign that is as young as their silence.
+func TestAnOldSignDoesNotCutALaterOutageShort(t *testing.T) {
+	const left, cut, mended = start, time.Hour, time.Hour + 20*time.Minute
+	for name, c := range map[string]struct {
+		later                    uint64
+		probed, checked, awaited bool
+	}{
+		"three tenants stop":            {later: 3, awaited: true},
+		"one stops, and probes fail":    {later: 1, probed: true, awaited: true},
+		"one stops, and so do checks":   {later: 1, checked: true, awaited: true},
+		"one stops, which is no outage": {later: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			e, youngest := newEvidence(), never
+			for ; e.now < mended; e.advance() {
+				r := report{Probed: c.probed && e.now < cut}
+				for tenant := range 6 + c.later {
+					if e.now < left || (tenant >= 6 && e.now < cut) {
+						r.Served = append(r.Served, tenant)
+					}
+				}
+				if c.checked && e.now < cut && e.now%(20*sec) == 19*sec {
+					r.Checkers = []uint64{1}
+				}
+				e.add(r)
+				if e.outage() != "" && e.now > cut {
+					youngest = min(youngest, e.signAge())
+				}
+			}
+			require.NotEmpty(t, e.outage())
+			require.Equal(t, c.awaited, youngest < sec, "the sign was %v old at its youngest", youngest)
+			require.Equal(t, c.awaited, e.signAge() <= mended-cut, "the sign is %v old", e.signAge())
+		})
+	}
+}

@@ -344,3 +344,49 @@ func TestAReleaseDoesNotCoverTheNextOutage(t *testing.T) {
 		w.Pass(2 * time.Minute)
 	})
 }
+
+// playAfterMostTenantsLeft tells a story that begins 14 minutes after five tenants of six have left, which is a sign for good.
+func playAfterMostTenantsLeft(t *testing.T, story func(w *world, last *team)) {
+	sim.RunFewer(t, 6, nil, playing(func(w *world) {
+		w.sign = byProbe
+		w.found(3)
+		w.pinned, w.slowQuery = false, 30*ms
+		w.Pass(8 * sec)
+		settings := tenant.Defaults()
+		settings.Partitions = 1
+		for _, id := range []string{"a", "b", "c", "d", "e", "f"} {
+			w.teams = append(w.teams, w.newFleet(id, settings, 1))
+		}
+		w.amend(func(v *view) { v.groups = v.groups[:len(w.teams[0].groups)] })
+		w.Pass(2 * time.Minute)
+		for _, t := range w.teams[1:] {
+			for _, a := range t.agents {
+				a.ended = true
+			}
+		}
+		w.Pass(14 * time.Minute)
+		story(w, w.teams[0])
+	}))
+}
+
+func TestAnOutageLongAfterMostTenantsLeftPagesNobody(t *testing.T) {
+	t.Parallel()
+	playAfterMostTenantsLeft(t, func(w *world, last *team) {
+		w.balancerDownUntil = w.Now + 14*time.Minute
+		w.Pass(19 * time.Minute)
+		late := last.late(last.fleet)
+		w.Require(late < onTime, "alerts stalled: the tenant that writes is %v late", late)
+	})
+}
+
+// The hosts of one tenant die, which is no sign of an outage.
+func TestATenantThatDiesLongAfterMostTenantsLeftPages(t *testing.T) {
+	t.Parallel()
+	playAfterMostTenantsLeft(t, func(w *world, last *team) {
+		for _, a := range last.agents {
+			a.deadUntil = w.Now + time.Hour
+		}
+		w.Pass(2 * time.Minute)
+		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", last.agents[1].host}})) == 0, "no page: the host is down")
+	})
+}
