@@ -259,6 +259,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H9](bug-h9-hold-outlasted-the-retention.md): a hold that outlasted the retention paged falsely
 - [F4](bug-f4-balancer-lost-one-node.md): a node that the load balancer could not reach held nothing
 - [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one
+- [H12](bug-h12-old-sign-cut-an-outage-short.md): an old sign cut a later outage of the load balancer short, and made one dead tenant hold all (H13)
+- [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that keeps to a node which is cut off pages after one horizon (open)
 - [F13](bug-f13-short-absence-short-wait.md): after a short absence of a node, senders get less than their retry horizon (open)
 - [F14](bug-f14-failure-at-every-try.md): a sender that meets a new failure at every try is given up (open)

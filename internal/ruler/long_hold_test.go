@@ -210,3 +210,18 @@ func TestAnAlertThatLingersDoesNotMakePassesCostMore(t *testing.T) {
 		require.Less(t, h.windows.Load()/30, int64(60), "windows evaluated for each new one")
 	})
 }
+
+// Host a is back just before the hold, and its alert's end waits, as no gap vouches for it. Its next gap does, ten minutes later.
+func TestAnEndThatHadToWaitIsNotSkipped(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		h := newLongHold(t, true)
+		h.strangers = true
+		h.send(`expected{host="a"} 150-2000=1` + "\n" + `up{host="a"} 0-200=1 260-900=1 1000-2000=1`)
+		h.load(`{name: g, interval: 10s, rules: [{alert: Down, expr: 'expected unless on (host) count_over_time(up[2m]) > 110'}]}`, 0)
+		require.Contains(t, h.runTo(330), `Down{host="a"} fires`)
+		h.fail("sender", true)
+		pages := h.runTo(1300)
+		assert.Contains(t, pages, `Down{host="a"} resolved at 370s`)
+		assert.Contains(t, pages, `Down{host="a"} fires from 910s`, "a missed page")
+	})
+}

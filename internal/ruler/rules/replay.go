@@ -52,7 +52,7 @@ type replay struct {
 	failed map[int64]bool
 	// doubtful is as in a base, as far as the replay has got.
 	doubtful int64
-	// lingering has the window of each alert's first end that is not certain.
+	// lingering has the window of each alert's first transition that is not certain.
 	lingering map[string]int64
 }
 
@@ -214,6 +214,7 @@ func (e *replay) decided(output model.Labels, window int64) bool {
 // An alert that is kept firing may have outlived its series, which then count as unseen. If its end must wait for
 // those, so must all that follows it. After an edit, an alert's recorded series may be unseen too: it has yet to be written.
 // An alert that was pending across a doubtful window waits as well, since that window might have reset it.
+// So does all that follows an undecided transition, for a series that vouches later must not let a replay skip it.
 func (e *replay) certain(t rulestate.Transition) bool {
 	kept := e.rule.KeepFiringFor > 0 && (t.Window+e.Wait >= min(e.marks.outlook.Unseen, e.marks.strangers) || e.outlook.Recorded != 0)
 	edited := e.outlook.Recorded != 0 && e.EditedAt >= e.State.Last
@@ -221,10 +222,10 @@ func (e *replay) certain(t rulestate.Transition) bool {
 	if t.Firing() {
 		waits = t.ActiveAt < e.doubtful
 	}
-	if waits && e.lingering[string(t.Labels)] == 0 {
+	if (waits || !e.decided(t.Labels, t.Window)) && e.lingering[string(t.Labels)] == 0 {
 		e.lingering[string(t.Labels)] = t.Window
 	}
-	return e.lingering[string(t.Labels)] == 0 && e.decided(t.Labels, t.Window)
+	return e.lingering[string(t.Labels)] == 0
 }
 
 // passesOver reports whether the rule fails in a window, and notes if late data may be the reason. Call it in the order of the windows.
