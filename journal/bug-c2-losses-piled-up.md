@@ -29,4 +29,4 @@ Nothing.
 
 The random histories mix every kind of loss.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

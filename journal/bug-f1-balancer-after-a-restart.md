@@ -31,4 +31,4 @@ Nothing.
 
 We tried an outage of two hours before it, after which every series is older than the look back, and a cluster that has never had a write. One case is left, as [F16](bug-f16-direct-writer-after-a-start.md): a tenant that writes straight to a node ends this sign, since it then looks just like a wrong address.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -28,4 +28,4 @@ One block of the scenario `freeze` demanded the old behaviour, and [was changed]
 
 The test tries both a crash and a clean stop before the split.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -28,4 +28,4 @@ One case of a test with HAProxy demanded that page at once, and [was changed](ch
 
 Its other case, with addresses, must still page at once.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

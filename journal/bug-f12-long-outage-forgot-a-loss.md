@@ -28,4 +28,4 @@ Nothing.
 
 `TestEverythingIsForgottenInTheEnd` shows that such losses do go in the end.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -65,4 +65,6 @@ The count of series through "any intake" first took in the output of rules too, 
 
 We ran the simulation's 500 seeds and its mixed faults. We also tried a node that is wiped, removed, back for seconds, or released and then lost again, and a finalization in the middle of a wait.
 
-No second reader has attacked it yet.
+A second reader ran the first tests again as they were written, and tried ordinary events on three real nodes. A host and then two whole tenants that were switched off paged after 15 s, with a lateness of 8 s.
+A rolling restart and a wiped node, each with a host that had just died, left no hold. A node that was killed for good 20 s after one of its hosts had died held that tenant, as this page says, and `TidemarkAlertsDelayed` came.
+A sign that lasts for good did break the next outage: see [H12](bug-h12-old-sign-cut-an-outage-short.md). Long holds under load, and across a resharding, were not attacked.

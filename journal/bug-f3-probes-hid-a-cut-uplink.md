@@ -28,4 +28,5 @@ One case of `TestSignsOfAnOutage` demanded the old behaviour, and [was changed](
 
 `TestASignEndsIfNoTenantStoppedWithIt` tries five harmless events, none of which may leave a sign for good.
 
-No second reader has attacked it yet.
+A second reader stopped three tenants together on real nodes. A fourth, which began to write 20 s later, was held too, since the first ten minutes spare nobody, and a release brought its page at once.
+What came after such a sign was wrong: see [H12](bug-h12-old-sign-cut-an-outage-short.md).

@@ -28,4 +28,4 @@ Nothing.
 
 The scenario `unreachable` makes the second outage last over an hour, which is longer than a loss is otherwise remembered.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

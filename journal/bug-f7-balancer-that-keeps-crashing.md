@@ -29,4 +29,4 @@ The first version took the recovery from a plain outage for flapping, and kept i
 
 We tried an observer whose own probes all fail while those of the others succeed, which must not count.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

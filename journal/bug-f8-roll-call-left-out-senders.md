@@ -28,4 +28,4 @@ Nothing.
 
 A stale marker takes the place of the intake in what a series remembers. That could have made a series which often goes stale seem to roam, and so not be awaited. `TestStaleMarkersDoNotMakeASeriesRoam` guards against it.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

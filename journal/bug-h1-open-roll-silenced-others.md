@@ -28,4 +28,4 @@ Nothing.
 
 A sender that is pointed at another node may send its newest points first, and would then no longer look like the lost node's. So a gap that began with the loss and ended within the last horizon is awaited in any series.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -28,4 +28,4 @@ Nothing.
 
 The scenario `unreachable` also tries a tenant that was spared, and then stops.
 
-No second reader has attacked it yet.
+A second reader ran its first test again, and then looked at what counts as a newer sign. Any silent tenant did, which is the second half of [H12](bug-h12-old-sign-cut-an-outage-short.md).

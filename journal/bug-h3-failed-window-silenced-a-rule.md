@@ -30,4 +30,4 @@ Nothing.
 
 We asked what happens if the failed window succeeds later, which led to the second paragraph of the fix. `TestAnAlertThatIsPendingAcrossADoubtfulWindowWaits` pages falsely without it.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -29,4 +29,4 @@ Nothing.
 
 An alert with `keep_firing_for` whose end was uncertain still kept the state from moving on. The state now carries that too, which `TestAnAlertThatLingersDoesNotMakePassesCostMore` checks.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

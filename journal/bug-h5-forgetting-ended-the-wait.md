@@ -28,4 +28,4 @@ Nothing.
 
 After a long outage of the cluster, series could be forgotten in the seconds before the probes fail. So those from just before a total loss are spared for three minutes too.
 
-No second reader has attacked it yet.
+A second reader ran its first tests again, and found that an observer still forgot the tenants of an outage that began under an older sign: see [H12](bug-h12-old-sign-cut-an-outage-short.md).

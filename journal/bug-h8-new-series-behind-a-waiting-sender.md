@@ -34,4 +34,4 @@ Tests that demanded a wide alert while a sender was stuck [were changed](changed
 
 The two smaller tests are our own attacks on the first design.
 
-No second reader has attacked it yet.
+A second reader played the simulation's scenarios with a stuck or lagging sender, and found [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late lost a page.

@@ -29,4 +29,4 @@ Nothing.
 
 A rule that reads further back than the retention always lacks points, and must not be passed over for that. So a range counts for half the retention at most.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

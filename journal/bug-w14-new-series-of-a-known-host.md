@@ -31,4 +31,4 @@ The next version also waited for a request whose retry had been stored, and `aba
 
 One case is left, in [F15](bug-f15-series-not-tied-to-their-sender.md). A target that reports for itself may split its series over requests, of which Tidemark refuses one without noting whose it was. Nothing tells that from the usual agent, which sends all in one.
 
-No second reader has attacked it yet.
+A second reader ran the first form of the test again, whose series have only `host`. It still pages falsely, because it is that very case. So this bug is fixed for scraped targets, and the rest is open as F15.

@@ -31,4 +31,4 @@ Nothing.
 
 We tried a partner that is replaced by a series which is not refused itself, but queued behind one that is: see [H8](bug-h8-new-series-behind-a-waiting-sender.md).
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

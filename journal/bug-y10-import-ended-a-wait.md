@@ -28,4 +28,4 @@ Nothing.
 
 Resharding signs a series off its old partition with a batch that has no points and no intake. That must still count, and does.
 
-No second reader has attacked it yet.
+A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

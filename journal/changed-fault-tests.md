@@ -663,7 +663,8 @@ These demanded that a wait end while its sign lasted, which is bug [F2](bug-f2-w
 | `TestEverythingIsForgottenInTheEnd` | That a lost intake be forgotten after an hour | That it be forgotten once it is removed |
 | The simulation's early passes | Nothing: they looked for lagging series among fewer than `scan` does | They select what `scan` selects, and also pass on the series that vouch |
 
-No second reader has checked this yet.
+A second reader compared each diff, and agrees. Every old demand was for giving up while a sign lasted, and the cases that show a wrong fix are unchanged, such as "probes fail, but one tenant writes".
+The simulation's early passes now call the function that `scan` calls, and its checks of false, missed and early pages are as they were.
 
 ## Tests of floods and of memory, as they moved in
 
@@ -715,6 +716,19 @@ But the old counts did state something that users rely on, and it is lost. It no
 | W15's test | Its stand-in for the catalog counts the deletion. A new test in `catalog` demands that the real one does | The fix is in the catalog |
 | `TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted` | The later tenant gets its generation, and a write without that must still be refused | The test let the deleted tenant's write into the later one, which is L6 |
 
+A second reader agrees with each. Z6's original, run against the fixed program, gets 503 for its change and sends nothing while it repeats that, so its page is a true one. The new test pauses for as long, and only after the 200. The intake's test and Z5's each demand more than before. Three clusters at once give S2's races as many rounds, but they remain races. The other three changes were judged from their descriptions.
+
+These were changed with the fixes of Z12 to Z14:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestADeletedRulePagesNobody`, now `TestADeletedOrEditedRulePagesNobody` (Z12) | It also edits the rule. It repeats a request that gets 503, keeps sending meanwhile, and heals the split after two refusals. Its lateness is 5 s, where it was 2 s | It ended at the first 503, so with the fix it would have shown nothing. The sender now runs for 16 s longer, and must not be late on a busy machine. It still fails without the fix |
+| `TestALeaderThatMissedALongerLatenessPagesNobody` (Z14) | It also waits until that node leads again | Stricter |
+| `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes, waits six seconds before the cut, and checks that the node has stayed behind | Without the wait it sometimes passed without the fix |
+| `TestADeletionReachesPartitionsThatTheCatalogHasForgotten` | Its steps have moved, as they were, into a helper | Z18's test shares them |
+
+No second reader has checked this yet.
+
 ## Recovery with reports
 
 `tidemark recover` now [needs every survivor's report](bug-l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
@@ -736,20 +750,12 @@ These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behin
 | `TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone`, without addresses | That the dead host page while the other is stuck | No page until that is mended, and then only the dead host's |
 | `TestAStuckSenderHoldsOnlySeriesThatCouldBeItsOwn`, another target that reports for itself | That it not wait, though it stopped at the same moment | That it wait. Three new cases must not: it stopped earlier, or later, or has another address |
 | Six outlooks in the watermark's scenarios | | The same, "with strangers" |
-| The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same for series with `job` and `instance` too. The ruler's tests now tag each series' sender as an intake would |
+| The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same, but for series that also have `job` and `instance`. The ruler's tests now tag each series' sender as an intake would |
 
-A second reader agrees with each. Z6's original, run against the fixed program, gets 503 for its change and sends nothing while it repeats that, so its page is a true one. The new test pauses for as long, and only after the 200. The intake's test and Z5's each demand more than before. Three clusters at once give S2's races as many rounds, but they remain races. The other three changes were judged from their descriptions.
-
-These were changed with the fixes of Z12 to Z14:
-
-| Test | Change | Why |
-|---|---|---|
-| `TestADeletedRulePagesNobody`, now `TestADeletedOrEditedRulePagesNobody` (Z12) | It also edits the rule. It repeats a request that gets 503, keeps sending meanwhile, and heals the split after two refusals. Its lateness is 5 s, where it was 2 s | It ended at the first 503, so with the fix it would have shown nothing. The sender now runs for 16 s longer, and must not be late on a busy machine. It still fails without the fix |
-| `TestALeaderThatMissedALongerLatenessPagesNobody` (Z14) | It also waits until that node leads again | Stricter |
-| `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes, waits six seconds before the cut, and checks that the node has stayed behind | Without the wait it sometimes passed without the fix |
-| `TestADeletionReachesPartitionsThatTheCatalogHasForgotten` | Its steps have moved, as they were, into a helper | Z18's test shares them |
-
-No second reader has checked this yet.
+A second reader found the first row weaker than it had to be: those pages no longer had any target, even once the sender was mended. They are doubtful again in both checkers, with their 110 s counted from the end of the fault.
+The last row is narrower than the first form of that test, which still fails: its host reports for itself, and that case stays open, with a marked test, as part of [F15](bug-f15-series-not-tied-to-their-sender.md).
+The other rows demanded a page that a relay or a new pod makes false, and each new test still demands that page once the sender is mended, or beside a case that must not wait. They were judged from their diffs.
+Playing the scenarios of the first row, which CI does not, found [H14](bug-h14-a-late-voucher-skipped-a-transition.md).
 
 ## A tenant that comes late after a start
 

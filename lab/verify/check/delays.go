@@ -18,7 +18,11 @@ func (c *Checker) judgeDelays() {
 		nearFaults := c.faults.first-delay.Before/speed <= window && window <= c.faults.changed+delay.After/speed
 		if e.Rule != world.Metronome && (nearFaults || c.faults.first == 0) {
 			class := c.class(e)
-			delays[class] = append(delays[class], p.since-window)
+			from := window
+			if class == delay.Doubtful && c.awaitsStrangers(e) {
+				from = max(window, c.faults.changed) // Its target runs from when that sender is mended.
+			}
+			delays[class] = append(delays[class], p.since-from)
 		}
 	}
 	c.report.Delays = map[delay.Class]delay.Summary{}
@@ -40,11 +44,8 @@ func (c *Checker) class(e world.Episode) delay.Class {
 		return delay.Arrived
 	}
 	reads := c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})
-	// An aggregate over several hosts also waits for the new series that a failing sender may be holding.
-	for host := range c.w.Hosts {
-		if c.w.Hosts[host].Faulty && (len(reads) > 1 || slices.Contains(reads, host)) && !c.delivered(host, e.Fires) {
-			return delay.Blocked
-		}
+	if slices.ContainsFunc(reads, func(host int) bool { return c.blocks(host, e.Fires) }) {
+		return delay.Blocked
 	}
 	if e.Rule != world.Breach && e.Rule != world.Sustained {
 		return delay.Doubtful
@@ -54,6 +55,20 @@ func (c *Checker) class(e world.Episode) delay.Class {
 		return delay.Arrived
 	}
 	return delay.Doubtful
+}
+
+// awaitsStrangers reports whether an alert is an aggregate over several hosts, while a failing sender may be holding new series.
+func (c *Checker) awaitsStrangers(e world.Episode) bool {
+	for host := range c.w.Hosts {
+		if c.blocks(host, e.Fires) {
+			return len(c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})) > 1
+		}
+	}
+	return false
+}
+
+func (c *Checker) blocks(host int, window int64) bool {
+	return c.w.Hosts[host].Faulty && !c.delivered(host, window)
 }
 
 // delivered reports whether all that a host measured up to a window's end was acknowledged within the lateness.

@@ -26,7 +26,7 @@ const (
 	Arrived Class = "arrived"
 	// Doubtful is any other alert: an aggregate, an alert about missing data, or one whose own series were late or irregular.
 	Doubtful Class = "doubtful"
-	// Blocked is an alert that reads a sender that is itself the fault, or aggregates over hosts of its tenant. It has no target.
+	// Blocked is an alert that reads a sender that is itself the fault. It has no target.
 	Blocked Class = "blocked"
 )
 

@@ -157,6 +157,9 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 					class = delay.Arrived
 				}
 				took := w.pager.paged[page{a.alertOn, spell.start}] - window
+				if class == delay.Doubtful && a.awaitsStrangers(spell.start) {
+					took -= max(end-window, 0) // Its target runs from when that sender is mended.
+				}
 				w.Tell("%s page %v from %v took %v", class, a.alertOn, window, took)
 				delays[class] = append(delays[class], took)
 			}
@@ -184,9 +187,7 @@ func (t *team) live(end time.Duration) {
 // class says what the page for a window had to wait for.
 func (a *truth) class(window int64) delay.Class {
 	agents := a.reads()
-	blocks := func(a *agent) bool { return a.faulty() && !a.delivered(window) }
-	// An aggregate over several hosts also waits for the new series that a failing sender of its tenant may be holding.
-	if slices.ContainsFunc(agents, blocks) || (len(agents) > 1 && slices.ContainsFunc(agents[0].agents, blocks)) {
+	if anyBlocks(agents, window) {
 		return delay.Blocked
 	}
 	source := agents[0]
@@ -195,6 +196,16 @@ func (a *truth) class(window int64) delay.Class {
 		return delay.Arrived
 	}
 	return delay.Doubtful
+}
+
+// awaitsStrangers reports whether the alert is an aggregate over several hosts, while a failing sender of its tenant may be holding new series.
+func (a *truth) awaitsStrangers(window int64) bool {
+	agents := a.reads()
+	return len(agents) > 1 && anyBlocks(agents[0].agents, window)
+}
+
+func anyBlocks(agents []*agent, window int64) bool {
+	return slices.ContainsFunc(agents, func(a *agent) bool { return a.faulty() && !a.delivered(window) })
 }
 
 // delivered reports whether every point up to a window's end was acknowledged within the lateness.
