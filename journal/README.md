@@ -159,293 +159,293 @@ These follow a measurement, and each led to several smaller decisions. They are 
 ## Bugs
 
 A search of commit 18c2b0d for broken [promises](../docs/promises.md) found 176 bugs, and attacks on their fixes found more. Each has a page: how it showed, its cause, the fix and its cost, and how the fix was attacked.
-The README's [known issues](../README.md#known-issues) are those that are still open.
+The README's [known issues](../README.md#known-issues) are those that are still open, and are marked here. Each area is in the order of its ids.
 
 ### Joining, replacing and recovering
 
-- [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
-- [L19](bug-l19-volume-saved-as-a-node-left.md), open: a volume that was saved just as another node left can be rolled back unnoticed.
-- [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
-- [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
+- [K8](bug-k8-a-new-cluster-is-swallowed.md) **(partly open)**: a new cluster is swallowed by one that has had two of its addresses. One used to be enough.
 - [L1](bug-l1-a-second-cluster-is-founded.md): a zone that returned with empty disks founded a second cluster.
-- [L20](bug-l20-founders-return-empty.md), open: founders that all return empty while the rest are down serve as a new cluster for a time.
-- [K8](bug-k8-a-new-cluster-is-swallowed.md), open: a new cluster is swallowed by one that has had two of its addresses. One used to be enough.
-- [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
-- [L12](bug-l12-a-node-that-began-alone.md), open: a node that began alone serves an empty or old disk as complete.
-- [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
 - [L2](bug-l2-ready-before-it-counts.md): a node that was still being filled said that it was ready after 10 s.
-- [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
+- [L3](bug-l3-a-half-full-disk-never-refills.md): a damaged or old disk that was over half full never refilled.
+- [L4](bug-l4-recover-splits-a-partition.md): `recover` split a partition in two if one survivor had been down for long.
 - [L7](bug-l7-a-copy-of-a-cluster-takes-writes.md): starting a copy of a cluster made the original lose acknowledged writes.
 - [L8](bug-l8-intact-disks-are-discarded.md): one start without the volumes made intact disks be thrown away.
-- [L3](bug-l3-a-half-full-disk-never-refills.md): a damaged or old disk that was over half full never refilled.
-- [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
-- [L4](bug-l4-recover-splits-a-partition.md): `recover` split a partition in two if one survivor had been down for long.
 - [L9](bug-l9-recover-keeps-the-worse-replica.md): `recover` kept the survivor with the lowest ID, and deleted the better replica.
 - [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
+- [L11](bug-l11-recover-brings-back-deletions.md) **(partly open)**: `recover` brings back deleted data, unless a survivor knows of the deletion.
+- [L12](bug-l12-a-node-that-began-alone.md) **(open)**: a node that began alone serves an empty or old disk as complete.
+- [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
+- [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
 - [L15](bug-l15-a-catalog-without-replicas.md): `recover` said "Done", but could not revive a catalog whose replicas were all lost.
 - [L16](bug-l16-a-halted-partition-cannot-be-reset.md): the runbook's last resort for a halted partition was refused.
-- [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
-- [L18](bug-l18-the-smallest-messages-never-catch-up.md), open: with the smallest limits, a replica in the log's simulation may never catch up.
-- [S6](bug-s6-a-recovery-from-before-a-merge.md), open: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
-- [L11](bug-l11-recover-brings-back-deletions.md), open: `recover` brings back deleted data, unless a survivor knows of the deletion.
+- [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
+- [L18](bug-l18-the-smallest-messages-never-catch-up.md) **(open)**: with the smallest limits, a replica in the log's simulation may never catch up.
+- [L19](bug-l19-volume-saved-as-a-node-left.md) **(open)**: a volume that was saved just as another node left can be rolled back unnoticed.
+- [L20](bug-l20-founders-return-empty.md) **(open)**: founders that all return empty while the rest are down serve as a new cluster for a time.
 - [L21](bug-l21-recover-brings-back-exemplars.md): `recover` brought back the exemplars of deleted series.
 - [L22](bug-l22-a-refused-copy-runs-on.md): a copy that its peers refused ran on, and lost writes or answered short.
 - [L23](bug-l23-a-survivor-without-storage-is-passed-over.md): `recover` passed over a survivor without storage, and its newer catalog.
 - [L24](bug-l24-an-outdated-report-goes-unchecked.md): a survivor that was not given its own report did not notice that it was out of date.
 - [L25](bug-l25-a-voter-waits-for-a-lost-node.md): after a recovery with two survivors, partitions stayed on one voter.
 - [L26](bug-l26-an-empty-node-ends-a-copys-wait.md): an old copy went on as soon as an empty node stood in for the one that it awaited.
+- [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
+- [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
+- [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
+- [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
+- [S6](bug-s6-a-recovery-from-before-a-merge.md) **(open)**: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
+- [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
 
 ### Old copies of the catalog, and late calls
 
-- [S2: history was dropped, or left out, by a retention that had been raised](bug-s2-old-retention.md)
-- [L5: a late copy of a call brought deleted points back, or undid a dashboard](bug-l5-late-copies.md)
-- [P20: a save that got 503 replaced a later one that got 200](bug-p20-save-after-503.md)
-- [Z3: a late copy of a release ended a later hold](bug-z3-late-release.md)
-- [Z4: a late copy of a posted alert paged after its resolution](bug-z4-late-posted-alert.md)
-- [Z8: a deleted exemplar came back](bug-z8-late-exemplar.md)
-- [Z10: a late copy of a deletion took later writes](bug-z10-repeated-deletion.md)
-- [L6: a deleted tenant's token reached the next tenant of the name](bug-l6-later-tenant.md)
-- [P11: a request under way revived its tenant, or landed in the next](bug-p11-request-outlives-tenant.md)
-- [Z2: a revoked token changed the catalog through a node that was cut off](bug-z2-revoked-token.md)
-- [P12: a deletion that its client had given up was carried out on the name's next tenant](bug-p12-abandoned-request.md)
-- [P17: a new, empty tenant was refused for the series of the deleted one](bug-p17-account-of-deleted-tenant.md)
-- [P10: a silence or an alert was acknowledged for a deleted pager, and dropped](bug-p10-deleted-pager.md)
-- [Z1: settings were read from an old copy, and writing them back lowered the retention](bug-z1-old-settings.md)
-- [U8: the lists of tokens, tenants and usage were short, and said nothing](bug-u8-short-lists.md)
-- [P21: a tenant's settings were shown from two versions of the catalog](bug-p21-settings-from-two-versions.md)
-- [Z9: a node with old limits answered 400 to points that the settings allow](bug-z9-final-refusals.md)
-- [Z7: a pair counted three times after its label was set](bug-z7-old-replica-label.md)
-- [Z6: rules went by an old lateness, and paged for a sender that was within it](bug-z6-old-lateness.md)
-- [Z5: a page went to a receiver that had been replaced, and the new one never got it](bug-z5-replaced-receiver.md)
-- [W15: a new rule group never started if another tenant's deletion overtook it](bug-w15-overtaken-group.md)
-- [Z11: an intake with an old limit evicted exemplars that had been acknowledged](bug-z11-old-exemplar-limit.md)
-- [Z12: a rule that was deleted or edited went on paging at a node that was split from the catalog](bug-z12-old-rule.md)
-- [Z13: a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog](bug-z13-figures-of-later-tenant.md)
-- [Z14: a replica that had missed a longer lateness paged falsely when it came to lead without the catalog](bug-z14-elected-with-old-settings.md)
-- [Z15: a stream of changes shut out a caller on a slow link](bug-z15-far-caller-shut-out.md)
-- [Z16: over slow links, a node could never confirm its copy of the catalog](bug-z16-never-confirmed.md)
-- [Z17: a change of lateness got 503 although nobody could have missed it](bug-z17-settings-refused-without-need.md)
-- [Z18: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name](bug-z18-forgotten-deletion.md)
-- [Z19: a write that its client had given up brought deleted points back](bug-z19-abandoned-write.md)
+- [L5](bug-l5-late-copies.md): a late copy of a call brought deleted points back, or undid a dashboard.
+- [L6](bug-l6-later-tenant.md): a deleted tenant's token reached the next tenant of the name.
+- [P10](bug-p10-deleted-pager.md): a silence or an alert was acknowledged for a deleted pager, and dropped.
+- [P11](bug-p11-request-outlives-tenant.md): a request under way revived its tenant, or landed in the next.
+- [P12](bug-p12-abandoned-request.md): a deletion that its client had given up was carried out on the name's next tenant.
+- [P17](bug-p17-account-of-deleted-tenant.md): a new, empty tenant was refused for the series of the deleted one.
+- [P20](bug-p20-save-after-503.md): a save that got 503 replaced a later one that got 200.
+- [P21](bug-p21-settings-from-two-versions.md): a tenant's settings were shown from two versions of the catalog.
+- [S2](bug-s2-old-retention.md): history was dropped, or left out, by a retention that had been raised.
+- [U8](bug-u8-short-lists.md): the lists of tokens, tenants and usage were short, and said nothing.
+- [W15](bug-w15-overtaken-group.md): a new rule group never started if another tenant's deletion overtook it.
+- [Z1](bug-z1-old-settings.md): settings were read from an old copy, and writing them back lowered the retention.
+- [Z2](bug-z2-revoked-token.md): a revoked token changed the catalog through a node that was cut off.
+- [Z3](bug-z3-late-release.md): a late copy of a release ended a later hold.
+- [Z4](bug-z4-late-posted-alert.md): a late copy of a posted alert paged after its resolution.
+- [Z5](bug-z5-replaced-receiver.md): a page went to a receiver that had been replaced, and the new one never got it.
+- [Z6](bug-z6-old-lateness.md): rules went by an old lateness, and paged for a sender that was within it.
+- [Z7](bug-z7-old-replica-label.md): a pair counted three times after its label was set.
+- [Z8](bug-z8-late-exemplar.md): a deleted exemplar came back.
+- [Z9](bug-z9-final-refusals.md): a node with old limits answered 400 to points that the settings allow.
+- [Z10](bug-z10-repeated-deletion.md): a late copy of a deletion took later writes.
+- [Z11](bug-z11-old-exemplar-limit.md): an intake with an old limit evicted exemplars that had been acknowledged.
+- [Z12](bug-z12-old-rule.md): a rule that was deleted or edited went on paging at a node that was split from the catalog.
+- [Z13](bug-z13-figures-of-later-tenant.md): a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog.
+- [Z14](bug-z14-elected-with-old-settings.md): a replica that had missed a longer lateness paged falsely when it came to lead without the catalog.
+- [Z15](bug-z15-far-caller-shut-out.md): a stream of changes shut out a caller on a slow link.
+- [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
+- [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
+- [Z18](bug-z18-forgotten-deletion.md) **(open)**: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
+- [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 
 ### Late data
 
-- [F2](bug-f2-waits-ended-on-a-timer.md): every wait ended after ten minutes, though its cause went on
-- [F1](bug-f1-balancer-after-a-restart.md): after a restart of the cluster, an outage of the load balancer went unnoticed
-- [F3](bug-f3-probes-hid-a-cut-uplink.md): `--external-url` switched off the sign that most tenants have stopped
-- [F5](bug-f5-delay-alert-used-an-old-clock.md): `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran
-- [F6](bug-f6-outage-did-not-extend-waits.md): an outage of the load balancer did not keep an earlier wait from running out
-- [F7](bug-f7-balancer-that-keeps-crashing.md): a load balancer that kept crashing was taken to be up
-- [F8](bug-f8-roll-call-left-out-senders.md): the roll call left out small and slow senders
-- [F10](bug-f10-split-after-the-loss.md): a split that began after its nodes were lost held nothing
-- [F12](bug-f12-long-outage-forgot-a-loss.md): an outage of over an hour forgot the loss that came just before it
-- [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts
-- [H2](bug-h2-ten-thousand-windows.md): nothing paged after 10,000 held windows
-- [H3](bug-h3-failed-window-silenced-a-rule.md): one failed window silenced a rule for the whole hold
-- [H4](bug-h4-early-passes-replayed-everything.md): every early pass replayed the whole hold
-- [H5](bug-h5-forgetting-ended-the-wait.md): forgetting ended the wait
-- [H6](bug-h6-caught-up-series-stayed-mute.md): a series that had caught up stayed mute
-- [H7](bug-h7-relapse-ended-the-wait.md): a relapse ended the wait
-- [H10](bug-h10-restarts-forgot-the-sign.md): restarts forgot the load balancer's sign
-- [H11](bug-h11-release-voided-the-next-outage.md): a release also voided the next outage
-- [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good
-- [Y10](bug-y10-import-ended-a-wait.md): an import ended the wait for a sender whose node was lost
-- [C2](bug-c2-losses-piled-up.md): losses piled up until working out watermarks stopped all writes
-- [H8](bug-h8-new-series-behind-a-waiting-sender.md): new series behind a waiting sender were given up
-- [W7](bug-w7-new-series-in-a-backlog.md): new series in a backlog were given up while it was arriving
-- [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join
-- [W14](bug-w14-new-series-of-a-known-host.md): a new series of a known host was not awaited in that host's aggregate
-- [F11](bug-f11-hosts-of-a-stuck-relay.md): the other hosts of a stuck relay paged
-- [H9](bug-h9-hold-outlasted-the-retention.md): a hold that outlasted the retention paged falsely
-- [F4](bug-f4-balancer-lost-one-node.md): a node that the load balancer could not reach held nothing
-- [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one
-- [H12](bug-h12-old-sign-cut-an-outage-short.md): an old sign cut a later outage of the load balancer short, and made one dead tenant hold all (H13)
-- [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition
-- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that keeps to a node which is cut off pages after one horizon (open)
-- [F13](bug-f13-short-absence-short-wait.md): after a short absence of a node, senders get less than their retry horizon (open)
-- [F14](bug-f14-failure-at-every-try.md): a sender that meets a new failure at every try is given up (open)
-- [F15](bug-f15-series-not-tied-to-their-sender.md): four kinds of series are not tied to the failing sender that holds them (open)
-- [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hides an outage of the load balancer after a restart of the cluster (open)
+- [C2](bug-c2-losses-piled-up.md): losses piled up until working out watermarks stopped all writes.
+- [F1](bug-f1-balancer-after-a-restart.md): after a restart of the cluster, an outage of the load balancer went unnoticed.
+- [F2](bug-f2-waits-ended-on-a-timer.md): every wait ended after ten minutes, though its cause went on.
+- [F3](bug-f3-probes-hid-a-cut-uplink.md): `--external-url` switched off the sign that most tenants have stopped.
+- [F4](bug-f4-balancer-lost-one-node.md): a node that the load balancer could not reach held nothing.
+- [F5](bug-f5-delay-alert-used-an-old-clock.md): `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran.
+- [F6](bug-f6-outage-did-not-extend-waits.md): an outage of the load balancer did not keep an earlier wait from running out.
+- [F7](bug-f7-balancer-that-keeps-crashing.md): a load balancer that kept crashing was taken to be up.
+- [F8](bug-f8-roll-call-left-out-senders.md): the roll call left out small and slow senders.
+- [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one.
+- [F10](bug-f10-split-after-the-loss.md): a split that began after its nodes were lost held nothing.
+- [F11](bug-f11-hosts-of-a-stuck-relay.md): the other hosts of a stuck relay paged.
+- [F12](bug-f12-long-outage-forgot-a-loss.md): an outage of over an hour forgot the loss that came just before it.
+- [F13](bug-f13-short-absence-short-wait.md) **(open)**: after a short absence of a node, senders get less than their retry horizon.
+- [F14](bug-f14-failure-at-every-try.md) **(open)**: a sender that meets a new failure at every try is given up.
+- [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: four kinds of series are not tied to the failing sender that holds them.
+- [F16](bug-f16-direct-writer-after-a-start.md) **(open)**: one direct writer hides an outage of the load balancer after a restart of the cluster.
+- [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
+- [H2](bug-h2-ten-thousand-windows.md): nothing paged after 10,000 held windows.
+- [H3](bug-h3-failed-window-silenced-a-rule.md): one failed window silenced a rule for the whole hold.
+- [H4](bug-h4-early-passes-replayed-everything.md): every early pass replayed the whole hold.
+- [H5](bug-h5-forgetting-ended-the-wait.md): forgetting ended the wait.
+- [H6](bug-h6-caught-up-series-stayed-mute.md): a series that had caught up stayed mute.
+- [H7](bug-h7-relapse-ended-the-wait.md): a relapse ended the wait.
+- [H8](bug-h8-new-series-behind-a-waiting-sender.md): new series behind a waiting sender were given up.
+- [H9](bug-h9-hold-outlasted-the-retention.md): a hold that outlasted the retention paged falsely.
+- [H10](bug-h10-restarts-forgot-the-sign.md): restarts forgot the load balancer's sign.
+- [H11](bug-h11-release-voided-the-next-outage.md): a release also voided the next outage.
+- [H12](bug-h12-old-sign-cut-an-outage-short.md): an old sign cut a later outage of the load balancer short, and made one dead tenant hold all (H13).
+- [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition.
+- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that keeps to a node which is cut off pages after one horizon.
+- [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
+- [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good.
+- [W7](bug-w7-new-series-in-a-backlog.md): new series in a backlog were given up while it was arriving.
+- [W14](bug-w14-new-series-of-a-known-host.md): a new series of a known host was not awaited in that host's aggregate.
+- [Y10](bug-y10-import-ended-a-wait.md): an import ended the wait for a sender whose node was lost.
 
 ### Rules and the pager
 
-- [W1: groups that waited for another stopped all of the tenant's rules on their node](bug-w1-groups-that-wait-stop-the-rest.md)
-- [W2: editing a recording rule during a hold counted its series twice](bug-w2-an-edit-in-a-hold-counts-series-twice.md)
-- [W3: a new or renamed recording group left a hole that its readers paged on](bug-w3-a-new-recorder-leaves-a-hole.md)
-- [W8: no new alert paged on a node that was short of memory](bug-w8-no-new-alert-pages-on-a-full-node.md)
-- [W9: one series that was left out suspended whole rules](bug-w9-one-left-out-series-suspends-whole-rules.md)
-- [W11: editing a recording rule's labels during a hold resolved an alert early](bug-w11-an-edit-in-a-hold-resolves-an-alert.md)
-- [W12: changing an alert's labels during a hold lost the pages of the hold](bug-w12-a-new-label-loses-the-pages-of-a-hold.md)
-- [W13: late series took an early result over `limit`, and caused a false page](bug-w13-late-series-pass-a-limit.md)
-- [W16: the benchmark counted an alert that was firing as missed](bug-w16-the-benchmark-misses-a-firing-alert.md)
-- [N4: an alert that flapped never paged through a tenant's own pager](bug-n4-a-flapping-alert-never-pages.md)
-- [N5: alerts that shared a group paged as firing after they had resolved](bug-n5-alerts-that-shared-a-group-page-again.md)
-- [N6: after a change of `external_labels`, firing alerts stayed firing for a week](bug-n6-external-labels-keep-alerts-firing.md)
-- [N10: in the container image, a pager that named a time zone paged nobody](bug-n10-no-time-zones-in-the-image.md)
-- [N11: a late alert never paged if `group_interval` was over five minutes](bug-n11-a-late-alert-falls-between-flushes.md)
-- [N12: a late alert paged although a silence had covered all its life](bug-n12-a-late-alert-outlasts-its-silence.md)
-- [N13: a silent Alertmanager kept `TidemarkAlertsDelayed` from tenants' own pagers](bug-n13-a-silent-alertmanager-holds-up-pagers.md)
-- [N14: nobody told a tenant of a delay if all replicas of its groups were down](bug-n14-nobody-reports-a-lost-partitions-groups.md)
-- [N16: a receiver that was down was not told of an alert that was muted only at first](bug-n16-muted-only-at-first.md)
-- [N17: a deleted tenant's alerts fired for six hours if Alertmanager's clock was a little behind](bug-n17-a-deleted-tenants-alerts-go-on-firing.md)
-- [N19: a pager with little room was full although nothing fired](bug-n19-a-small-pager-fills-with-ended-alerts.md)
-- [N20: an alert with very long labels never arrived](bug-n20-very-long-labels-never-arrive.md)
-- [N21: a redirect to a login counted as a notification](bug-n21-a-redirect-counts-as-notified.md)
-- [N22: a clean stop repeated a slow notification](bug-n22-a-clean-stop-repeats-a-notification.md)
-- [N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice](bug-n18-our-own-alerts-are-forgotten.md)
-- [W17: a recording rule that was moved and relabelled counted its series twice for five minutes](bug-w17-a-moved-rule-leaves-its-old-series.md)
-- [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](bug-w20-a-muted-alert-does-not-page-anew.md)
-- [W18: a recording rule that was both moved and relabelled during a hold counted its series twice](bug-w18-a-rule-moved-in-a-hold-overlaps.md)
-- [W19: an edit during a hold applied to the windows before it, and could lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md)
-- [W21: a new group recorded for the time before it was made](bug-w21-a-new-group-records-the-past.md)
-- [W26: a slow notification came twice when a leadership was handed back](bug-w26-a-leadership-that-is-handed-back.md)
-- [W27: the last page of a renamed group resolves the same alert of its successor](bug-w27-a-renamed-group-resolves-its-successor.md) (open)
-- [W28: a long `query_offset` or negative `offset` could not be taken back](bug-w28-a-long-offset-cannot-be-taken-back.md)
-- [W22: a total over series of which one was left out misses a breach](bug-w22-a-total-with-left-out-series-misses-a-breach.md) (open)
-- [W23: an outside Alertmanager with a long `group_interval` can miss a late alert](bug-w23-a-long-group-interval-outside.md) (open)
-- [W24: a node that is cut off reports a delay that there is not](bug-w24-a-cut-off-node-reports-a-delay.md) (open)
-- [W25: if the catalog keeps no revision, an edit still reaches back into a hold](bug-w25-an-edit-without-a-kept-revision.md) (open)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md): two tests of what the simulation leaves out.
+- [N4](bug-n4-a-flapping-alert-never-pages.md): an alert that flapped never paged through a tenant's own pager.
+- [N5](bug-n5-alerts-that-shared-a-group-page-again.md): alerts that shared a group paged as firing after they had resolved.
+- [N6](bug-n6-external-labels-keep-alerts-firing.md): after a change of `external_labels`, firing alerts stayed firing for a week.
+- [N10](bug-n10-no-time-zones-in-the-image.md): in the container image, a pager that named a time zone paged nobody.
+- [N11](bug-n11-a-late-alert-falls-between-flushes.md): a late alert never paged if `group_interval` was over five minutes.
+- [N12](bug-n12-a-late-alert-outlasts-its-silence.md): a late alert paged although a silence had covered all its life.
+- [N13](bug-n13-a-silent-alertmanager-holds-up-pagers.md): a silent Alertmanager kept `TidemarkAlertsDelayed` from tenants' own pagers.
+- [N14](bug-n14-nobody-reports-a-lost-partitions-groups.md): nobody told a tenant of a delay if all replicas of its groups were down.
+- [N16](bug-n16-muted-only-at-first.md): a receiver that was down was not told of an alert that was muted only at first.
+- [N17](bug-n17-a-deleted-tenants-alerts-go-on-firing.md): a deleted tenant's alerts fired for six hours if Alertmanager's clock was a little behind.
+- [N18](bug-n18-our-own-alerts-are-forgotten.md): Tidemark's own alerts resolved early, outlived their cause, and paged twice.
+- [N19](bug-n19-a-small-pager-fills-with-ended-alerts.md): a pager with little room was full although nothing fired.
+- [N20](bug-n20-very-long-labels-never-arrive.md): an alert with very long labels never arrived.
+- [N21](bug-n21-a-redirect-counts-as-notified.md): a redirect to a login counted as a notification.
+- [N22](bug-n22-a-clean-stop-repeats-a-notification.md): a clean stop repeated a slow notification.
+- [W1](bug-w1-groups-that-wait-stop-the-rest.md): groups that waited for another stopped all of the tenant's rules on their node.
+- [W2](bug-w2-an-edit-in-a-hold-counts-series-twice.md): editing a recording rule during a hold counted its series twice.
+- [W3](bug-w3-a-new-recorder-leaves-a-hole.md): a new or renamed recording group left a hole that its readers paged on.
+- [W8](bug-w8-no-new-alert-pages-on-a-full-node.md): no new alert paged on a node that was short of memory.
+- [W9](bug-w9-one-left-out-series-suspends-whole-rules.md): one series that was left out suspended whole rules.
+- [W11](bug-w11-an-edit-in-a-hold-resolves-an-alert.md): editing a recording rule's labels during a hold resolved an alert early.
+- [W12](bug-w12-a-new-label-loses-the-pages-of-a-hold.md): changing an alert's labels during a hold lost the pages of the hold.
+- [W13](bug-w13-late-series-pass-a-limit.md): late series took an early result over `limit`, and caused a false page.
+- [W16](bug-w16-the-benchmark-misses-a-firing-alert.md): the benchmark counted an alert that was firing as missed.
+- [W17](bug-w17-a-moved-rule-leaves-its-old-series.md): a recording rule that was moved and relabelled counted its series twice for five minutes.
+- [W18](bug-w18-a-rule-moved-in-a-hold-overlaps.md): a recording rule that was both moved and relabelled during a hold counted its series twice.
+- [W19](bug-w19-an-edit-reaches-back-into-a-hold.md): an edit during a hold applied to the windows before it, and could lose their pages.
+- [W20](bug-w20-a-muted-alert-does-not-page-anew.md): without `send_resolved`, a muted alert did not page anew after the rest of its group had ended.
+- [W21](bug-w21-a-new-group-records-the-past.md): a new group recorded for the time before it was made.
+- [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) **(open)**: a total over series of which one was left out misses a breach.
+- [W23](bug-w23-a-long-group-interval-outside.md) **(open)**: an outside Alertmanager with a long `group_interval` can miss a late alert.
+- [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
+- [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: if the catalog keeps no revision, an edit still reaches back into a hold.
+- [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
+- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolves the same alert of its successor.
+- [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 
 ### Storage, backups and imports
 
-- [D1: a failed sync, a restart and a reboot left a hole in the log](bug-d1-failed-sync.md)
-- [D2: a node that was out of files exited when it trimmed its log](bug-d2-trim-without-descriptors.md)
-- [Y1: an import stored one series' points under another's name](bug-y1-reused-series-number.md)
-- [Y2: an import dropped points whose series the log does not name, in silence](bug-y2-unnamed-points.md)
-- [Y3: an import passed over what it had copied into a tenant that was gone](bug-y3-progress-of-another-tenant.md)
-- [Y4: series that Prometheus moved to a block during an import were lost](bug-y4-series-moved-during-import.md)
-- [Y5: an import brought back deleted points, and dropped ones that were sent again](bug-y5-deletions-in-the-log.md)
-- [Y6: an import left out all that was beyond the retention, and exited with 0](bug-y6-import-beyond-retention.md)
-- [Y7: one frozen node hung an export](bug-y7-export-hangs.md)
-- [S4: one tenant's rule made every full backup impossible to restore](bug-s4-restore-stops-at-a-refusal.md)
-- [S7: a backup older than its retention restored nothing, and said that it succeeded](bug-s7-old-backup-restores-nothing.md)
-- [S10: replicas dropped their copies on the leader's word that a block was in the bucket](bug-s10-dropped-on-the-leaders-word.md)
-- [D6: one frozen node hung every backup, and one stalled answer hung a restore](bug-d6-commands-hang.md)
-- [S5: one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions](bug-s5-one-lost-block.md)
-- [S8: a backup took partitions from another cluster, and said that it succeeded](bug-s8-backup-from-another-cluster.md)
-- [S12: a copy of a cluster on the same bucket spoiled the restore from it](bug-s12-copy-on-the-same-bucket.md)
-- [S13: a restore gave a later tenant a deleted tenant's points and dashboards](bug-s13-backup-across-a-reused-name.md)
-- [S14: a block that was damaged before its first snapshot went into a backup that said success](bug-s14-block-damaged-before-its-snapshot.md)
-- [S16: a restore did not replace settings, and could refuse a deleted tenant](bug-s16-restore-keeps-settings.md)
-- [S17: a version 1 bucket could give a later tenant a deleted one's points](bug-s17-version-1-bucket.md)
-- [D3: a late PUT set the bucket's catalog or dashboards back](bug-d3-late-put.md)
-- [D4: a backup that was killed and run again said success, and could not be restored](bug-d4-late-upload.md)
-- [D5: a restore from the bucket succeeded with less, if a listing was short](bug-d5-short-listing.md)
-- [S9: on a single node, one flipped bit and a backup took the partition down](bug-s9-only-replica-taken-down.md)
-- [D7: sealing stopped for good after a leader had gone back to an older list](bug-d7-sealing-stops-after-going-back.md)
-- [D8: a replica that was refilled from a node with the wrong bucket lacked its blocks](bug-d8-refilled-from-a-wrong-bucket.md)
-- [D9: a copy that was seconds old overwrote the newer dashboards in the bucket](bug-d9-copy-that-is-seconds-old.md)
-- [D10: a restore from the bucket took an older list if the listing lagged](bug-d10-lagging-listing.md)
-- [D11: a killed backup's late manifest hid the run that came after it](bug-d11-late-manifest.md)
-- [D12: a former leader's late PUT set the bucket's copy back if its clock was ahead](bug-d12-late-put-with-a-clock-ahead.md)
-- [D13: a node whose bucket is a copy of the right one seals where no other looks](bug-d13-a-copy-of-the-bucket.md) (open)
-- [D14: a restore that is killed leaves the limits lifted](bug-d14-killed-restore.md) (open)
-- [D15: a lost block stops the alerts that share a group with a rule that reads it](bug-d15-lost-block-stops-a-group.md) (open)
-- [D16: a later tenant of a name inherited a deleted one's record of loss](bug-d16-later-tenant-inherits-a-loss.md)
-- [D17: a verbatim write could store a histogram that no query can show](bug-d17-verbatim-zero-bucket.md)
-- [D18: blocks from before a leader went back stay in the bucket, deleted points and all](bug-d18-blocks-from-before-going-back.md) (open)
-- [D19: a copy that is restarted at once overwrites the newer dashboards in the bucket](bug-d19-copy-that-is-restarted-at-once.md) (open)
-- [D20: a PUT that is delayed across a recovery hides what was saved after it](bug-d20-put-from-before-a-recovery.md) (open)
+- [D1](bug-d1-failed-sync.md): a failed sync, a restart and a reboot left a hole in the log.
+- [D2](bug-d2-trim-without-descriptors.md): a node that was out of files exited when it trimmed its log.
+- [D3](bug-d3-late-put.md): a late PUT set the bucket's catalog or dashboards back.
+- [D4](bug-d4-late-upload.md): a backup that was killed and run again said success, and could not be restored.
+- [D5](bug-d5-short-listing.md): a restore from the bucket succeeded with less, if a listing was short.
+- [D6](bug-d6-commands-hang.md): one frozen node hung every backup, and one stalled answer hung a restore.
+- [D7](bug-d7-sealing-stops-after-going-back.md): sealing stopped for good after a leader had gone back to an older list.
+- [D8](bug-d8-refilled-from-a-wrong-bucket.md): a replica that was refilled from a node with the wrong bucket lacked its blocks.
+- [D9](bug-d9-copy-that-is-seconds-old.md): a copy that was seconds old overwrote the newer dashboards in the bucket.
+- [D10](bug-d10-lagging-listing.md): a restore from the bucket took an older list if the listing lagged.
+- [D11](bug-d11-late-manifest.md): a killed backup's late manifest hid the run that came after it.
+- [D12](bug-d12-late-put-with-a-clock-ahead.md): a former leader's late PUT set the bucket's copy back if its clock was ahead.
+- [D13](bug-d13-a-copy-of-the-bucket.md) **(open)**: a node whose bucket is a copy of the right one seals where no other looks.
+- [D14](bug-d14-killed-restore.md) **(open)**: a restore that is killed leaves the limits lifted.
+- [D15](bug-d15-lost-block-stops-a-group.md) **(open)**: a lost block stops the alerts that share a group with a rule that reads it.
+- [D16](bug-d16-later-tenant-inherits-a-loss.md): a later tenant of a name inherited a deleted one's record of loss.
+- [D17](bug-d17-verbatim-zero-bucket.md): a verbatim write could store a histogram that no query can show.
+- [D18](bug-d18-blocks-from-before-going-back.md) **(open)**: blocks from before a leader went back stay in the bucket, deleted points and all.
+- [D19](bug-d19-copy-that-is-restarted-at-once.md) **(open)**: a copy that is restarted at once overwrites the newer dashboards in the bucket.
+- [D20](bug-d20-put-from-before-a-recovery.md) **(open)**: a PUT that is delayed across a recovery hides what was saved after it.
+- [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
+- [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
+- [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.
+- [S8](bug-s8-backup-from-another-cluster.md): a backup took partitions from another cluster, and said that it succeeded.
+- [S9](bug-s9-only-replica-taken-down.md): on a single node, one flipped bit and a backup took the partition down.
+- [S10](bug-s10-dropped-on-the-leaders-word.md): replicas dropped their copies on the leader's word that a block was in the bucket.
+- [S12](bug-s12-copy-on-the-same-bucket.md): a copy of a cluster on the same bucket spoiled the restore from it.
+- [S13](bug-s13-backup-across-a-reused-name.md): a restore gave a later tenant a deleted tenant's points and dashboards.
+- [S14](bug-s14-block-damaged-before-its-snapshot.md): a block that was damaged before its first snapshot went into a backup that said success.
+- [S16](bug-s16-restore-keeps-settings.md): a restore did not replace settings, and could refuse a deleted tenant.
+- [S17](bug-s17-version-1-bucket.md): a version 1 bucket could give a later tenant a deleted one's points.
+- [Y1](bug-y1-reused-series-number.md): an import stored one series' points under another's name.
+- [Y2](bug-y2-unnamed-points.md): an import dropped points whose series the log does not name, in silence.
+- [Y3](bug-y3-progress-of-another-tenant.md): an import passed over what it had copied into a tenant that was gone.
+- [Y4](bug-y4-series-moved-during-import.md): series that Prometheus moved to a block during an import were lost.
+- [Y5](bug-y5-deletions-in-the-log.md): an import brought back deleted points, and dropped ones that were sent again.
+- [Y6](bug-y6-import-beyond-retention.md): an import left out all that was beyond the retention, and exited with 0.
+- [Y7](bug-y7-export-hangs.md): one frozen node hung an export.
 
 ### Clocks
 
-- [S3: a node that started once with a wrong date deleted its history](bug-s3-wrong-date-deletes-history.md)
-- [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](bug-k1-pagers-by-a-wrong-clock.md)
-- [K2: a node that was out of service for its clock answered 400 to good points](bug-k2-good-points-rejected.md)
-- [K3: a wrong clock without a majority against it stopped alerts for hours, or paged falsely](bug-k3-no-majority-against-a-clock.md)
-- [K7: one start with an old date made rules evaluate all the time since](bug-k7-old-date-replays-rules.md)
-- [K4: a machine that was suspended paged for the senders that could not reach it](bug-k4-suspended-machine.md)
-- [K5: a step of the clock expired tokens at once](bug-k5-step-expires-tokens.md)
-- [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](bug-k6-busy-intake-outvoted.md)
-- [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](bug-n15-date-set-back-in-the-pager.md)
-- [K10: a single node whose clock is slow, but not behind its logs, rejects good points](bug-k10-slow-clock-alone.md) (open)
-- [K11: a rule group that was made under an old date caught up from that date](bug-k11-group-made-under-an-old-date.md)
-- [K12: lines without timestamps confirmed an old date, and were stored under it](bug-k12-lines-without-timestamps.md)
-- [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](bug-k13-wrong-date-for-six-hours.md)
-- [K14: repeated leaps of under 15 minutes were all believed](bug-k14-small-leaps-add-up.md)
-- [K15: a wrong date deleted the history of a folder that had no record of the time](bug-k15-no-record-of-the-time.md)
-- [K16: a node with only the query role went by a wrong clock](bug-k16-node-without-replicas.md)
-- [K17: a query that named no time was answered by a wrong clock](bug-k17-query-by-a-wrong-clock.md)
-- [K18: a start with an old date revived expired tokens](bug-k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end](bug-k19-wrong-date-that-nobody-contradicts.md) (open)
-- [K20: a hold after a correction of the date lost its pages](bug-k20-hold-after-a-correction.md)
-- [K21: pagers stood still for ten minutes after a wrong date was set right](bug-k21-pagers-wait-after-a-correction.md)
-- [K22: one agent that shared an old date made the node reject all the others](bug-k22-one-agent-vouches-for-an-old-date.md)
-- [K23: rule groups and tokens were dated by a time that was in doubt](bug-k23-dated-by-a-time-in-doubt.md)
-- [K24: a query that named no time was answered by a time that was in doubt](bug-k24-query-by-a-time-in-doubt.md)
-- [K25: a deletion of rules was dated by a time that was in doubt](bug-k25-deletion-dated-by-a-time-in-doubt.md)
+- [K1](bug-k1-pagers-by-a-wrong-clock.md): one node with a wrong clock dropped pages, ignored silences and deleted them.
+- [K2](bug-k2-good-points-rejected.md): a node that was out of service for its clock answered 400 to good points.
+- [K3](bug-k3-no-majority-against-a-clock.md): a wrong clock without a majority against it stopped alerts for hours, or paged falsely.
+- [K4](bug-k4-suspended-machine.md): a machine that was suspended paged for the senders that could not reach it.
+- [K5](bug-k5-step-expires-tokens.md): a step of the clock expired tokens at once.
+- [K6](bug-k6-busy-intake-outvoted.md): after all clocks were corrected, the only busy intake refused writes for nine minutes.
+- [K7](bug-k7-old-date-replays-rules.md): one start with an old date made rules evaluate all the time since.
+- [K10](bug-k10-slow-clock-alone.md) **(open)**: a single node whose clock is slow, but not behind its logs, rejects good points.
+- [K11](bug-k11-group-made-under-an-old-date.md): a rule group that was made under an old date caught up from that date.
+- [K12](bug-k12-lines-without-timestamps.md): lines without timestamps confirmed an old date, and were stored under it.
+- [K13](bug-k13-wrong-date-for-six-hours.md): a wrong date that stayed for six hours deleted data, whatever the senders said.
+- [K14](bug-k14-small-leaps-add-up.md): repeated leaps of under 15 minutes were all believed.
+- [K15](bug-k15-no-record-of-the-time.md): a wrong date deleted the history of a folder that had no record of the time.
+- [K16](bug-k16-node-without-replicas.md): a node with only the query role went by a wrong clock.
+- [K17](bug-k17-query-by-a-wrong-clock.md): a query that named no time was answered by a wrong clock.
+- [K18](bug-k18-old-date-revives-tokens.md): a start with an old date revived expired tokens.
+- [K19](bug-k19-wrong-date-that-nobody-contradicts.md) **(open)**: a wrong date that no sender contradicts is believed in the end.
+- [K20](bug-k20-hold-after-a-correction.md): a hold after a correction of the date lost its pages.
+- [K21](bug-k21-pagers-wait-after-a-correction.md): pagers stood still for ten minutes after a wrong date was set right.
+- [K22](bug-k22-one-agent-vouches-for-an-old-date.md): one agent that shared an old date made the node reject all the others.
+- [K23](bug-k23-dated-by-a-time-in-doubt.md): rule groups and tokens were dated by a time that was in doubt.
+- [K24](bug-k24-query-by-a-time-in-doubt.md): a query that named no time was answered by a time that was in doubt.
+- [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md): a deletion of rules was dated by a time that was in doubt.
+- [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
+- [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 
 ### Tenants, strangers and overload
 
-- [N1: a Rocket.Chat receiver's templates ran in the node](bug-n1-rocket-chat-templates.md)
-- [N2: an Opsgenie team's name was run as a template in the node](bug-n2-opsgenie-expands-twice.md)
-- [N3: a receiver's odd URL crashed the node that survived an outage](bug-n3-error-that-is-not-text.md)
-- [S1: one tenant's long labels ran every leader out of memory](bug-s1-long-labels-in-blocks.md)
-- [S11: one dense series took a snapshot past the node's memory](bug-s11-dense-series.md)
-- [Q11: reading a series that was written out of order stopped all of a node's queries](bug-q11-sorting-cannot-pause.md)
-- [X1: three writes took every replica over its memory](bug-x1-labels-counted-too-low.md)
-- [Q2: one query for each core stopped every tenant's rules for 45 minutes](bug-q2-planning-at-every-level.md)
-- [X4: a stranger who loaded the UI's script froze every watermark](bug-x4-compressing-for-strangers.md)
-- [X5: a tenant's writes of 111 bytes froze every watermark](bug-x5-decoding-without-a-bound.md)
-- [X7: one OTLP request of 16 kB took a node over its memory](bug-x7-otlp-attributes-as-text.md)
-- [X8: writes of 217 bytes each held 3 MB that nothing counted](bug-x8-dropped-series-keep-memory.md)
-- [X9: a stalled upload kept a buffer of 32 MiB, and was charged 16 KiB](bug-x9-stalled-upload-buffer.md)
-- [X10: the bodies of unfinished deletions were not charged](bug-x10-deletion-forms.md)
-- [X11: nodes went on sending to a peer that had only a withdrawn secret](bug-x11-withdrawn-secret.md)
-- [X13: a web page could administer a node without credentials](bug-x13-dns-rebinding.md)
-- [K9: a stranger at the peer port kept members from connecting](bug-k9-costly-key-exchange.md)
-- [C1: with TLS, a fleet that reconnected never got in again](bug-c1-rush-of-handshakes.md)
-- [X6: a flood of TLS handshakes holds every tenant's missing-data alerts](bug-x6-handshake-flood-holds-all.md) (open)
-- [X16: a sender that was stuck in another tenant's flood of handshakes was paged for](bug-x16-unseen-tenant-behind-a-flood.md)
-- [X17: a sender that is throttled together with a stranger is paged for](bug-x17-throttled-with-a-stranger.md) (open)
-- [X18: an agent's ping was refused under another name](bug-x18-ping-under-another-name.md)
-- [C3: with TLS, a node at its budget of connections failed writes with no fault](bug-c3-tls-not-in-keep-alive.md)
-- [N7: forty seconds after a start, a backlog shut the window for writes](bug-n7-window-shuts-after-a-start.md)
-- [N8: after a start, the largest tenant's queries were paced for time that they never had](bug-n8-paced-for-time-never-had.md)
-- [N9: a large tenant that returned at its old rate was refused for minutes](bug-n9-returning-tenant-paced.md)
-- [C5: answers were marked incomplete when all nodes were slow](bug-c5-slow-replicas-taken-for-a-cut.md)
-- [C4: senders that ignored `Retry-After` never caught up](bug-c4-senders-that-ignore-retry-after.md)
-- [C6: a cluster that starts on very little processor time refuses writes for most of a minute](bug-c6-starved-start.md) (open)
+- [C1](bug-c1-rush-of-handshakes.md): with TLS, a fleet that reconnected never got in again.
+- [C3](bug-c3-tls-not-in-keep-alive.md): with TLS, a node at its budget of connections failed writes with no fault.
+- [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
+- [C5](bug-c5-slow-replicas-taken-for-a-cut.md): answers were marked incomplete when all nodes were slow.
+- [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
+- [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.
+- [N1](bug-n1-rocket-chat-templates.md): a Rocket.Chat receiver's templates ran in the node.
+- [N2](bug-n2-opsgenie-expands-twice.md): an Opsgenie team's name was run as a template in the node.
+- [N3](bug-n3-error-that-is-not-text.md): a receiver's odd URL crashed the node that survived an outage.
+- [N7](bug-n7-window-shuts-after-a-start.md): forty seconds after a start, a backlog shut the window for writes.
+- [N8](bug-n8-paced-for-time-never-had.md): after a start, the largest tenant's queries were paced for time that they never had.
+- [N9](bug-n9-returning-tenant-paced.md): a large tenant that returned at its old rate was refused for minutes.
+- [Q2](bug-q2-planning-at-every-level.md): one query for each core stopped every tenant's rules for 45 minutes.
+- [Q11](bug-q11-sorting-cannot-pause.md): reading a series that was written out of order stopped all of a node's queries.
+- [S1](bug-s1-long-labels-in-blocks.md): one tenant's long labels ran every leader out of memory.
+- [S11](bug-s11-dense-series.md): one dense series took a snapshot past the node's memory.
+- [X1](bug-x1-labels-counted-too-low.md): three writes took every replica over its memory.
+- [X4](bug-x4-compressing-for-strangers.md): a stranger who loaded the UI's script froze every watermark.
+- [X5](bug-x5-decoding-without-a-bound.md): a tenant's writes of 111 bytes froze every watermark.
+- [X6](bug-x6-handshake-flood-holds-all.md) **(open)**: a flood of TLS handshakes holds every tenant's missing-data alerts.
+- [X7](bug-x7-otlp-attributes-as-text.md): one OTLP request of 16 kB took a node over its memory.
+- [X8](bug-x8-dropped-series-keep-memory.md): writes of 217 bytes each held 3 MB that nothing counted.
+- [X9](bug-x9-stalled-upload-buffer.md): a stalled upload kept a buffer of 32 MiB, and was charged 16 KiB.
+- [X10](bug-x10-deletion-forms.md): the bodies of unfinished deletions were not charged.
+- [X11](bug-x11-withdrawn-secret.md): nodes went on sending to a peer that had only a withdrawn secret.
+- [X13](bug-x13-dns-rebinding.md): a web page could administer a node without credentials.
+- [X16](bug-x16-unseen-tenant-behind-a-flood.md): a sender that was stuck in another tenant's flood of handshakes was paged for.
+- [X17](bug-x17-throttled-with-a-stranger.md) **(open)**: a sender that is throttled together with a stranger is paged for.
+- [X18](bug-x18-ping-under-another-name.md): an agent's ping was refused under another name.
 
 ### Queries, the UI and the commands
 
 - [P4](bug-p4-resharding-locks-series-out.md): resharding a full tenant locked its healthy series out.
-- [Q3](bug-q3-rules-fail-after-resharding.md): after a resharding, rules that had worked failed for as long as their windows.
-- [Y9](bug-y9-deltas-of-one-series.md): deltas of two streams that became one series were acknowledged, and only one counted.
-- [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
-- [U4](bug-u4-silence-mutes-everything.md): `silence add` read a list of matchers as one, and could mute every alert.
-- [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.
-- [U5](bug-u5-rule-editor-changes-more.md): the rule editor changed what was not edited.
-- [U7](bug-u7-receivers-page-hides-errors.md): the Receivers page hid its errors, and kept showing the old health.
-- [U9](bug-u9-number-shows-an-old-value.md): a number panel showed an old value, in green, when the present one was infinite.
-- [U11](bug-u11-deleting-from-no-tenant.md): deleting from a tenant that never existed reported success.
-- [U12](bug-u12-draft-discarded-unasked.md): Back, or the tenant picker, discarded a dashboard's draft without asking.
-- [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
-- [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
-- [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
-- [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
-- [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
+- [Q3](bug-q3-rules-fail-after-resharding.md) **(partly open)**: after a resharding, rules that had worked failed for as long as their windows.
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
+- [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
 - [Q7](bug-q7-pair-looks-like-a-reset.md): a rolling restart of a pair could look like a counter's reset.
-- [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
-- [Q9](bug-q9-slow-pair-counts-twice.md): a pair that scraped every five minutes counted twice.
-- [Q10](bug-q10-one-sender-taken-for-a-pair.md): one sender was taken for a pair if its own series had the replica label.
+- [Q8](bug-q8-pair-depends-on-the-range.md) **(partly open)**: a pair's answer depended on the range that was read, and on resharding.
+- [Q9](bug-q9-slow-pair-counts-twice.md) **(partly open)**: a pair that scraped every five minutes counted twice.
+- [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(partly open)**: one sender was taken for a pair if its own series had the replica label.
 - [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
 - [Q13](bug-q13-retry-in-one-batch.md): an export of deltas counted twice if its retry came in the same request.
 - [Q14](bug-q14-four-senders.md): with four senders of a series, a graph disagreed with its steps.
 - [Q15](bug-q15-restore-drops-a-half.md): a restore lost the points of a pair's other half.
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
-- [Q17](bug-q17-flaky-half-counts-extra.md) (open): a preferred half that often misses a scrape makes a pair count too many.
+- [Q17](bug-q17-flaky-half-counts-extra.md) **(open)**: a preferred half that often misses a scrape makes a pair count too many.
+- [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
+- [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
+- [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.
+- [U4](bug-u4-silence-mutes-everything.md): `silence add` read a list of matchers as one, and could mute every alert.
+- [U5](bug-u5-rule-editor-changes-more.md): the rule editor changed what was not edited.
+- [U7](bug-u7-receivers-page-hides-errors.md): the Receivers page hid its errors, and kept showing the old health.
+- [U9](bug-u9-number-shows-an-old-value.md): a number panel showed an old value, in green, when the present one was infinite.
+- [U11](bug-u11-deleting-from-no-tenant.md): deleting from a tenant that never existed reported success.
+- [U12](bug-u12-draft-discarded-unasked.md): Back, or the tenant picker, discarded a dashboard's draft without asking.
 - [U13](bug-u13-silence-form-misreads.md): the UI and `silence add` still misread some matchers as one that mutes every alert.
+- [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
+- [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
+- [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
+- [Y9](bug-y9-deltas-of-one-series.md) **(partly open)**: deltas of two streams that became one series were acknowledged, and only one counted.
 
 ### Checking the fixes
 
 - [The promise check after the fixes](promise-check-after-the-fixes.md): every run of both checkers, and what broke.
-- [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) (open): the senders of a lone tenant page if they reach no node.
+- [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
-- [P23](bug-p23-expired-points-in-an-election.md) (open): expired points are returned while the catalog does not answer.
+- [P23](bug-p23-expired-points-in-an-election.md) **(open)**: expired points are returned while the catalog does not answer.
 - [P24](bug-p24-growth-left-the-catalog-for-last.md): three nodes were `up` while the catalog was on one disk.
 - [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md): deleting a tenant that never existed reported success at the end of an outage.
 - [P26](bug-p26-silence-dated-by-a-wrong-clock.md): a silence was dated by a clock that had yet to be compared, and muted nothing.
