@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader edited groups with short and long offsets during a hold, with and without a change of leader, on a fake clock. A breach that the old definition owed still paged, and so did the new definition. An `@` in the future could still not be taken back, which was [W29](bug-w29-a-future-time-cannot-be-taken-back.md).

@@ -100,6 +100,9 @@ func (s *step) givesWay(state *rulestate.Group) (due int64, ok bool) {
 	if s.work.succession.WaitsLess {
 		next += s.wait()
 	}
+	if s.work.succession.PinsEarlier {
+		next = max(next, s.work.group.Pinned)
+	}
 	switch {
 	case !s.source.Superseded() || state.Revision != s.source.Revision:
 		return 0, false

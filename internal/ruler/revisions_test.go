@@ -198,6 +198,7 @@ func TestAnEditThatEndsAGroupsLongWaitNeedNotWaitAsLong(t *testing.T) {
 	for _, slow := range []string{
 		`{name: g, interval: 10s, query_offset: 1d, rules: [{alert: High, expr: load > %d}]}`,
 		`{name: g, interval: 10s, rules: [{alert: High, expr: load offset -1w > %d}]}`,
+		`{name: g, interval: 10s, rules: [{alert: High, expr: load @ 4000000000 > %d}]}`,
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
@@ -214,16 +215,18 @@ func TestAnEditThatEndsAGroupsLongWaitNeedNotWaitAsLong(t *testing.T) {
 }
 
 func TestADeletedGroupThatReadsFarAheadHoldsUpNoReader(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-300=9`)
-		w.load(`{name: old, interval: 10s, rules: [{record: peak, expr: load offset -1y}]}`, 0)
-		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: peak > 5}]}`, 1)
-		w.runTo(60)
-		w.load(`{name: new, `+peakRecorder, 0)
-		w.delete("old")
-		assert.Contains(t, w.runTo(150), `High{host="a"} fires`, "a missed page")
-	})
+	for _, expr := range []string{"load offset -1y", "load @ 4000000000"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-300=9`)
+			w.load(`{name: old, interval: 10s, rules: [{record: peak, expr: `+expr+`}]}`, 0)
+			w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: peak > 5}]}`, 1)
+			w.runTo(60)
+			w.load(`{name: new, `+peakRecorder, 0)
+			w.delete("old")
+			assert.Contains(t, w.runTo(150), `High{host="a"} fires`, "a missed page")
+		})
+	}
 }
 
 // The breach begins in an outage, before the group is renamed, and never ends.

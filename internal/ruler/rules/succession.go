@@ -15,6 +15,8 @@ type Succession struct {
 	OnlyAddsAlerts bool
 	// WaitsLess says that a later revision reads less far ahead, as a deletion does, or has a shorter query_offset.
 	WaitsLess bool
+	// PinsEarlier says that a later revision, or a deletion, no longer reads as late a time by an @.
+	PinsEarlier bool
 	// Unrecorded are the metrics that the next revision no longer records.
 	Unrecorded []string
 	// Lasting are the rules that every later revision evaluates in the same way.
@@ -31,6 +33,7 @@ func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
 			next = &Group{QueryOffset: g.QueryOffset}
 		}
 		s.WaitsLess = s.WaitsLess || next.Ahead < g.Ahead || next.QueryOffset < g.QueryOffset
+		s.PinsEarlier = s.PinsEarlier || next.Pinned < g.Pinned
 		same := g.sameIn(next)
 		if newest == g {
 			s.Lasting = same
