@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried more spellings, and found two that were still misread, which was [U14](bug-u14-stray-brace-in-a-silence.md).

@@ -20,6 +20,8 @@ func TestAListIsReadAsItWasMeantOrRefused(t *testing.T) {
 		`Slow{env!="prod"}`:               "",
 		`{env!="prod"`:                    "",
 		`env!="prod`:                      "",
+		`env!=prod}`:                      "",
+		`env!=“prod”`:                     "",
 		`env!='prod'`:                     "",
 		"env != `prod`":                   "",
 		`{}`:                              "",

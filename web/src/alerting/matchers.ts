@@ -24,9 +24,9 @@ export function parseMatchers(text: string) {
     .trim()
     .replace(/^\{(.*)\}$/s, "$1")
     .trim();
-  // A value without double quotes must not look like further matchers, nor begin with one of PromQL's other quotes.
+  // A value without double quotes must not look like further matchers, hold a brace, or begin with another quote.
   const one =
-    /\s*("(?:[^"\\]|\\.)*"|[^\s"=!~,{}]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^\s",=~'`][^",=~]*?|)\s*(?:,|$)/gy;
+    /\s*("(?:[^"\\]|\\.)*"|[^\s"=!~,{}]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^\s",=~{}'`“”„‘’][^",=~{}]*?|)\s*(?:,|$)/gy;
   const found = [...list.matchAll(one)];
   if (found.length === 0 || found.map(([whole]) => whole).join("") !== list) return undefined;
   return found.map(([, name, operator, value]): Matcher => ({
