@@ -18,7 +18,7 @@ Such a node asks an intake or a holder of the first partition for the time once 
 
 ## What it cost
 
-A new call, `heartbeat.time`, from cluster version 3. Until the upgrade is finalized, such a node trusts its own clock.
+A new call, `heartbeat.time`, from cluster version 3. Until the upgrade is finalized, such a node trusts its own clock, which is [K26](bug-k26-own-clock-before-finalizing.md).
 
 ## What failed first
 

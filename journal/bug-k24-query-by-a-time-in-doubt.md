@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond those cases.
 
-No second reader has attacked it yet.
+A second reader asked a real node with only the query role over and over from its start, two hours ahead, two hours behind and 400 days ahead. Queries that name their time, series and label values were right from the first answer, and a query without a time was right after five seconds. Before an upgrade is finalized that query is still wrong, which is [K26](bug-k26-own-clock-before-finalizing.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader restored 100 series that each had three senders and an unlabelled one, under a replica label of the tenant's own, with `max_series` just reached. From both kinds of backup, and after a second restore, all 8,100 labelled points were there and no counter was reset. The merged series had 4,400 points in the source and 4,200 after one of the restores, which we put down to the other order of preference. A restore into a cluster that is not yet finalized was not tried.

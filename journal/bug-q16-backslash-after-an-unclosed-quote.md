@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader made 100,000 random bodies, with lines that end in one or two backslashes, in a tag, a value or a string, or before a carriage return. None lost a good line or stored the inside of a string. With a stray quote at the end of a later line, the lines between can be one valid string, and are then refused as that, with an error.

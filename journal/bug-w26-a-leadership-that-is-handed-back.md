@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader only read it. A node that takes over half a second to answer any one question counts as not answering, so a busy old leader's notification can still come twice.

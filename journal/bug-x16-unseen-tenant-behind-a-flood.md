@@ -30,4 +30,4 @@ Nothing.
 
 We repeated the case with a stranger in the flooding tenant's place. That showed [X17](bug-x17-throttled-with-a-stranger.md).
 
-No second reader has attacked it yet.
+A second reader read the change of its tests, and ran the test of the hold five times, but tried no new flood.

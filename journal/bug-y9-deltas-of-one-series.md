@@ -32,7 +32,7 @@ Nothing.
 
 ## What is still open
 
-Deltas of one series and millisecond in different requests are all acknowledged, and count once. `TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that. If their values are equal, nothing tells the second from a retry. If they differ, a shard could refuse the second, which has not been tried. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole.
+Deltas of one series and millisecond in different requests are all acknowledged, and count once. `TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that. If their values are equal, nothing tells the second from a retry. If they differ, a shard could refuse the second, which has not been tried. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once.
 
 ## How it was attacked
 

@@ -681,7 +681,7 @@ None was changed because it failed. Each form below fails on the old program, an
 A second reader compared these with their first forms, and ran the first forms of X4, X5, X9, X1, Q2 and C1 on the fixed program. The new forms are looser about real time, which no test may assert here, and otherwise as strict.
 Three cases are kept only as shorter tests: [N3](bug-n3-error-that-is-not-text.md)'s takes seven minutes, [K9](bug-k9-costly-key-exchange.md)'s has 8,000 clients, and [Q11](bug-q11-sorting-cannot-pause.md)'s asserts real time. The shorter tests check each cause, and not its effect on a cluster.
 
-`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` demanded what caused [X16](bug-x16-unseen-tenant-behind-a-flood.md). It is now `TestSlowHandshakesHoldEveryTenant`, with the same three cases, and `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` is marked as an open bug's. No second reader has checked this yet.
+`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` demanded what caused [X16](bug-x16-unseen-tenant-behind-a-flood.md). It is now `TestSlowHandshakesHoldEveryTenant`, with the same three cases, and `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` is marked as an open bug's. A second reader agrees. A hold of only the tenants seen at an address pages falsely for one that was not seen. All three cases now demand the hold of every tenant, and the marked test keeps its load and limits.
 
 ## A change of half adds one point
 
@@ -804,6 +804,9 @@ A second reader found two of these less strict than they could be, and tightened
 The old check could not stay, since no group may record that window without breaking R5. And W2's test was the only one of two edits in a hold and then a new leader, with exact points. It now runs with revisions too, where it expects each edit at its own time.
 The scenario's new points are what its edits' times call for. The last two rows were judged from their descriptions.
 
+A third reader compared both tightenings with what they replaced, and ran them. W2's test keeps its old expectation for the run without revisions. The comparing alert is still forbidden in a history without a missed window, and is now bounded in the others.
+That reader also found that `TestACopyThatIsSecondsOldOverwritesNoNewerDashboard` has the same steps and assertions since they moved into a helper, which the test of D19 shares.
+
 ## A retry that met a silence
 
 `TestReceiversAndSilencesAreSetUpInTheBrowser` has a webhook that always fails, silences its alert for a moment, and then waits for the page to say "failing since". It hung in 3 runs of 33.
@@ -811,4 +814,4 @@ A retry had fallen within the silence. That flush rightly sends nothing and clea
 
 The test's route now has a `group_interval` of one second, and it asserts what it did before. With the silence held for nine seconds, the old test hung in both of two runs, and the new one passed in both.
 
-No second reader has checked this yet.
+A second reader agrees, and ran it three times. No assertion changed, and the flush that it waits for is one that the default of five minutes rightly puts off.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -34,6 +35,7 @@ type cluster struct {
 	began      time.Time
 	nodes      []*node
 	partitions []*partition
+	version    func() release.Version // nil for the newest
 
 	mu                  sync.Mutex
 	cuts                map[[2]*node]bool
@@ -211,7 +213,9 @@ func (n *node) start() {
 	n.down = false
 	n.draining = false
 	n.time = heartbeat.NewNodeTime(n, n.proven)
-	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time})
+	n.proposer = heartbeat.NewProposer(heartbeat.ProposerConfig{
+		Replicas: n, Intakes: n.intakes, Placement: n.cluster, Network: n, Clock: n, Time: n.time, ClusterVersion: n.version,
+	})
 	n.marks = heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: n, Placement: n.cluster, Network: n, Clock: n.time})
 	cfg := heartbeat.SenderConfig{
 		Name: fmt.Sprint("http://node", n.index), Partitions: len(n.partitions), Placement: n.cluster, Network: n, Clock: n,

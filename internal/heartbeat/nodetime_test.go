@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // suspend stops a node and its monotonic time. Its wall clock is right again when it resumes.
@@ -92,6 +94,27 @@ func TestANodeWithoutReplicasGoesByTheClustersTime(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A query that names no time goes by that node's time, and is marked only if the time is in doubt.
+func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized(t *testing.T) {
+	if knownbug.Open(t, "K26", "it has no doubt of a wrong time") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 4, 4, func(c *cluster) {
+			c.version = func() release.Version { return release.WitnessedClocks - 1 }
+			for _, p := range c.partitions {
+				p.replicas = c.nodes[:3]
+			}
+			c.nodes[3].intake = false
+			c.nodes[3].skew.Store(int64(2 * time.Hour))
+		})
+		c.run(15 * sec)
+		if reader := c.nodes[3].time; reader.Doubt() == nil {
+			require.WithinDuration(t, time.Now(), reader.Now(), sec, "it has no doubt of a wrong time")
+		}
+	})
 }
 
 // An agent on the node's own machine has vouched for the old date before the other senders are back.
