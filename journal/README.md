@@ -269,43 +269,6 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Rules and the pager
 
-- [W1: groups that waited for another stopped all of the tenant's rules on their node](bug-w1-groups-that-wait-stop-the-rest.md)
-- [W2: editing a recording rule during a hold counted its series twice](bug-w2-an-edit-in-a-hold-counts-series-twice.md)
-- [W3: a new or renamed recording group left a hole that its readers paged on](bug-w3-a-new-recorder-leaves-a-hole.md)
-- [W8: no new alert paged on a node that was short of memory](bug-w8-no-new-alert-pages-on-a-full-node.md)
-- [W9: one series that was left out suspended whole rules](bug-w9-one-left-out-series-suspends-whole-rules.md)
-- [W11: editing a recording rule's labels during a hold resolved an alert early](bug-w11-an-edit-in-a-hold-resolves-an-alert.md)
-- [W12: changing an alert's labels during a hold lost the pages of the hold](bug-w12-a-new-label-loses-the-pages-of-a-hold.md)
-- [W13: late series took an early result over `limit`, and caused a false page](bug-w13-late-series-pass-a-limit.md)
-- [W16: the benchmark counted an alert that was firing as missed](bug-w16-the-benchmark-misses-a-firing-alert.md)
-- [N4: an alert that flapped never paged through a tenant's own pager](bug-n4-a-flapping-alert-never-pages.md)
-- [N5: alerts that shared a group paged as firing after they had resolved](bug-n5-alerts-that-shared-a-group-page-again.md)
-- [N6: after a change of `external_labels`, firing alerts stayed firing for a week](bug-n6-external-labels-keep-alerts-firing.md)
-- [N10: in the container image, a pager that named a time zone paged nobody](bug-n10-no-time-zones-in-the-image.md)
-- [N11: a late alert never paged if `group_interval` was over five minutes](bug-n11-a-late-alert-falls-between-flushes.md)
-- [N12: a late alert paged although a silence had covered all its life](bug-n12-a-late-alert-outlasts-its-silence.md)
-- [N13: a silent Alertmanager kept `TidemarkAlertsDelayed` from tenants' own pagers](bug-n13-a-silent-alertmanager-holds-up-pagers.md)
-- [N14: nobody told a tenant of a delay if all replicas of its groups were down](bug-n14-nobody-reports-a-lost-partitions-groups.md)
-- [N16: a receiver that was down was not told of an alert that was muted only at first](bug-n16-muted-only-at-first.md)
-- [N17: a deleted tenant's alerts fired for six hours if Alertmanager's clock was a little behind](bug-n17-a-deleted-tenants-alerts-go-on-firing.md)
-- [N19: a pager with little room was full although nothing fired](bug-n19-a-small-pager-fills-with-ended-alerts.md)
-- [N20: an alert with very long labels never arrived](bug-n20-very-long-labels-never-arrive.md)
-- [N21: a redirect to a login counted as a notification](bug-n21-a-redirect-counts-as-notified.md)
-- [N22: a clean stop repeated a slow notification](bug-n22-a-clean-stop-repeats-a-notification.md)
-- [N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice](bug-n18-our-own-alerts-are-forgotten.md)
-- [W17: a recording rule that was moved and relabelled counted its series twice for five minutes](bug-w17-a-moved-rule-leaves-its-old-series.md)
-- [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](bug-w20-a-muted-alert-does-not-page-anew.md)
-- [W18: a recording rule that was both moved and relabelled during a hold counted its series twice](bug-w18-a-rule-moved-in-a-hold-overlaps.md)
-- [W19: an edit during a hold applied to the windows before it, and could lose their pages](bug-w19-an-edit-reaches-back-into-a-hold.md)
-- [W21: a new group recorded for the time before it was made](bug-w21-a-new-group-records-the-past.md)
-- [W26: a slow notification came twice when a leadership was handed back](bug-w26-a-leadership-that-is-handed-back.md)
-- [W27: the last page of a renamed group resolves the same alert of its successor](bug-w27-a-renamed-group-resolves-its-successor.md) (open)
-- [W28: a long `query_offset` or negative `offset` could not be taken back](bug-w28-a-long-offset-cannot-be-taken-back.md)
-- [W29: an `@` in the future could not be taken back](bug-w29-a-future-time-cannot-be-taken-back.md)
-- [W22: a total over series of which one was left out misses a breach](bug-w22-a-total-with-left-out-series-misses-a-breach.md) (open)
-- [W23: an outside Alertmanager with a long `group_interval` can miss a late alert](bug-w23-a-long-group-interval-outside.md) (open)
-- [W24: a node that is cut off reports a delay that there is not](bug-w24-a-cut-off-node-reports-a-delay.md) (open)
-- [W25: if the catalog keeps no revision, an edit still reaches back into a hold](bug-w25-an-edit-without-a-kept-revision.md) (open)
 - [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md): two tests of what the simulation leaves out.
 - [N4](bug-n4-a-flapping-alert-never-pages.md): an alert that flapped never paged through a tenant's own pager.
 - [N5](bug-n5-alerts-that-shared-a-group-page-again.md): alerts that shared a group paged as firing after they had resolved.
@@ -343,6 +306,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
 - [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolves the same alert of its successor.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
+- [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
 
 ### Storage, backups and imports
 
@@ -410,34 +374,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K23](bug-k23-dated-by-a-time-in-doubt.md): rule groups and tokens were dated by a time that was in doubt.
 - [K24](bug-k24-query-by-a-time-in-doubt.md): a query that named no time was answered by a time that was in doubt.
 - [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md): a deletion of rules was dated by a time that was in doubt.
+- [K26](bug-k26-own-clock-before-finalizing.md) **(open)**: until an upgrade is finalized, a node with only the query role trusts a wrong clock.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
-- [S3: a node that started once with a wrong date deleted its history](bug-s3-wrong-date-deletes-history.md)
-- [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](bug-k1-pagers-by-a-wrong-clock.md)
-- [K2: a node that was out of service for its clock answered 400 to good points](bug-k2-good-points-rejected.md)
-- [K3: a wrong clock without a majority against it stopped alerts for hours, or paged falsely](bug-k3-no-majority-against-a-clock.md)
-- [K7: one start with an old date made rules evaluate all the time since](bug-k7-old-date-replays-rules.md)
-- [K4: a machine that was suspended paged for the senders that could not reach it](bug-k4-suspended-machine.md)
-- [K5: a step of the clock expired tokens at once](bug-k5-step-expires-tokens.md)
-- [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](bug-k6-busy-intake-outvoted.md)
-- [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](bug-n15-date-set-back-in-the-pager.md)
-- [K10: a single node whose clock is slow, but not behind its logs, rejects good points](bug-k10-slow-clock-alone.md) (open)
-- [K11: a rule group that was made under an old date caught up from that date](bug-k11-group-made-under-an-old-date.md)
-- [K12: lines without timestamps confirmed an old date, and were stored under it](bug-k12-lines-without-timestamps.md)
-- [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](bug-k13-wrong-date-for-six-hours.md)
-- [K14: repeated leaps of under 15 minutes were all believed](bug-k14-small-leaps-add-up.md)
-- [K15: a wrong date deleted the history of a folder that had no record of the time](bug-k15-no-record-of-the-time.md)
-- [K16: a node with only the query role went by a wrong clock](bug-k16-node-without-replicas.md)
-- [K17: a query that named no time was answered by a wrong clock](bug-k17-query-by-a-wrong-clock.md)
-- [K18: a start with an old date revived expired tokens](bug-k18-old-date-revives-tokens.md)
-- [K19: a wrong date that no sender contradicts is believed in the end](bug-k19-wrong-date-that-nobody-contradicts.md) (open)
-- [K20: a hold after a correction of the date lost its pages](bug-k20-hold-after-a-correction.md)
-- [K21: pagers stood still for ten minutes after a wrong date was set right](bug-k21-pagers-wait-after-a-correction.md)
-- [K22: one agent that shared an old date made the node reject all the others](bug-k22-one-agent-vouches-for-an-old-date.md)
-- [K23: rule groups and tokens were dated by a time that was in doubt](bug-k23-dated-by-a-time-in-doubt.md)
-- [K24: a query that named no time was answered by a time that was in doubt](bug-k24-query-by-a-time-in-doubt.md)
-- [K25: a deletion of rules was dated by a time that was in doubt](bug-k25-deletion-dated-by-a-time-in-doubt.md)
-- [K26: until an upgrade is finalized, a node with only the query role trusts a wrong clock](bug-k26-own-clock-before-finalizing.md) (open)
 
 ### Tenants, strangers and overload
 
@@ -498,11 +437,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [U11](bug-u11-deleting-from-no-tenant.md): deleting from a tenant that never existed reported success.
 - [U12](bug-u12-draft-discarded-unasked.md): Back, or the tenant picker, discarded a dashboard's draft without asking.
 - [U13](bug-u13-silence-form-misreads.md): the UI and `silence add` still misread some matchers as one that mutes every alert.
+- [U14](bug-u14-stray-brace-in-a-silence.md): a stray brace or curly quotes made a silence mute every alert.
 - [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
 - [Y9](bug-y9-deltas-of-one-series.md) **(partly open)**: deltas of two streams that became one series were acknowledged, and only one counted.
-- [U14](bug-u14-stray-brace-in-a-silence.md): a stray brace or curly quotes made a silence mute every alert.
 
 ### Checking the fixes
 
