@@ -752,7 +752,8 @@ These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behin
 | Six outlooks in the watermark's scenarios | | The same, "with strangers" |
 | The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same, but for series that also have `job` and `instance`. The ruler's tests now tag each series' sender as an intake would |
 
-A second reader found the first row weaker than it had to be: those pages no longer had any target, even once the sender was mended. They are doubtful again in both checkers, with their 110 s counted from the end of the fault.
+A second reader found the first row weaker than it had to be: those pages no longer had any target, even once the sender was mended. They are doubtful again in both checkers, with their 110 s counted from when that sender has delivered the window, and one lateness more.
+Seed 1 misses that target in the simulation, with 327 to 1,020 s, and it missed the old one before these fixes too. In the run that was traced, aggregates took some five minutes to catch up after a hold of twenty. The change to `tidemark-lab verify` was not played at true speed.
 The last row is narrower than the first form of that test, which still fails: its host reports for itself, and that case stays open, with a marked test, as part of [F15](bug-f15-series-not-tied-to-their-sender.md).
 The other rows demanded a page that a relay or a new pod makes false, and each new test still demands that page once the sender is mended, or beside a case that must not wait. They were judged from their diffs.
 Playing the scenarios of the first row, which CI does not, found [H14](bug-h14-a-late-voucher-skipped-a-transition.md).

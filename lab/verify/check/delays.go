@@ -19,8 +19,8 @@ func (c *Checker) judgeDelays() {
 		if e.Rule != world.Metronome && (nearFaults || c.faults.first == 0) {
 			class := c.class(e)
 			from := window
-			if class == delay.Doubtful && c.awaitsStrangers(e) {
-				from = max(window, c.faults.changed) // Its target runs from when that sender is mended.
+			if class == delay.Doubtful {
+				from = max(window, c.strangersArrived(e))
 			}
 			delays[class] = append(delays[class], p.since-from)
 		}
@@ -57,14 +57,22 @@ func (c *Checker) class(e world.Episode) delay.Class {
 	return delay.Doubtful
 }
 
-// awaitsStrangers reports whether an alert is an aggregate over several hosts, while a failing sender may be holding new series.
-func (c *Checker) awaitsStrangers(e world.Episode) bool {
+// strangersArrived returns when the failing senders had got a lateness past an episode's first window, if its alert is an
+// aggregate over several hosts. That may have to wait so long, since they may be holding new series.
+func (c *Checker) strangersArrived(e world.Episode) (at time.Duration) {
+	if len(c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})) < 2 {
+		return 0
+	}
+	past := e.Fires + c.w.Lateness.Milliseconds()
 	for host := range c.w.Hosts {
-		if c.blocks(host, e.Fires) {
-			return len(c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})) > 1
+		if c.blocks(host, past) {
+			_, scrapes := c.w.Scrapes(host, past, past)
+			for s := range scrapes {
+				at = max(at, time.Duration(c.state(host, s)))
+			}
 		}
 	}
-	return false
+	return at
 }
 
 func (c *Checker) blocks(host int, window int64) bool {

@@ -157,8 +157,8 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 					class = delay.Arrived
 				}
 				took := w.pager.paged[page{a.alertOn, spell.start}] - window
-				if class == delay.Doubtful && a.awaitsStrangers(spell.start) {
-					took -= max(end-window, 0) // Its target runs from when that sender is mended.
+				if class == delay.Doubtful {
+					took -= a.awaitsStrangers(spell.start)
 				}
 				w.Tell("%s page %v from %v took %v", class, a.alertOn, window, took)
 				delays[class] = append(delays[class], took)
@@ -187,7 +187,7 @@ func (t *team) live(end time.Duration) {
 // class says what the page for a window had to wait for.
 func (a *truth) class(window int64) delay.Class {
 	agents := a.reads()
-	if anyBlocks(agents, window) {
+	if slices.ContainsFunc(agents, func(a *agent) bool { return a.blocks(window) }) {
 		return delay.Blocked
 	}
 	source := agents[0]
@@ -198,15 +198,19 @@ func (a *truth) class(window int64) delay.Class {
 	return delay.Doubtful
 }
 
-// awaitsStrangers reports whether the alert is an aggregate over several hosts, while a failing sender of its tenant may be holding new series.
-func (a *truth) awaitsStrangers(window int64) bool {
+// awaitsStrangers returns how long after a window the failing senders of the tenant had got a lateness past it.
+// An aggregate over several hosts may have to wait that long, since they may be holding new series.
+func (a *truth) awaitsStrangers(window int64) (wait time.Duration) {
 	agents := a.reads()
-	return len(agents) > 1 && anyBlocks(agents[0].agents, window)
+	for _, sender := range agents[0].agents {
+		if past := window + sender.widest.Settings.Lateness().Milliseconds(); len(agents) > 1 && sender.blocks(past) {
+			wait = max(wait, slices.Max(sender.acknowledged[:sender.upTo(past)])-sender.w.when(window))
+		}
+	}
+	return wait
 }
 
-func anyBlocks(agents []*agent, window int64) bool {
-	return slices.ContainsFunc(agents, func(a *agent) bool { return a.faulty() && !a.delivered(window) })
-}
+func (a *agent) blocks(window int64) bool { return a.faulty() && !a.delivered(window) }
 
 // delivered reports whether every point up to a window's end was acknowledged within the lateness.
 func (a *agent) delivered(window int64) bool {
