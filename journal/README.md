@@ -194,6 +194,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md) **(open)**: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
+- [L27](bug-l27-a-passing-read-error-discards-a-majority.md), open: a read error that passes makes two nodes put their intact disks aside.
+- [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md), open: a catalog that was recovered by an outdated report outranks a survivor's newer one.
+- [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md), open: a peer that missed a move stops the node that has moved.
+- [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 
 ### Old copies of the catalog, and late calls
 

@@ -28,4 +28,4 @@ Nothing.
 
 Nothing beyond that test. The replicas in it have not really halted.
 
-No second reader has attacked it yet.
+A second reader reset all 16 partitions on two of three real processes, and started the third without running `recover` on it. Twelve seconds later a write got 503, and every answer was marked incomplete, although it held half of the old points. So the command must be run on every node, as it says.

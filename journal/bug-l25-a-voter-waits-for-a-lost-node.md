@@ -28,4 +28,4 @@ Nothing.
 
 Only by that test.
 
-No second reader has attacked it yet.
+A second reader recovered two of five real processes, and killed one of them for three seconds just after their start. Ten seconds after its return, each of the 15 partitions that had a replica left had a leader and both survivors as replicas.

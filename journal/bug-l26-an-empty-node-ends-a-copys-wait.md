@@ -28,4 +28,4 @@ Nothing. A volume that was rolled back still goes on in this case. It cannot be 
 
 Only by that test.
 
-No second reader has attacked it yet.
+A second reader restarted the copy twice while it waited, on real processes. It still waited, and no answer was marked complete. `recover --lost` then ended the wait, with the 100 points that the two survivors had.

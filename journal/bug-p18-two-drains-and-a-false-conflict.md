@@ -28,4 +28,4 @@ Nothing.
 
 A later request with the same content must still be a conflict, and is.
 
-No second reader has attacked it yet.
+A second reader drained all of five nodes at once, each through itself, ten times. Exactly two calls succeeded each time. The part about dashboards was only read.

@@ -31,4 +31,4 @@ Nothing.
 
 By reading: a cluster with fewer nodes than replicas must still become `up`. It does, since each of its nodes is then in every group.
 
-No second reader has attacked it yet.
+A second reader started two nodes with `--replicas 3`, and both became `up`. With four nodes and `--replicas 4` or 5, one never did, so the reasoning above did not hold for the catalog. That is [L30](bug-l30-a-node-is-syncing-for-ever.md), and is fixed.

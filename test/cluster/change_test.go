@@ -96,6 +96,17 @@ func TestNewcomersAreUpOnlyOnceTheyCanDoWithoutTheFirstNode(t *testing.T) {
 	})
 }
 
+// The catalog has three replicas on four nodes, however many the partitions have.
+func TestANodeThatTheCatalogDoesNotNeedIsUp(t *testing.T) {
+	t.Parallel()
+	c := start(t, 4, "--replicas", "4")
+	eventually(t, func(t *assert.CollectT) {
+		for _, n := range c.Nodes {
+			require.Equal(t, "up", stateOf(t, c.Nodes[0], n.ID()))
+		}
+	})
+}
+
 func TestADeadNodeIsRebuiltElsewhereAndMayReturn(t *testing.T) {
 	t.Parallel()
 	c, f := start(t, 5, "--dead-after", "5s"), &feed{tenant: "a"}

@@ -322,6 +322,40 @@ func TestRecoverTakesNoReportThatIsOutOfDate(t *testing.T) {
 	shell{node: changed}.run(t, command+others, 1, "lacks this node's own")
 }
 
+// The same, but the other survivor has been recovered by the time this one refuses. The operator does as the refusal says.
+func TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L28", "a tenant that a survivor had is gone") {
+		return
+	}
+	c := start(t, 5)
+	nodes := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *localcluster.Node) int { return strings.Compare(a.ID(), b.ID()) })
+	first, changed, lost := nodes[0], nodes[1], nodes[2:]
+	changed.Kill()
+	m := team{t: t, id: "a", url: first.URL}
+	m.must("PUT", "/admin/tenants/a", "{}")
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, savedCatalog(t, first).Tenants, "a") })
+	c.Kill()
+	reports := reportsOf(t, nodes[:2])
+	for _, n := range nodes[1:] {
+		require.NoError(t, n.Start())
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("PUT", changed.URL+"/admin/tenants/later", "{}").status)
+		require.Contains(t, savedCatalog(t, changed).Tenants, "later")
+	})
+	c.Kill()
+
+	command := "recover --accept-loss --lost " + lost[0].ID() + "," + lost[1].ID() + "," + lost[2].ID() + reports + " --data "
+	shell{node: first}.run(t, command+first.Data, 0, "Done")
+	shell{node: changed}.run(t, command+changed.Data, 1, "make all reports again")
+	recoverWithout(t, lost, nodes[:2])
+	eventually(t, func(t *assert.CollectT) {
+		require.Len(t, decode[[]nodeStatus](t, call("GET", first.URL+"/admin/nodes", "")), 2)
+	})
+	require.Equal(t, http.StatusOK, call("GET", first.URL+"/admin/tenants/later", "").status, "a tenant that a survivor had is gone")
+}
+
 // keepCatalogCopy returns a function that puts a stopped node's copy of the catalog back to what it is now, as if
 // the node had been stopped before it saved the later changes.
 func keepCatalogCopy(t *testing.T, n *localcluster.Node) (forget func()) {

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -193,6 +194,36 @@ func TestTheOldFoldersOfNodesThatHaveMovedFormNoMajority(t *testing.T) {
 	}
 	f.write(t, stays.URL)
 	f.check(t, append(moved.Nodes, stays)...)
+}
+
+// A node is moved with its folder while a peer is down. That peer then returns together with the old machine, and neither
+// reaches the nodes that know of the move.
+func TestANodeThatHasMovedIsNotStoppedByAPeerThatMissedTheMove(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "L29", "the node that has rightly moved stops") {
+		return
+	}
+	c, moved := start(t, 5), start(t, 1).Nodes[0]
+	old, behind, rest := c.Nodes[0], c.Nodes[1], c.Nodes[2:]
+	moved.Kill()
+	behind.Kill()
+	old.Stop()
+	require.NoError(t, moved.RestoreDisk(old.Data))
+	moved.Command = append(moved.Command, "--join", rest[0].Peer)
+	require.NoError(t, moved.Start())
+	eventually(t, func(t *assert.CollectT) {
+		_, listed := savedCatalog(t, moved).MemberAt(moved.Peer)
+		require.True(t, listed)
+	})
+	for _, n := range rest {
+		n.Kill()
+	}
+	require.NoError(t, old.Start())
+	require.NoError(t, behind.Start())
+	stopped := comesTrue(10*time.Second, moved.Crashed)
+	c.Kill()
+	moved.Kill() // Its end was no crash.
+	require.False(t, stopped, "the node that has rightly moved stops: %q", logLines(moved, "a copy of its folder"))
 }
 
 // Two of five nodes start once before their volumes are mounted, and so with empty folders. The operator mounts the

@@ -135,10 +135,11 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 		byID[m.ID] = &nodes[i]
 	}
 	// Moves are planned a few at a time, so a group may still lack replicas while none is on its way.
+	// The catalog may rightly have fewer than the partitions.
 	replicas := s.catalog.Cluster().Replicas
 	for g, want := range s.catalog.Placements() {
 		voters := s.voters(want, groups[g])
-		if len(want.Voters) < replicas {
+		if len(want.Voters) < replicas && (g != catalog.Group || len(want.Voters) < sparesOne) {
 			for i, m := range members {
 				nodes[i].needed = nodes[i].needed || (m.Has(catalog.Storage) && !slices.Contains(want.Voters, m.ID))
 			}
@@ -156,10 +157,12 @@ func (s server) nodes(w http.ResponseWriter, r *http.Request, _ string) {
 	rest.JSON(w, http.StatusOK, nodes)
 }
 
+// sparesOne is the fewest voters that can lose one.
+const sparesOne = 3
+
 // stillGrowing reports whether a replica would not yet go on without its group's earlier voters, although the leader
 // lists the new ones. It may not have heard of them, or the change may be a joint one that has not ended.
 func stillGrowing(r statuspoll.Replica, is statuspoll.Group) bool {
-	const sparesOne = 3 // The fewest voters that can lose one.
 	joint := slices.ContainsFunc(r.Learners, func(id rpc.NodeID) bool { return slices.Contains(r.Voters, id) })
 	return joint || (0 < len(r.Voters) && len(r.Voters) < min(len(is.Voters), sparesOne))
 }
