@@ -188,16 +188,16 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L24](bug-l24-an-outdated-report-goes-unchecked.md): a survivor that was not given its own report did not notice that it was out of date.
 - [L25](bug-l25-a-voter-waits-for-a-lost-node.md): after a recovery with two survivors, partitions stayed on one voter.
 - [L26](bug-l26-an-empty-node-ends-a-copys-wait.md): an old copy went on as soon as an empty node stood in for the one that it awaited.
+- [L27](bug-l27-a-passing-read-error-discards-a-majority.md) **(open)**: a read error that passes makes two nodes put their intact disks aside.
+- [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md) **(open)**: a catalog that was recovered by an outdated report outranks a survivor's newer one.
+- [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md) **(open)**: a peer that missed a move stops the node that has moved.
+- [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
 - [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md) **(open)**: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
-- [L27](bug-l27-a-passing-read-error-discards-a-majority.md), open: a read error that passes makes two nodes put their intact disks aside.
-- [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md), open: a catalog that was recovered by an outdated report outranks a survivor's newer one.
-- [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md), open: a peer that missed a move stops the node that has moved.
-- [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 
 ### Old copies of the catalog, and late calls
 
