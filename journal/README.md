@@ -231,6 +231,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
 - [Z18](bug-z18-forgotten-deletion.md) **(open)**: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
+- [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 
 ### Late data
 

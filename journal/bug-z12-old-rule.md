@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 The test repeats the request while the split lasts, since a 404 for the repeat would have told the client that the rule was gone.
 
-No second reader has attacked it yet.
+A second reader deleted the group during the split, got 503, and posted a new definition under its name. That got 202, and the old rule paged: see [Z20](bug-z20-rule-deleted-and-posted-again.md).

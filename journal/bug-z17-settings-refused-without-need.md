@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 Another request may create the tenant first, with the default lateness. So the wait is skipped only if the catalog's version has risen by exactly one.
 
-No second reader has attacked it yet.
+A second reader split a real leader from the catalog. Clearing a lateness with `null`, and changing that of `_default`, both still got 503. A tenant that was deleted and made again with a replica label got 200 at once, and the split node refused its write rather than store it by the old settings.

@@ -727,7 +727,7 @@ These were changed with the fixes of Z12 to Z14:
 | `TestARevokedTokenSeesNoFiguresOfALaterTenant` (Z13) | It also reads the watermark's causes, waits six seconds before the cut, and checks that the node has stayed behind | Without the wait it sometimes passed without the fix |
 | `TestADeletionReachesPartitionsThatTheCatalogHasForgotten` | Its steps have moved, as they were, into a helper | Z18's test shares them |
 
-No second reader has checked this yet.
+A second reader compared each with its old form, and agrees. None has lost a check. Z12's longer lateness delays the page by three seconds, in a minute of watching. Z13's wait comes before the fault, and its last check makes sure that the fault held. Against the program from before these fixes, Z12's deletion, both checks of Z13 and Z14's test each failed with the bug's own message.
 
 ## Recovery with reports
 

@@ -172,3 +172,32 @@ func TestAnExpiredPointIsNotReturnedWithoutTheCatalog(t *testing.T) {
 	cutFromCatalog(t, node, 600)
 	assert.NotContains(t, m.call("GET", query, "").body, `"values"`, "an expired point in a complete answer")
 }
+
+// A group is replaced by deleting it and posting it again, while its leader is split from the catalog. The deletion may
+// get 503. The sender is shut down once the new definition is accepted, and the split heals if that is refused.
+func TestARuleThatIsDeletedAndPostedAgainPagesNobody(t *testing.T) {
+	t.Parallel()
+	leader, follower, _ := startOnePartition(t)
+	hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
+	m.configure(hook.URL, true)
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 5}`)
+	f.write(t, m.url)
+	team{t, leader.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", silentRule)
+	began := time.Now() // A node that is cut off as it starts takes the catalog from any other.
+	feedFor(t, f, m.url, func() bool { return time.Since(began) > 6*time.Second })
+	whileFeeding := func(method, body string) int {
+		status := make(chan int, 1)
+		go func() { status <- m.call(method, "/prometheus/config/v1/rules/n", body).status }()
+		feedFor(t, f, m.url, func() bool { return len(status) > 0 })
+		return <-status
+	}
+
+	cutFromCatalog(t, leader, 600)
+	whileFeeding("DELETE", "")
+	patientRule := strings.Replace(silentRule, "[5s]", "[1h]", 1)
+	if whileFeeding("POST", patientRule) != http.StatusAccepted {
+		cutFromCatalog(t, leader, 0)
+		feedFor(t, f, m.url, func() bool { return whileFeeding("POST", patientRule) == http.StatusAccepted })
+	}
+	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from a replaced rule")
+}

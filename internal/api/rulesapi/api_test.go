@@ -38,11 +38,12 @@ type fake struct {
 	omitted int
 }
 
-func (f *fake) Sync(context.Context) error                    { return f.err }
-func (f *fake) Bind(context.Context, []model.Partition) error { return f.err }
-func (f *fake) BindTenant(context.Context, string) error      { return f.err }
-func (f *fake) Now() int64                                    { return 0 }
-func (f *fake) RuleGroups(string) []*catalog.RuleGroup        { return f.groups }
+func (f *fake) Sync(context.Context) error                       { return f.err }
+func (f *fake) Bind(context.Context, []model.Partition) error    { return f.err }
+func (f *fake) BindTenant(context.Context, string) error         { return f.err }
+func (f *fake) RuleRevisions(tenant string) []*catalog.RuleGroup { return f.RuleGroups(tenant) }
+func (f *fake) Now() int64                                       { return 0 }
+func (f *fake) RuleGroups(string) []*catalog.RuleGroup           { return f.groups }
 
 func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 	if g.Rules > 2 {

@@ -37,6 +37,7 @@ type Catalog interface {
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
 	RuleGroups(tenant string) []*catalog.RuleGroup
+	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
 	DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error
 }
@@ -182,9 +183,20 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, err)
 		return
 	}
-	// A new group has no old definition that could page.
+	// A new group has no old definition that could page, unless one of its name was deleted just before.
 	edited := slices.DeleteFunc(a.named(r, tenant), func(g *catalog.RuleGroup) bool { return g.Name != group.Name || g.Revision == g.Created })
-	accepted(w, a.bind(r, edited))
+	accepted(w, a.bind(r, append(edited, a.unfinished(tenant, namespace, group.Name)...)))
+}
+
+// unfinished returns the superseded revisions of a group, or of a whole namespace if name is empty. Their leaders may not
+// have heard that they have ended, since the request that ended them may have got 503.
+func (a api) unfinished(tenant, namespace, name string) (revisions []*catalog.RuleGroup) {
+	for _, g := range a.catalog.RuleRevisions(tenant) {
+		if g.Superseded() && g.Namespace == namespace && (name == "" || g.Name == name) {
+			revisions = append(revisions, g)
+		}
+	}
+	return revisions
 }
 
 // bind waits until none of some groups can be evaluated by an old definition, as it would be at a leader that is split from the catalog.
@@ -236,7 +248,7 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 		fail(w, err)
 		return
 	}
-	accepted(w, a.bind(r, groups))
+	accepted(w, a.bind(r, append(groups, a.unfinished(tenant, r.PathValue("namespace"), r.PathValue("group"))...)))
 }
 
 func accepted(w http.ResponseWriter, err error) {
