@@ -18,7 +18,7 @@ EIO from reading the write-ahead log, the identity or the catalog counts as dama
 
 ## What it cost
 
-A read that fails only once now costs a refill, and on two replicas at once it stops their groups ([L27](bug-l27-a-passing-read-error-discards-a-majority.md)). The old data is kept until that is complete, and a node with the only copy still stops.
+A read that fails only once now costs a refill, if the other nodes can do without the disk ([L27](bug-l27-a-passing-read-error-discards-a-majority.md)). The old data is kept until that is complete, and a node with the only copy still stops.
 
 ## What failed first
 
@@ -28,4 +28,4 @@ Nothing.
 
 Nothing beyond those tests.
 
-A second reader made reads of the log fail on two of three nodes for one start only, with strace. Both put their intact disks aside, and the cluster stayed down, while 18c2b0d came back with every point. That is [L27](bug-l27-a-passing-read-error-discards-a-majority.md), and is open. Read errors in a manifest were not attacked.
+A second reader made reads of the log fail on two of three nodes for one start only, with strace. Both put their intact disks aside, and the cluster stayed down, while 18c2b0d came back with every point. That is [L27](bug-l27-a-passing-read-error-discards-a-majority.md), which has since been fixed. Read errors in a manifest were not attacked.

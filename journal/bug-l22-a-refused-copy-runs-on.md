@@ -30,4 +30,4 @@ The first idea was for the copy to keep asking its former address. That does not
 
 Only by those tests and runs.
 
-A second reader tried two things on real processes. A node that was restarted under another name for the same address was not taken for its own copy. But a peer that had missed a move stopped the node that had rightly moved, once the old machine was back. That is [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md), and is open.
+A second reader tried two things on real processes. A node that was restarted under another name for the same address was not taken for its own copy. But a peer that had missed a move stopped the node that had rightly moved, once the old machine was back. That is [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md), which has since been fixed.

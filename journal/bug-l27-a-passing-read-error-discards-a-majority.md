@@ -1,6 +1,4 @@
-# L27: a read error that passes makes two nodes put their intact disks aside
-
-**This bug is open.**
+# L27: a read error that passed made two nodes put their intact disks aside
 
 ## How it shows
 
@@ -8,14 +6,30 @@ One of three nodes is behind. The other two get EIO from their logs at one start
 
 ## The cause
 
-Since [L14](bug-l14-an-unreadable-sector-stops-a-node.md) EIO counts as damage. A node with a damaged disk gives up its identity at once, without evidence that the others can refill it, and never reads that disk again.
+Since [L14](bug-l14-an-unreadable-sector-stops-a-node.md) EIO counts as damage. A node with a damaged disk gave up its identity at once, without evidence that the others could refill it, and never read that disk again.
 
-## The test
+## The fix
 
-`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` in `test/cluster`. It makes the identity read as empty for one start, which takes the same path as EIO and needs no strace. The case with EIO itself was run by hand.
+After EIO, or a read of the identity or the catalog that returns nothing, the node stops and then asks its peers. It puts its disk aside only if each of its groups has a running majority without it, and none is changing its voters. Otherwise it exits and says why, so its next start reads the disk again. Since each node stops before it asks, two cannot count on each other.
 
-## What was tried, and what is planned
+Undoing L14's fix would have left a node with one bad sector down for good. A wrong checksum is handled as before, because that does not pass.
 
-No fix has been tried. A node should give up its identity only once a majority without it has answered, and until then read its disk again. Short of that, the part of L14's fix that concerns the log, the identity and the catalog should be undone.
+## The tests
 
-Stopping each such node, deleting its `node` folder and moving the folder under `discarded/` there brought all points back.
+`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` in `test/cluster` is unchanged, and was seen to fail without the fix. It makes the identity read as empty for one start, which takes the same path as EIO and needs no strace. `TestANodeWhoseReadsKeepFailingIsRefilledByARunningMajority` guards L14's case.
+
+The first case was run again by hand, with EIO from strace, once on the log and once on the catalog. Both nodes exited, and the cluster came back with every point.
+
+## What it cost
+
+A node that cannot read its disk takes a second longer to rejoin, and needs its supervisor to start it again if too few peers run. If its disk fails for good while it is itself being filled, it may keep exiting until the operator empties its folder.
+
+## What failed first
+
+The first draft counted the voters in the catalog. While a group moves those are only its goal, so an empty newcomer would have counted.
+
+## How it was attacked
+
+Only by those tests and runs.
+
+No second reader has attacked it yet.

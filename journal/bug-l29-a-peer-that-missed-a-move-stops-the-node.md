@@ -1,6 +1,4 @@
-# L29: a peer that missed a move stops the node that has moved
-
-**This bug is open.**
+# L29: a peer that missed a move stopped the node that has moved
 
 ## How it shows
 
@@ -8,12 +6,28 @@ One of five nodes is moved with its folder while a peer is down. That peer retur
 
 ## The cause
 
-Since [L22](bug-l22-a-refused-copy-runs-on.md) a node stops at the word of any peer whose catalog lists its ID at another address, where that ID answers. Nobody asks whose catalog is newer.
+Since [L22](bug-l22-a-refused-copy-runs-on.md) a node stopped at the word of any peer whose catalog lists its ID at another address, where that ID answers. Nobody asked whose catalog was newer.
 
-## The test
+## The fix
 
-`TestANodeThatHasMovedIsNotStoppedByAPeerThatMissedTheMove` in `test/cluster`.
+A node that is refused as a copy, and whose own catalog lists it where it is, asks the peer for its catalog. It runs on if that is the older one and the peer reaches no majority, or if the peer has learnt of the move meanwhile. Otherwise it stops as before.
 
-## What was tried, and what is planned
+Comparing versions alone would bring L22 back, since copies that form a majority raise their own. The inquiry is one that nodes already answer, so the protocol is unchanged.
 
-No fix has been tried. The refusal should carry the version of the peer's catalog, and a caller whose own catalog is newer and lists it where it is should run on.
+## The tests
+
+`TestANodeThatHasMovedIsNotStoppedByAPeerThatMissedTheMove` in `test/cluster` is the first case. It is unchanged, was seen to fail without the fix, and passes. So do the two tests of L22.
+
+## What it cost
+
+A copy stops a few round trips later. One whose catalog has got ahead runs on for as long as its original's peers have no majority. The old machine is not stopped until it reaches a node that knows of the move.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+Only by those tests.
+
+No second reader has attacked it yet.

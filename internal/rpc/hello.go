@@ -102,7 +102,7 @@ func (n *Network) dial(ctx context.Context, address string, h hello) (net.Conn, 
 		err = fmt.Errorf("%s %w: %s", address, ErrRejected, answer.body)
 		if bytes.HasSuffix(answer.body, []byte(callerIsDuplicate)) {
 			select {
-			case n.duplicate <- err:
+			case n.duplicate <- Refusal{By: address, Err: err}:
 			default: // One such refusal is enough.
 			}
 		}
@@ -168,9 +168,15 @@ func (n *Network) checkHello(h hello) error {
 // callerIsDuplicate ends the refusal of a caller whose ID runs at the address that the catalog lists for it.
 const callerIsDuplicate = "so the caller's --data is a copy of its folder"
 
-// Duplicate yields the refusal of a member that knows another process as this node. This one must then stop. Otherwise it would
-// be taken for that node at its next restart, or form a second majority with others of its kind.
-func (n *Network) Duplicate() <-chan error { return n.duplicate }
+// A Refusal is the answer of the node at the address By to this node's hello.
+type Refusal struct {
+	By  string
+	Err error
+}
+
+// Duplicate yields the refusals of members that know another process as this node. Unless such a member is out of date, this node
+// must stop. Otherwise it would be taken for that node at its next restart, or form a second majority with others of its kind.
+func (n *Network) Duplicate() <-chan Refusal { return n.duplicate }
 
 // UnknownCallers yields the addresses of nodes that expected a member of their cluster here, and that this
 // node does not know as members of its own. The callers report these addresses themselves, so they are

@@ -38,7 +38,7 @@ type Network struct {
 	cfg       Config
 	cluster   atomic.Uint64
 	unknown   chan string
-	duplicate chan error
+	duplicate chan Refusal
 	ctx       context.Context
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -72,7 +72,7 @@ func Start(cfg Config) (*Network, error) {
 	n := &Network{
 		cfg:         cfg,
 		unknown:     make(chan string, 1),
-		duplicate:   make(chan error, 1),
+		duplicate:   make(chan Refusal, 1),
 		handlers:    map[Method]Handler{},
 		receivers:   map[Method]func(NodeID, []byte){},
 		clientConns: map[connKey]*clientConn{},

@@ -63,11 +63,16 @@ func (n *node) findSuperseded(ctx context.Context, ids []rpc.NodeID) {
 // stopIfDuplicate ends the node once a peer says that it runs elsewhere too. A start cannot see that if the other process starts later,
 // or has taken over at an address that this disk does not know.
 func (n *node) stopIfDuplicate(ctx context.Context) error {
-	select {
-	case refusal := <-n.network.Duplicate():
-		return fmt.Errorf("%w; start this node with an empty --data, or to run a copy of a cluster, give all its nodes another --cluster-secret", refusal)
-	case <-ctx.Done():
-		return nil
+	for {
+		select {
+		case refusal := <-n.network.Duplicate():
+			if n.bootstrapper.IsCopy(ctx, refusal.By) {
+				return fmt.Errorf("%w; start this node with an empty --data, or to run a copy of a cluster, "+
+					"give all its nodes another --cluster-secret", refusal.Err)
+			}
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 

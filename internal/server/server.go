@@ -28,6 +28,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api"
@@ -121,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if !untrusted(err) {
 			return err
 		}
-		if err := p.discardDisk(err); err != nil {
+		if err := p.discardDisk(ctx, err); err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,7 @@ func untrusted(err error) bool {
 }
 
 // discardDisk gives up the node's identity and logs, unless they may be the only copy of the data.
-func (p *process) discardDisk(why error) error {
+func (p *process) discardDisk(ctx context.Context, why error) error {
 	saved, _ := p.dir.Catalog()
 	alone := len(p.cfg.Join) == 0
 	if saved != nil {
@@ -170,6 +171,13 @@ func (p *process) discardDisk(why error) error {
 		return fmt.Errorf("%s cannot be trusted, and no other node is known to have its data; restore a backup: %w",
 			p.cfg.Data, why)
 	}
+	// A read that has failed may work later, and may have failed on other nodes too if they share their storage.
+	if errors.Is(why, syscall.EIO) || errors.Is(why, datadir.ErrEmpty) {
+		if err := p.checkRefill(ctx, saved); err != nil {
+			return fmt.Errorf("%s cannot be read, and is kept because the other nodes cannot refill it now (%w); "+
+				"check the disk, and start this node again: %w", p.cfg.Data, err, why)
+		}
+	}
 	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)
 	if saved == nil {
 		if err := p.dir.ForgetCatalog(); err != nil {
@@ -177,6 +185,27 @@ func (p *process) discardDisk(why error) error {
 		}
 	}
 	return p.dir.Discard()
+}
+
+// checkRefill returns an error unless the other nodes can do without this disk. It asks them under no ID, so that none counts on this node.
+func (p *process) checkRefill(ctx context.Context, saved *catalog.Snapshot) error {
+	listener, err := p.cfg.listenForPeers(p.listener.Addr())
+	if err != nil {
+		return err
+	}
+	self := p.cfg.member(p.listener.Addr(), listener.Addr())
+	if id, err := p.dir.Identity(); err == nil {
+		self.ID = id
+	}
+	network, err := rpc.Start(rpc.Config{
+		Address: self.Peer, Listener: listener, Resolve: func(rpc.NodeID) (string, bool) { return "", false },
+		Keyring: p.credentials.Keyring, Wrap: p.env.wrap, Logger: p.cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	return bootstrap.CheckRefill(ctx, bootstrap.Config{Network: network, Self: self, Seeds: p.cfg.Join, Saved: saved})
 }
 
 // runNode runs one node, under the identity that is on the disk, until it stops.

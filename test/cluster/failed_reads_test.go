@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -31,9 +30,6 @@ func failReads(t *testing.T, n *localcluster.Node) (mend func()) {
 // The storage that two of three nodes share is out for a moment, as they start. No disk has lost a byte.
 func TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L27", "the intact disks are not used again") {
-		return
-	}
 	c, f := start(t, 3), &feed{tenant: "a"}
 	lagging, hit := c.Nodes[0], c.Nodes[1:]
 	f.write(t, lagging.URL)
@@ -58,4 +54,16 @@ func TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole(t *testing.T) {
 		got, complete := countAllOnce(lagging, "cpu.load", "X-Scope-OrgID", "a")
 		return complete && got == 2*feedSeries
 	}), "the intact disks are not used again")
+}
+
+func TestANodeWhoseReadsKeepFailingIsRefilledByARunningMajority(t *testing.T) {
+	t.Parallel()
+	c, f := start(t, 3), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	hit := c.Nodes[2]
+	hit.Kill()
+	failReads(t, hit)
+	require.NoError(t, hit.Start())
+	require.NoError(t, c.WaitReady(patiently(t)))
+	f.check(t, c.Nodes...)
 }

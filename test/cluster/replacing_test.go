@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -200,9 +199,6 @@ func TestTheOldFoldersOfNodesThatHaveMovedFormNoMajority(t *testing.T) {
 // reaches the nodes that know of the move.
 func TestANodeThatHasMovedIsNotStoppedByAPeerThatMissedTheMove(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "L29", "the node that has rightly moved stops") {
-		return
-	}
 	c, moved := start(t, 5), start(t, 1).Nodes[0]
 	old, behind, rest := c.Nodes[0], c.Nodes[1], c.Nodes[2:]
 	moved.Kill()

@@ -235,6 +235,27 @@ func (b *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
 	}
 }
 
+// IsCopy reports whether to believe the peer that has refused this node as a copy of another. That peer may have missed a move
+// of this node: then its catalog is the older one, and it reaches no majority. Versions alone would not do, since copies that
+// form a majority raise their own. A peer that does not answer now is asked again at its next refusal.
+func (b *Bootstrapper) IsCopy(ctx context.Context, refusedBy string) bool {
+	listsHere := func(s catalog.Snapshot) bool { return s.Members[b.cfg.Self.ID].Peer == b.cfg.Self.Peer }
+	mine := b.served().Snapshot()
+	if !listsHere(mine) {
+		return true
+	}
+	cluster := mine.InitialCluster.Cluster.ID
+	f, _ := b.inquire(ctx, refusedBy, inquiry{Cluster: cluster, After: max(mine.Version, 1) - 1})
+	if f.Catalog == nil {
+		if f, _ = b.inquire(ctx, refusedBy, inquiry{Cluster: cluster, Working: true}); f.Catalog == nil {
+			return false
+		}
+		// That catalog is from before the peer heard from its leader.
+		f, _ = b.inquire(ctx, refusedBy, inquiry{Cluster: cluster})
+	}
+	return f.Catalog != nil && !listsHere(*f.Catalog)
+}
+
 // PingFirstMember keeps a connection open from the catalog's replicas to the address of a node that created the
 // cluster alone, until ctx ends. That node may have no --join, so after the loss of its disk it would create a
 // second cluster unless it is called within listenFor. Raft traffic is not enough, because a node that has been

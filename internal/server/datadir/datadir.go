@@ -51,6 +51,9 @@ const FormatVersion = 18
 // ErrDamaged says that one of this package's files has failed its checksum, cannot be read, or is missing.
 var ErrDamaged = errors.New("damaged")
 
+// ErrEmpty comes with ErrDamaged if a read has returned nothing. No file is ever written so, and the next read may work.
+var ErrEmpty = errors.New("it reads as empty")
+
 // Lock makes the folder if need be, and keeps other processes out of it until unlock is called.
 func Lock(path string) (unlock func(), err error) {
 	if err := vfs.OS(path).MkdirAll("."); err != nil {
@@ -290,6 +293,9 @@ func (d Dir) load(name string, v any) error {
 		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, err)
 	} else if err != nil {
 		return err
+	}
+	if len(data) == 0 {
+		return fmt.Errorf("%s is %w: %w", name, ErrDamaged, ErrEmpty)
 	}
 	end := len(data) - crc32.Size
 	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
