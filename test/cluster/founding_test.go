@@ -141,6 +141,26 @@ func TestASecondClusterStopsWhenTheFirstReturns(t *testing.T) {
 	f.check(t, rest[0])
 }
 
+// The founders stop one by one, so the last may have lost its majority by the time that it is called.
+func TestTheLastNodeOfASecondClusterStopsToo(t *testing.T) {
+	t.Parallel()
+	f, founders, rest := foundAgain(t)
+	(&feed{tenant: "stray"}).write(t, founders[0].URL)
+	for _, n := range founders {
+		n.Kill()
+	}
+	last := founders[2]
+	require.NoError(t, last.Start())
+	awaitLog(t, last, "this node reaches no majority of the catalog")
+	for _, n := range rest {
+		require.NoError(t, n.Start())
+	}
+	awaitLog(t, last, "this node has stopped serving")
+	require.Equal(t, http.StatusServiceUnavailable, f.ask(last.URL, "").status)
+	require.NoDirExists(t, last.Data+"/discarded")
+	f.check(t, rest[0])
+}
+
 // A founder is given the address of another cluster's dead member, and starts well before the other two.
 func TestANewClusterIsNotSwallowedByOneThatHadItsAddress(t *testing.T) {
 	t.Parallel()

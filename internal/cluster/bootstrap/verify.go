@@ -151,7 +151,9 @@ func (b *Bootstrapper) Watch(ctx context.Context) error {
 	c := b.served()
 	for ctx.Err() == nil {
 		if len(c.Members()) > 1 {
-			b.catchUp(ctx, c)
+			if err := b.catchUp(ctx, c); err != nil {
+				return err
+			}
 		}
 		select {
 		case <-ctx.Done():
@@ -208,14 +210,15 @@ func (b *Bootstrapper) checkFounding(ctx context.Context, mine catalog.Snapshot,
 
 // catchUp returns once the node's copy of the catalog has been synchronized with the catalog's leader. A copy so
 // old that it lists none of today's members cannot reach them by ID. In that case catchUp takes a newer copy from
-// whichever nodes now run at the known addresses.
-func (b *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
+// whichever nodes now run at the known addresses. The error is a *Displaced: the majority may be missing because
+// the other members have been displaced already.
+func (b *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) error {
 	for nextWarning := time.Now().Add(warnInterval); ; {
 		syncing, cancel := context.WithTimeout(ctx, discoverTimeout)
 		err := c.Sync(syncing)
 		cancel()
 		if err == nil || ctx.Err() != nil {
-			return
+			return nil
 		}
 		mine := c.Snapshot()
 		addresses := b.knownAddresses(mine)
@@ -223,9 +226,19 @@ func (b *Bootstrapper) catchUp(ctx context.Context, c *catalog.Catalog) {
 			addresses = append(addresses, b.lastCaller)
 		}
 		newer := inquiry{Cluster: mine.InitialCluster.Cluster.ID, After: mine.Version}
-		f, errs := b.search(ctx, addresses, newer, func(f inquiryResponse) bool { return f.Catalog != nil })
+		var stranger string
+		f, errs := b.search(ctx, addresses, newer, func(f inquiryResponse) bool {
+			if f.Cluster != 0 && f.Cluster != newer.Cluster {
+				stranger = f.Address
+			}
+			return f.Catalog != nil
+		})
 		if f != nil {
 			errs = append(errs, c.Adopt(*f.Catalog))
+		} else if stranger != "" {
+			if err := b.checkFounding(ctx, mine, stranger); err != nil {
+				return err
+			}
 		}
 		if time.Now().After(nextWarning) && ctx.Err() == nil {
 			b.cfg.Logger.Warn("this node reaches no majority of the catalog that its disk names; start those nodes, "+
