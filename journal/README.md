@@ -189,7 +189,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L25](bug-l25-a-voter-waits-for-a-lost-node.md): after a recovery with two survivors, partitions stayed on one voter.
 - [L26](bug-l26-an-empty-node-ends-a-copys-wait.md): an old copy went on as soon as an empty node stood in for the one that it awaited.
 - [L27](bug-l27-a-passing-read-error-discards-a-majority.md): a read error that passed made two nodes put their intact disks aside.
-- [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md) **(open)**: a catalog that was recovered by an outdated report outranks a survivor's newer one.
+- [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md): a catalog that was recovered by an outdated report outranked a survivor's newer one.
 - [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md): a peer that missed a move stopped the node that has moved.
 - [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 - [L31](bug-l31-the-last-founder-never-stops.md): the last node of a second cluster never stopped.

@@ -28,4 +28,4 @@ Nothing.
 
 Only by that test.
 
-A second reader skipped the dry run, recovered one survivor by the outdated report, and then did as the refusal on the other says. On real processes that lost a tenant which the second survivor had. That is [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md), and is open.
+A second reader skipped the dry run, recovered one survivor by the outdated report, and then did as the refusal on the other says. On real processes that lost a tenant which the second survivor had. That is [L28](bug-l28-a-recovered-catalog-outranks-a-newer-one.md), which has since been fixed.

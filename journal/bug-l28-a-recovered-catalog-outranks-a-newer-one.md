@@ -1,6 +1,4 @@
-# L28: a catalog that was recovered by an outdated report outranks a survivor's newer one
-
-**This bug is open.**
+# L28: a catalog that was recovered by an outdated report outranked a survivor's newer one
 
 ## How it shows
 
@@ -10,10 +8,26 @@ A survivor runs again after the reports were made, and learns of a new tenant. T
 
 The first recovery has raised the version of its catalog by a leap. So the new reports make that catalog look like the newest.
 
-## The test
+## The fix
 
-`TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked` in `test/cluster`.
+`recover` saves in `node/origins` what each revived replica was made from, and how it left that replica. While the replica is still just so, it has not run, and the node's report carries its origin. If another survivor has more than the origin, the group is revived again from that survivor, and the first revival is discarded.
 
-## What was tried, and what is planned
+The rule covers partitions too, since their terms leap as the catalog's version does. A replica that has run since its revival still outranks the others, as it may have taken writes.
 
-No fix has been tried. A recovered catalog that has not run yet should be compared by the version that it was made from, which its folder and its report would have to keep.
+## The tests
+
+`TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked` in `test/cluster` is the first case. It is unchanged, was seen to fail without the fix, and passes. `TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom` in `internal/cluster/recovery` checks the plan for a partition. No test on real processes counts a partition's points in this case.
+
+## What it cost
+
+A new file in the data folder, and a new field in the report. A `recover` that is killed just before it saves the file leaves the replica outranking the others, as before.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+Only by those tests.
+
+No second reader has attacked it yet.

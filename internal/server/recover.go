@@ -102,6 +102,11 @@ func (s *survivor) read() error {
 	if err != nil {
 		return err
 	}
+	origins, err := s.dir.Origins()
+	if err != nil {
+		return err
+	}
+	origins.DropChanged(replicas)
 	// Without a replica that can be read, the copy is all that this node has to offer.
 	state, err := multiraft.Replay(self, s.logs, catalog.Group, catalog.NewReplica(saved.InitialCluster).Open)
 	if err == nil {
@@ -112,7 +117,7 @@ func (s *survivor) read() error {
 	s.report = recovery.Report{
 		Cluster: saved.InitialCluster.Cluster.ID, Node: self, CopyVersion: saved.Version, LogVersion: s.logged.Version,
 		Members: saved.Members, Placements: saved.Placements, Replicas: replicas, Deletions: recovery.Deletions(s.saved, s.logged),
-		RecentDeletions: slices.Concat(s.saved.RecentDeletions, s.logged.RecentDeletions),
+		RecentDeletions: slices.Concat(s.saved.RecentDeletions, s.logged.RecentDeletions), Origins: origins,
 	}
 	return nil
 }
@@ -199,7 +204,14 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 			revival.Keep[g] = entries
 		}
 	}
-	return multiraft.Revive(self, s.logs, revival)
+	if err := multiraft.Revive(self, s.logs, revival); err != nil {
+		return err
+	}
+	replicas, err := multiraft.Survey(self, s.logs)
+	if err != nil {
+		return err
+	}
+	return s.dir.SaveOrigins(plan.Origins(s.report, replicas))
 }
 
 // deletionEntries may repeat a tenant's deletion twice, which does no harm.

@@ -325,9 +325,6 @@ func TestRecoverTakesNoReportThatIsOutOfDate(t *testing.T) {
 // The same, but the other survivor has been recovered by the time this one refuses. The operator does as the refusal says.
 func TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L28", "a tenant that a survivor had is gone") {
-		return
-	}
 	c := start(t, 5)
 	nodes := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *localcluster.Node) int { return strings.Compare(a.ID(), b.ID()) })
 	first, changed, lost := nodes[0], nodes[1], nodes[2:]

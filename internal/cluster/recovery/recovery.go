@@ -67,6 +67,7 @@ type planner struct {
 
 // Decide makes the plan. There must be at least one report.
 func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan, error) {
+	reports, again := withoutOutdone(reports)
 	p := planner{lost: lost, reports: slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(a.Node, b.Node) })}
 	p.latest = slices.MaxFunc(p.reports, func(a, b Report) int { return cmp.Compare(a.CopyVersion, b.CopyVersion) })
 	if err := p.check(); err != nil {
@@ -96,7 +97,7 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 				return Plan{}, err
 			}
 			plan.Choices[g] = Choice{Node: on, Reset: true}
-		case p.goesOn(g, holders):
+		case !slices.Contains(again, g) && p.goesOn(g, holders):
 		case g == catalog.Group:
 			plan.Choices[g] = p.chooseCatalog(holders)
 		case len(holders) == 0:

@@ -129,3 +129,24 @@ func FuzzDecodeReport(f *testing.F) {
 		}
 	})
 }
+
+func TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom(t *testing.T) {
+	all := ids{1, 2, 3, 4, 5}
+	before := holder(2, 5, 0, all, 2, 9)
+	revived := holder(2, 5, 0, all, 0, 0)
+	revived.Replicas[0] = multiraft.Remains{Life: 1, LastTerm: 1<<20 + 2, Last: 10, Members: quorum.Members{Index: 10, Voters: ids{2}}}
+	revived.Origins = Plan{Choices: map[multiraft.Group]Choice{0: {Node: 2}}}.Origins(before, revived.Replicas)
+	keeper := func(lastTerm, last uint64) rpc.NodeID {
+		revived.Origins.DropChanged(revived.Replicas)
+		plan, err := Decide([]Report{holder(1, 5, 0, all, lastTerm, last), revived}, ids{3, 4, 5}, nil)
+		require.NoError(t, err)
+		return plan.Choices[0].Node
+	}
+	require.EqualValues(t, 2, keeper(2, 9), "the other has no more")
+	require.EqualValues(t, 1, keeper(3, 12), "the other has run again")
+
+	ran := revived.Replicas[0]
+	ran.Last++
+	revived.Replicas[0] = ran
+	require.EqualValues(t, 2, keeper(3, 12), "the revived replica has taken a write")
+}

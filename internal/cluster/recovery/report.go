@@ -24,6 +24,8 @@ type Report struct {
 	Members     map[rpc.NodeID]catalog.Member         `json:"members"`
 	Placements  map[multiraft.Group]catalog.Placement `json:"placements"`
 	Replicas    map[multiraft.Group]multiraft.Remains `json:"replicas"`
+	// Origins has the replicas that an earlier recovery revived, and that have not run since.
+	Origins Origins `json:"origins,omitempty"`
 	// Deletions has the latest finished deletion of each tenant's name, as far as the node knows.
 	Deletions map[string]Deletion `json:"deletions,omitempty"`
 	// RecentDeletions are those that its copy or its replica of the catalog has.

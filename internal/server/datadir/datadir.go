@@ -21,6 +21,7 @@ import (
 	"syscall"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
@@ -34,6 +35,7 @@ const (
 	identityFile   = nodeDir + "/identity"
 	logDir         = nodeDir + "/log"
 	lostFile       = nodeDir + "/lost"
+	originsFile    = nodeDir + "/origins"
 	wroteAloneFile = nodeDir + "/wrote-alone"
 	displacedFile  = nodeDir + "/displaced"
 	timeFile       = "time"
@@ -155,6 +157,18 @@ func (d Dir) Lost() (lost []rpc.NodeID, err error) {
 
 // SaveLost sets what Lost returns.
 func (d Dir) SaveLost(lost []rpc.NodeID) error { return d.save(lostFile, lost) }
+
+// Origins returns what the replicas were made from that the last recovery revived here.
+func (d Dir) Origins() (origins recovery.Origins, err error) {
+	err = d.load(originsFile, &origins)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return origins, err
+}
+
+// SaveOrigins sets what Origins returns.
+func (d Dir) SaveOrigins(origins recovery.Origins) error { return d.save(originsFile, origins) }
 
 // WroteAlone returns when the node last began to take writes as its cluster's only member,
 // in Unix milliseconds, or 0 if it never has.
