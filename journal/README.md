@@ -233,6 +233,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z18](bug-z18-forgotten-deletion.md) **(open)**: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
+- [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md) **(open)**: a full tenant's rule that is deleted and posted again pages by its old definition.
 
 ### Late data
 
@@ -266,6 +267,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H11](bug-h11-release-voided-the-next-outage.md): a release also voided the next outage.
 - [H12](bug-h12-old-sign-cut-an-outage-short.md): an old sign cut a later outage of the load balancer short, and made one dead tenant hold all (H13).
 - [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition.
+- [H15](bug-h15-a-sample-of-tenants-that-have-left.md) **(open)**: once all sampled tenants have left, an outage of the load balancer is missed.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that keeps to a node which is cut off pages after one horizon.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
 - [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good.

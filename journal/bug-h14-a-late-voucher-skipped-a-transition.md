@@ -30,4 +30,5 @@ The test first used an `offset`, and passed without the fix.
 
 Only by reading: every other reason for an output to be undecided is kept in the base, and cannot go away between two replays from the start.
 
-No second reader has attacked it yet.
+A second reader played the test's story with two further gaps, and with three, each with the hold and without. The alert fired and resolved at the same windows either way.
+Another seed of `abandoning-sender` did not finish in the time that the reader had.

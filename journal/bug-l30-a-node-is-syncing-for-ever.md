@@ -26,6 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-Only by those tests.
-
-No second reader has attacked it yet.
+A second reader started four nodes with `--replicas 5`, and all were `up` at each of six looks. One node that grew to five had all of them `up` within seconds, and could then be killed.

@@ -30,4 +30,5 @@ The fix of [P24](bug-p24-growth-left-the-catalog-for-last.md) closed the long ga
 
 By reading: an ordinary move goes from three voters to four and back, so it does not make the other nodes flicker to `syncing`.
 
-A second reader ran `grow-pause` again, and it held in all six rounds. Nothing else was tried.
+A second reader ran `grow-pause` again, and it held in all six rounds.
+Another grew one node to five, and killed the first the moment that all were `up`. In each of three runs every partition had a leader again.

@@ -19,7 +19,7 @@ The catalog proposes through an `rpc.Order`, as the partitions do since [L5](bug
 
 ## What it cost
 
-One more round trip for each change of the catalog that comes from another node. We did not measure it, nor what many changes at once now take.
+One more round trip for each change of the catalog that comes from another node. The last section has a rough measurement.
 
 ## What failed first
 
@@ -29,4 +29,6 @@ Nothing.
 
 We did not attack it. A caller of release 0.1.0 cannot be asked, so its changes can still come late.
 
-No second reader has attacked it yet.
+A second reader cut each node off in turn while its connections were still open, had a change of settings refused there, and made another at a second node. The later one stood each time.
+The reader also had 36 clients change settings at all three nodes for 10 s. None was refused. They made 29,700 changes, against 39,700 with the program of 18c2b0d, in one run each on a busy machine.
+With one node's messages delayed by 200 ms none was refused either, and the slowest change took 1.6 s with both programs. A cluster with nodes of 0.1.0 was not tried.

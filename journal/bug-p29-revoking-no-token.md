@@ -26,6 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-We did not attack it.
-
-No second reader has attacked it yet.
+A second reader made a token while one node was cut from the catalog, and kept revoking it at that node. The answer was 503 until the cut ended, and then 204. Another node then refused the token.

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-A second reader of [W28](bug-w28-a-long-offset-cannot-be-taken-back.md) made a group with `load @ 4000000000`, and then mended it. Milliseconds in the place of seconds give such a time. The mended alert never paged. If the group was deleted instead, the groups that read its metric went on waiting for it.
+A second reader of [W28](bug-w28-a-long-offset-cannot-be-taken-back.md) made a group with `load @ 4000000000`, and then mended it. That was in the ruler's tests, which do not go through the API. The mended alert never paged. If the group was deleted instead, the groups that read its metric went on waiting for it.
 
 ## The cause
 
@@ -26,4 +26,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader posted that group to a real cluster, and got 400: the API refuses, as it did at 18c2b0d, an `@` that is later than its node's time. So only a group that was accepted by a node whose time was ahead can meet this bug.
+The fix itself was only read. It acts only if the old revision's `@` was still to come when that revision ended, so it takes no window from a group that was accepted at the right time.

@@ -758,12 +758,18 @@ The last row is narrower than the first form of that test, which still fails: it
 The other rows demanded a page that a relay or a new pod makes false, and each new test still demands that page once the sender is mended, or beside a case that must not wait. They were judged from their diffs.
 Playing the scenarios of the first row, which CI does not, found [H14](bug-h14-a-late-voucher-skipped-a-transition.md).
 
+A third reader read both checkers as they now are (ec7579f and fcc4a02), against those of 18c2b0d, and did not play the scenarios to their end. The old demand was wrong, since a page within 110 s of the window is the one that H8 makes false.
+**The new one is looser in time for exactly those pages**, by as long as the failing sender took to deliver. That time comes from the checker's own record of acknowledgements, and never from Tidemark's word, and a point that is never acknowledged adds nothing.
+Alerts about one host, other tenants' alerts, the limits and the checks of false and missed pages are as they were. Only five scenarios have such a sender, and the simulations of CI play none of them.
+The allowance is given to every aggregate over several hosts, even one that Tidemark could have decided sooner, and no unit test covers it.
+
 ## A tenant that comes late after a start
 
 `TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bug-n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
 The test now also gives the tenants' shares of the series, as a node does. Its load and its limits are as they were.
 
 A second reader ran the first form, which still fails, and agrees that it was wrong: a node gives its scheduler those shares, and without them the two tests ask for opposite answers to the same input. What the change leaves out, a node that holds none of the tenant's series, is on N9's page.
+
 ## The second checker's stories
 
 The [second checker](../test/promises/README.md) came into the project as it was at 18c2b0d, with its fixed stories spread over five files. The next commit has these changes. The judge and the clients are the same.
@@ -787,6 +793,9 @@ The other new stories are `downsampled`, `expiry`, `transfer`, `purge`, `shared-
 
 A second reader compared the files with those of 18c2b0d, and read each change. The judge, the forgeries and the clients differ only in comments. The old steps of `recover` and of growth are ones that the program now refuses, and no claim was dropped or loosened.
 One change is not in the table: `grow-wipe` names only the first node in its fault, where it named the newcomers too, which excuses no more than before. `failing-rule` judges its pages later than it did, so a wrong page has more time to show.
+
+Another reader read the changes to `grow-pause`, the last of which came after that reading, and the four mended stories. `grow-pause` is stricter: the paused node no longer passes for a leader, and the ten seconds are the same.
+`transfer` still kills a majority while the command runs. One more change is not in the tables: `expiry` now records by how much a point is overdue, and its bound of one second is the same. These were judged by reading.
 
 ## Edits that take effect at their own time
 

@@ -201,3 +201,43 @@ func TestARuleThatIsDeletedAndPostedAgainPagesNobody(t *testing.T) {
 	}
 	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from a replaced rule")
 }
+
+// As above, but the tenant is at its share of the catalog, which therefore keeps no revision of the deleted group.
+func TestARuleThatIsPostedAgainByAFullTenantPagesNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "Z21", "a page from a replaced rule") {
+		return
+	}
+	const groups = "/prometheus/config/v1/rules/n"
+	leader, follower, _ := startOnePartition(t, "--memory", "256MiB")
+	hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
+	patientRule := strings.Replace(silentRule, "[5s]", "[1h]", 1)
+	m.configure(hook.URL, true)
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 5}`)
+	f.write(t, m.url)
+	m.must("POST", groups, patientRule)
+	for i, padding := 0, 1000; padding > 0; i++ {
+		filler := fmt.Sprintf("{name: g%d%s, interval: 1h, rules: []}", i, strings.Repeat("x", padding))
+		if m.call("POST", groups+"-filler", filler).status == http.StatusBadRequest {
+			padding /= 2
+		}
+	}
+	// The next edit also applies to the windows within the lateness, so those need their points.
+	began := time.Now()
+	feedFor(t, f, m.url, func() bool { return time.Since(began) > 8*time.Second })
+	whileFeeding := func(method, body string) int {
+		status := make(chan int, 1)
+		go func() { status <- m.call(method, groups, body).status }()
+		feedFor(t, f, m.url, func() bool { return len(status) > 0 })
+		return <-status
+	}
+	feedFor(t, f, m.url, func() bool { return whileFeeding("POST", silentRule) == http.StatusAccepted })
+
+	cutFromCatalog(t, leader, 600)
+	whileFeeding("DELETE", "")
+	if whileFeeding("POST", patientRule) != http.StatusAccepted {
+		cutFromCatalog(t, leader, 0)
+		feedFor(t, f, m.url, func() bool { return whileFeeding("POST", patientRule) == http.StatusAccepted })
+	}
+	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from a replaced rule")
+}

@@ -3,6 +3,7 @@
 package alerts
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -389,4 +393,40 @@ func TestATenantThatDiesLongAfterMostTenantsLeftPages(t *testing.T) {
 		w.Pass(2 * time.Minute)
 		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", last.agents[1].host}})) == 0, "no page: the host is down")
 	})
+}
+
+// The observers follow the 32 tenants with the lowest hashes. Just those leave, and the load balancer goes down 14 minutes later.
+func TestAnOutageAfterAllSampledTenantsLeftPagesNobody(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "H15", "early watermark") {
+		return
+	}
+	var highestFirst []string
+	for i := range 33 {
+		highestFirst = append(highestFirst, fmt.Sprint("t", i))
+	}
+	slices.SortFunc(highestFirst, func(a, b string) int { return cmp.Compare(xxh3.HashStringSeed(b, 0), xxh3.HashStringSeed(a, 0)) })
+	sim.RunFewer(t, 6, nil, playing(func(w *world) {
+		w.sign = byProbe
+		w.found(3)
+		w.pinned, w.slowQuery = false, 30*ms
+		w.Pass(8 * sec)
+		settings := tenant.Defaults()
+		settings.Partitions = 1
+		var leaving []*agent
+		for i, id := range highestFirst {
+			w.teams = append(w.teams, w.newFleet(id, settings, 1))
+			if i > 0 {
+				leaving = append(leaving, w.teams[i].agents...)
+			}
+		}
+		w.amend(func(v *view) { v.groups = v.groups[:len(w.teams[0].groups)] })
+		w.Pass(2 * time.Minute)
+		for _, a := range leaving {
+			a.ended = true
+		}
+		w.Pass(14 * time.Minute)
+		w.balancerDownUntil = w.Now + 3*time.Minute
+		w.Pass(6 * time.Minute)
+	}))
 }
