@@ -28,4 +28,5 @@ The fix of L1, whose test met this order of events only on a busy machine.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried the reverse, once: one node of the real cluster returned alone beside the working second cluster. After 20 s it still ran with its disk, and was not ready.
+Then two founders were killed while the third ran on, and the rest of the real cluster returned. The third stopped, and every point of the real cluster was read back.
