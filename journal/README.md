@@ -193,6 +193,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L29](bug-l29-a-peer-that-missed-a-move-stops-the-node.md): a peer that missed a move stopped the node that has moved.
 - [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 - [L31](bug-l31-the-last-founder-never-stops.md): the last node of a second cluster never stopped.
+- [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md): a node that could not read its disk exited if it started before its peers.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

@@ -10,19 +10,19 @@ Since [L14](bug-l14-an-unreadable-sector-stops-a-node.md) EIO counts as damage. 
 
 ## The fix
 
-After EIO, or a read of the identity or the catalog that returns nothing, the node stops and then asks its peers. It puts its disk aside only if each of its groups has a running majority without it, and none is changing its voters. Otherwise it exits and says why, so its next start reads the disk again. Since each node stops before it asks, two cannot count on each other.
+After EIO, or a read of the identity or the catalog that returns nothing, the node stops and then asks its peers. It puts its disk aside only if each of its groups has a running majority without it, and none is changing its voters. Otherwise it says why and reads the disk again. At first it exited to do so, which was [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md). Since each node stops before it asks, two cannot count on each other.
 
 Undoing L14's fix would have left a node with one bad sector down for good. A wrong checksum is handled as before, because that does not pass.
 
 ## The tests
 
-`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` in `test/cluster` is unchanged, and was seen to fail without the fix. It makes the identity read as empty for one start, which takes the same path as EIO and needs no strace. `TestANodeWhoseReadsKeepFailingIsRefilledByARunningMajority` guards L14's case.
+`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` in `test/cluster` was seen to fail without the fix. It makes the identity read as empty for one start, which takes the same path as EIO and needs no strace. `TestANodeWhoseReadsKeepFailingIsRefilledByARunningMajority` guards L14's case.
 
 The first case was run again by hand, with EIO from strace, once on the log and once on the catalog. Both nodes exited, and the cluster came back with every point.
 
 ## What it cost
 
-A node that cannot read its disk takes a second longer to rejoin, and needs its supervisor to start it again if too few peers run. If its disk fails for good while it is itself being filled, it may keep exiting until the operator empties its folder.
+A node that cannot read its disk takes a second longer to rejoin, and waits if too few peers run. If its disk fails for good while it is itself being filled, it may keep waiting until the operator empties its folder.
 
 ## What failed first
 
@@ -30,6 +30,4 @@ The first draft counted the voters in the catalog. While a group moves those are
 
 ## How it was attacked
 
-Only by those tests and runs.
-
-No second reader has attacked it yet.
+A second reader ran it on five real nodes, with an empty catalog, an empty identity, and a flipped bit in the identity across a restart of the whole cluster. The node was refilled each time, and the fault mix with bit rot (seed 5) passed. A node with an empty identity that started before its peers exited, which is [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md).

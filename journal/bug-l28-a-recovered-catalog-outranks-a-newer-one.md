@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-Only by those tests.
+A second reader ran the first case on five real nodes with five replicas, and with points written after the reports were made. The second recovery moved all four partitions to the survivor that had them, and both survivors returned every point.
 
-No second reader has attacked it yet.
+Only from reading: each `recover` replaces `node/origins`, and records a replica that it revives again with its leap. So if the second round of reports is outdated too, a third may meet this bug again. That case was not run.

@@ -28,6 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-Only by those tests.
+A second reader read the change, and reran its test with the race detector, but tried no new case.
 
 No second reader has attacked it yet.

@@ -825,3 +825,10 @@ A retry had fallen within the silence. That flush rightly sends nothing and clea
 The test's route now has a `group_interval` of one second, and it asserts what it did before. With the silence held for nine seconds, the old test hung in both of two runs, and the new one passed in both.
 
 A second reader agrees, and ran it three times. No assertion changed, and the flush that it waits for is one that the default of five minutes rightly puts off.
+
+## A node that waits instead of exiting
+
+`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` keeps its fault on until the node has decided what to do with its disk. It knew two decisions, to exit and to put the disk aside, so it demanded the exit that is [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md).
+It now also goes on once the node logs that it keeps its disk. The fault and the assertion that every point comes back are unchanged.
+
+No second reader has checked this yet.

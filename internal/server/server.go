@@ -122,7 +122,7 @@ func Run(ctx context.Context, cfg Config) error {
 		if !untrusted(err) {
 			return err
 		}
-		if err := p.discardDisk(ctx, err); err != nil {
+		if err := p.discardDisk(ctx, err); err != nil || ctx.Err() != nil {
 			return err
 		}
 	}
@@ -160,7 +160,11 @@ func untrusted(err error) bool {
 		errors.Is(err, datadir.ErrDamaged) || errors.Is(err, errReplaced)
 }
 
+// rereadAfter is the pause between two attempts to read a disk that the other nodes cannot refill yet.
+const rereadAfter = 2 * time.Second
+
 // discardDisk gives up the node's identity and logs, unless they may be the only copy of the data.
+// If it returns no error, the node starts again on whatever the disk then holds.
 func (p *process) discardDisk(ctx context.Context, why error) error {
 	saved, _ := p.dir.Catalog()
 	alone := len(p.cfg.Join) == 0
@@ -174,8 +178,13 @@ func (p *process) discardDisk(ctx context.Context, why error) error {
 	// A read that has failed may work later, and may have failed on other nodes too if they share their storage.
 	if errors.Is(why, syscall.EIO) || errors.Is(why, datadir.ErrEmpty) {
 		if err := p.checkRefill(ctx, saved); err != nil {
-			return fmt.Errorf("%s cannot be read, and is kept because the other nodes cannot refill it now (%w); "+
-				"check the disk, and start this node again: %w", p.cfg.Data, err, why)
+			p.cfg.Logger.Warn("this disk cannot be read, and is kept until that passes or the other nodes can refill it; "+
+				"check the disk, and start the nodes that are down", "why", why, "others", err)
+			select {
+			case <-time.After(rereadAfter):
+			case <-ctx.Done():
+			}
+			return nil
 		}
 	}
 	p.cfg.Logger.Warn("this disk cannot be trusted; rejoining as a new node, to be filled from the other replicas", "why", why)

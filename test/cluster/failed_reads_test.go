@@ -27,6 +27,10 @@ func failReads(t *testing.T, n *localcluster.Node) (mend func()) {
 	}
 }
 
+func keepsItsDisk(n *localcluster.Node) bool {
+	return len(logLines(n, "this disk cannot be read, and is kept")) > 0
+}
+
 // The storage that two of three nodes share is out for a moment, as they start. No disk has lost a byte.
 func TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole(t *testing.T) {
 	t.Parallel()
@@ -41,7 +45,7 @@ func TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole(t *testing.T) {
 		require.NoError(t, n.Start())
 		require.True(t, comesTrue(waitLimit, func() bool {
 			aside, _ := filepath.Glob(n.Data + "/discarded/*")
-			return n.Crashed() || len(aside) > 0
+			return n.Crashed() || len(aside) > 0 || keepsItsDisk(n)
 		}))
 		n.Kill()
 		mend()
@@ -64,6 +68,23 @@ func TestANodeWhoseReadsKeepFailingIsRefilledByARunningMajority(t *testing.T) {
 	hit.Kill()
 	failReads(t, hit)
 	require.NoError(t, hit.Start())
+	require.NoError(t, c.WaitReady(patiently(t)))
+	f.check(t, c.Nodes...)
+}
+
+func TestANodeWhoseReadsKeepFailingWaitsForPeersThatStartLater(t *testing.T) {
+	t.Parallel()
+	c, f := start(t, 3), &feed{tenant: "a"}
+	f.write(t, c.Nodes[0].URL)
+	c.Kill()
+	hit := c.Nodes[2]
+	failReads(t, hit)
+	require.NoError(t, hit.Start())
+	require.True(t, comesTrue(waitLimit, func() bool { return hit.Crashed() || keepsItsDisk(hit) }))
+	require.False(t, hit.Crashed(), "the node has exited, and nobody starts it again")
+	for _, n := range c.Nodes[:2] {
+		require.NoError(t, n.Start())
+	}
 	require.NoError(t, c.WaitReady(patiently(t)))
 	f.check(t, c.Nodes...)
 }
