@@ -455,6 +455,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 ### Checking the fixes
 
 - [The promise check after the fixes](promise-check-after-the-fixes.md): every run of both checkers, and what broke.
+- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
 - [P23](bug-p23-expired-points-in-an-election.md) **(open)**: expired points are returned while the catalog does not answer.
