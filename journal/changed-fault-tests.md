@@ -832,3 +832,14 @@ A second reader agrees, and ran it three times. No assertion changed, and the fl
 It now also goes on once the node logs that it keeps its disk. The fault and the assertion that every point comes back are unchanged.
 
 No second reader has checked this yet.
+
+## A leader of the catalog that cannot read its own replica
+
+`TestARevokedTokenSeesNoFiguresOfALaterTenant` failed in CI on d7d59a5, and then in 14 of 30 runs, before it reached any of its checks: the tenant's deletion got 503 for as long as the fault lasted.
+
+The fault `cut_catalog` keeps a node's copy of the catalog from all the catalog's replicas, its own included, and leaves their log alone. When it hit the catalog's leader, that node went on leading, but never read the deletion that it alone was to finish.
+No failure of a network does that, since a node reads its own replica without one, and a leader that is really cut off is replaced. So the test's setup was wrong.
+
+It now cuts off a node that is not the catalog's preferred leader. The fault, its length and every assertion are unchanged.
+
+No second reader has checked this yet.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
@@ -84,7 +85,11 @@ func TestSettingsAreChangedWithoutALeaderIfNobodyCanMissThem(t *testing.T) {
 func TestARevokedTokenSeesNoFiguresOfALaterTenant(t *testing.T) {
 	t.Parallel()
 	c, admin := startGuarded(t, 3), bearer(adminToken)
+	// The fault leaves the catalog's own log alone. Its leader finishes the deletion, so that must not be the node that is cut off.
 	well, behind := c.Nodes[0], c.Nodes[2]
+	if savedCatalog(t, behind).Placements[catalog.Group].Voters[0].String() == behind.ID() {
+		well, behind = behind, well
+	}
 	old := issueForAll(t, behind.URL, "a")
 	fillTenant(t, behind.URL, old.Token, "zero")
 	time.Sleep(6 * time.Second) // A node that is cut off as it starts takes the catalog from any other.
