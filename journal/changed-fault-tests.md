@@ -831,7 +831,8 @@ A second reader agrees, and ran it three times. No assertion changed, and the fl
 `TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` keeps its fault on until the node has decided what to do with its disk. It knew two decisions, to exit and to put the disk aside, so it demanded the exit that is [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md).
 It now also goes on once the node logs that it keeps its disk. The fault and the assertion that every point comes back are unchanged.
 
-No second reader has checked this yet.
+A second reader agrees, and ran the test once. The old wait could end only with an exit or a discarded disk, so a node that rightly keeps its disk and stays up would have failed it. The new log line is written at the very decision where the node used to exit,
+so the fault is still on when the node decides. The test would still accept an exit, which `TestANodeWhoseReadsKeepFailingWaitsForPeersThatStartLater` forbids.
 
 ## A leader of the catalog that cannot read its own replica
 
@@ -842,4 +843,7 @@ No failure of a network does that, since a node reads its own replica without on
 
 It now cuts off a node that is not the catalog's preferred leader. The fault, its length and every assertion are unchanged.
 
-No second reader has checked this yet.
+It then passed 30 runs of 30, all at once.
+
+A second reader agrees, and ran the test once. `cut_catalog` fails even a node's calls to itself, which otherwise run within the process. So, judging by the code, a cut of the network can delay the leader's copy but not keep it from its own replica.
+The last assertion still requires that the node accepts the old token, so the test is as strict. If the node happens to lead when it is cut off, the deletion waits until the preferred leader has taken over.
