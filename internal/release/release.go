@@ -115,4 +115,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 3} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 4} }
