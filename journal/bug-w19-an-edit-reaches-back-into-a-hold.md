@@ -46,7 +46,7 @@ The [random edits](edits-and-holds.md) got a second workload, which found three 
 
 After those fixes, 80 histories of the new workload and 160 of the old agreed with holds and without. A recorder that catches up long before its reader would have been forgotten too soon, and `TestARealAbsencePagesThoughItsRecorderIsRenamedInTheSameHold` fails if the leader does not wait for the readers.
 
-A second reader broke it twice, in the ruler's simulated world. A long offset could not be taken back, which is [W28](bug-w28-a-long-offset-cannot-be-taken-back.md). A renamed group's last resolution ends its successor's alert, which is [W27](bug-w27-a-renamed-group-resolves-its-successor.md).
+A second reader broke it twice, in the ruler's simulated world. A long offset could not be taken back, which is [W28](bug-w28-a-long-offset-cannot-be-taken-back.md). A renamed group's last resolution ended its successor's alert, which was [W27](bug-w27-a-renamed-group-resolves-its-successor.md).
 These held there: a rule that is removed and put back in a hold; a group that is edited, deleted and then held for 45 minutes, whose alert did not page again and whose revisions were forgotten; and an edit or deletion that is dated a minute back, as its leader sees one that it hears of late.
 
 On three real nodes, 500 groups were applied six times, with one kill, and were deleted, first by namespace and then with their tenant. Each definition that was looked for showed within 9 s, a sampled series changed once for each edit, and no group was left running.

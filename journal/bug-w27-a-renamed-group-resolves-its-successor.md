@@ -1,24 +1,44 @@
-# W27: the last page of a renamed group resolves the same alert of its successor
+# W27: the last page of a renamed group resolved the same alert of its successor
 
-**This bug is open.**
+## How it showed
 
-## How it shows
+A host began to breach in a hold, and its alert's group was then renamed. After the hold the old group paged for its windows, and the new one for its own. The old group's page ended at the rename, and its resolution was sent when it had been shown for long enough.
+Both had the same labels, so that ended the new group's alert at the destination. The next repeat, within 80 s, fired it again. So there was a false resolution and perhaps a second page.
 
-A host begins to breach in a hold, and its alert's group is then renamed. After the hold the old group pages for its windows, and the new one for its own. The old group's page ends at the rename, and its resolution is sent when it has been shown for long enough.
-Both have the same labels, so that ends the new group's alert at the destination. The next repeat, within 80 s, fires it again. So there is a false resolution and perhaps a second page, though no page is missed.
-
-It can also happen without a hold, if the old group's page is younger than the time for which it must be shown.
+It also went the other way: a short page of the new group cut short the old group's, which could then page nobody. And without any hold, a resolution that was repeated after a change of leader ended the alert of a rule that had moved.
 
 ## The cause
 
-A destination knows an alert by its labels, and the ruler by its group too. A partition orders the spells of one alert only as they were opened, and knows nothing of another partition's.
+A destination knows an alert by its labels, and the ruler by its group too. A partition ordered the spells of one alert only as they were opened, and knew nothing of another partition's.
 A resolution that was put off could always do this. But since [W19's fix](bug-w19-an-edit-reaches-back-into-a-hold.md) a deleted group also opens pages, at the same time as its successor.
 
-## The test
+## The fix
 
-`TestARenamedGroupsLatePageDoesNotResolveItsSuccessors`, in `internal/ruler`.
+Before a resolution is sent, the dispatcher asks for the page's *namesakes*: the pages with the same labels in other groups. It asks only if another group has a rule of that name, and one of the two has been edited or deleted.
 
-## What was tried
+- If a namesake has been taken and still fires, the resolution is left to it.
+- If one is about to be sent, or has ended but must be shown for longer, the resolution waits. So it does if the other partition does not answer.
+- The other partition's leader answers after an entry of its log. An old answer could leave the resolution to a page that is already over, and nobody would send it.
+- The catalog keeps a superseded revision until its last pages have been resolved, since that is how the successor knows where to ask.
 
-No fix has been built. Leaving out a resolution while another page with those labels fires would mend only groups that share a partition. Not paging for the old group would bring back W19.
-The plan is for a deleted rule's resolution to ask the groups that have a rule of the same name and labels, and to be dropped if one of those has the alert firing.
+The old group still evaluates its windows and pages for them, so W19 stays fixed.
+
+## The tests
+
+`TestARenamedGroupsLatePageDoesNotResolveItsSuccessors` is the case that showed the bug, and was marked as expected to fail. `internal/ruler/namesakes_test.go` has four more: the alert is resolved when it does end, the opposite direction,
+a successor without a leader, and the repeated resolution. All but the first of those four, which guards against an alert that is left firing, fail when the dispatcher asks for no namesakes.
+
+## What it cost
+
+A new method between nodes, at cluster version 4. Until the upgrade is finalized, the bug remains. Such a resolution takes a call and an empty entry for each partition that is asked, and waits while one of those has no leader.
+While it waits for a node that is silent, other pages of its tenant from the same partition can be 2 s later. A superseded revision stays in the catalog for up to 5 minutes longer, or while no destination answers.
+
+A successor whose page is opened and taken between the question and the arrival of the resolution is still ended until its next repeat. That is the time of one request.
+
+## What failed first
+
+Within one partition, a page was not looked at while an earlier one of its labels was unfinished. So the earlier could not wait for it. Now only a page that has yet to be sent waits for its turn.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -75,6 +75,8 @@ const (
 	RecordingAhead Version = 3
 	// SupersededRevisions has the catalog keep a rule group that is edited or deleted, until it has evaluated the windows before that.
 	SupersededRevisions Version = 3
+	// Namesakes lets the leader of a partition ask another for the pages that have the same labels as one which it is about to resolve.
+	Namesakes Version = 4
 	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.
 	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.

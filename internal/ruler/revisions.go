@@ -175,11 +175,18 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 	for clock.Sleep(ctx, finishEvery) {
 		finished := map[string][]*catalog.RuleGroup{}
 		for p, r := range *s.replicas.Load() {
+			shown := map[string]map[uint64]bool{}
 			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
 				if !source.Superseded() || !r.Status().Leading {
 					break
 				}
-				if state := r.Rules().Group(source.Created); state != nil && state.Revision > source.Revision {
+				if state := r.Rules().Group(source.Created); state == nil || state.Revision <= source.Revision {
+					continue
+				}
+				if shown[source.Tenant] == nil {
+					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant)
+				}
+				if !shown[source.Tenant][source.Created] {
 					finished[source.Tenant] = append(finished[source.Tenant], source)
 				}
 			}

@@ -231,9 +231,6 @@ func TestADeletedGroupThatReadsFarAheadHoldsUpNoReader(t *testing.T) {
 
 // The breach begins in an outage, before the group is renamed, and never ends.
 func TestARenamedGroupsLatePageDoesNotResolveItsSuccessors(t *testing.T) {
-	if knownbug.Open(t, "W27", "a false resolution") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		const high = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
 		w := newWorld(t, "http://a")

@@ -59,6 +59,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
+	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	return s
 }
 
@@ -155,6 +156,9 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
 		Expr: func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
+		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
+			return s.namesakes(ctx, r.Rules(), tenant, to, ending)
+		},
 	})
 	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
 	s.owned[r.ID()] = h

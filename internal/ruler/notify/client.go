@@ -15,6 +15,7 @@
 //   - It keeps trying until the log has recorded that the destination took the page.
 //   - A batch that is refused is sent again in parts, so a page that is never taken holds up no other. So is one
 //     that keeps failing in any other way while the destination takes an empty list.
+//   - It does not end a page that another group has for the same alert, while a rule moves from one to the other.
 //   - It repeats a resolution for a while, as Prometheus does, and for as long as an earlier request may still arrive and undo it.
 package notify
 

@@ -44,6 +44,8 @@ type DispatcherConfig struct {
 	Logger *slog.Logger
 	// Expr returns the expression of a rule, or "" if there is no such rule.
 	Expr func(rulestate.RuleID) string
+	// Namesakes, if set, returns the pages that other groups have with the labels of some that are to be resolved at a destination.
+	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
 }
 
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
@@ -68,6 +70,7 @@ type routeState struct {
 	repeatTimer
 	refusalTimer
 	refusalFinder
+	namesakeTimer
 	// toldEnd has the lingering pages whose ends this leader has told a pager of.
 	toldEnd           map[uint64]bool
 	busy, inUse       bool
@@ -132,6 +135,9 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(p, stillRepeated, mono)) > 0
+			if state.askAgainAt > mono {
+				next = min(next, state.askAgainAt-mono)
+			}
 			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
 			} else if p.wait > 0 {
@@ -197,10 +203,20 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	}
 	state.keepRefusalsOf(pages)
 	for queue := state.batchesToTry(notifications, d.Clock.Mono()); len(queue) > 0; {
-		batch := queue[0]
+		batch, left := d.spareNamesakes(ctx, r, state, queue[0])
 		queue = queue[1:]
-		delivery, err := d.send(ctx, r, batch, confirmed)
 		var ops []rulestate.Op
+		if len(left) > 0 {
+			ops = append(ops, rulestate.Deliver{Tenant: r.tenant, To: d.Client.destinationID(r.destination), At: d.latestTime(), Resolved: left})
+		}
+		if len(batch) == 0 {
+			confirmed = d.Clock.Mono()
+			if err := d.Log.Commit(ctx, ops...); err != nil {
+				return err
+			}
+			continue
+		}
+		delivery, err := d.send(ctx, r, batch, confirmed)
 		switch parts := smaller(batch); {
 		case err == nil:
 			state.noteSent(batch, d.Clock.Mono())
@@ -262,7 +278,7 @@ type notification struct {
 // news returns the notifications that cannot wait for the next repeats. A pager is told at once when a page that is left firing
 // really ended, so that it can judge it by the silences of that time.
 func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
-	news := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(p.resolved, asResolved))
+	news := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(state.notWaiting(p.resolved, d.Clock.Mono()), asResolved))
 	before := state.toldEnd
 	state.toldEnd = map[uint64]bool{}
 	for _, page := range p.lingering {

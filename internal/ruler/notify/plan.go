@@ -73,7 +73,8 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
 		}
-		if delivery.Resolved || page.Settled || unfinished[string(page.Labels)] {
+		// The spells of an alert are sent in turn. One that has been taken out of turn is another group's: see namesake.go.
+		if delivery.Resolved || page.Settled || (unfinished[string(page.Labels)] && !taken) {
 			continue
 		}
 		if page.EndsAt != 0 {

@@ -60,6 +60,9 @@ func (g *Group) Flow() Flow {
 	return f
 }
 
+// HasAlert reports whether the group has an alerting rule of a name.
+func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
+
 // recordedLabels returns the names of the labels that the series of a recording rule may have.
 func recordedLabels(r *Rule, expr parser.Expr) []string {
 	names := appendResultLabels(nil, expr)

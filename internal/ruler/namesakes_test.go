@@ -1,0 +1,88 @@
+package ruler
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+)
+
+const highLoad = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
+
+// renameInAHold renames a group at 200 s, in an outage that lasts from 60 s to 260 s. The new group gets the given owner.
+func renameInAHold(w *world, load string, owner int) {
+	w.send(`load{host="a"} ` + load)
+	w.load(`{name: old, `+highLoad, 0)
+	w.runTo(60)
+	w.fail("agents", true)
+	w.runTo(200)
+	w.load(`{name: new, `+highLoad, owner)
+	w.delete("old")
+	w.runTo(260)
+	w.fail("agents", false)
+}
+
+func inEitherPartition(t *testing.T, test func(t *testing.T, w *world, owner int)) {
+	for owner := range partitions {
+		t.Run(fmt.Sprint("partition ", owner), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) { test(t, newWorld(t, "http://a"), owner) })
+		})
+	}
+}
+
+func TestAnAlertThatOutlastsItsRenamedGroupIsResolvedWhenItEnds(t *testing.T) {
+	inEitherPartition(t, func(t *testing.T, w *world, owner int) {
+		renameInAHold(w, "0-100=1 100-600=9 600-1500=1", owner)
+		require.Contains(t, w.runTo(280), "fires")
+		w.runTo(370) // In one partition the two spells may be sent in turn.
+		assert.NotContains(t, w.runTo(600), "resolved")
+		assert.Len(t, w.RuleRevisions(""), 1)
+		assert.Regexp(t, `^a: High{host="a"} resolved at 60\ds\n$`, w.runTo(1400))
+	})
+}
+
+// The old group's page must be shown for 90 s, and the new one's for only 20 s.
+func TestAShortPageOfARenamedGroupDoesNotCutShortItsPredecessors(t *testing.T) {
+	inEitherPartition(t, func(t *testing.T, w *world, owner int) {
+		renameInAHold(w, "0-100=1 100-220=9 220-900=1", owner)
+		_, after, found := strings.Cut(w.runTo(345), "fires from 100s")
+		require.True(t, found)
+		assert.NotContains(t, after, "resolved")
+		assert.Regexp(t, `resolved at \d+s\n$`, w.runTo(500))
+	})
+}
+
+// The new group's partition has no leader when the old group's resolution is due.
+func TestAResolutionWaitsUntilTheSuccessorsPartitionAnswers(t *testing.T) {
+	for load, want := range map[string]string{"0-100=1 100-900=9": `^(.*fires.*\n)*$`, "0-100=1 100-190=9 190-900=1": `resolved at 19\ds`} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			renameInAHold(w, load, 1)
+			require.Contains(t, w.runTo(280), "fires")
+			w.elect(1, nodes, false)
+			assert.NotContains(t, w.runTo(450), "resolved")
+			w.elect(1, 2, false)
+			assert.Regexp(t, want, w.runTo(600))
+		})
+	}
+}
+
+// A new leader repeats the resolutions of the pages that the old one may have had in flight.
+func TestARepeatedResolutionSparesTheAlertOfARuleThatHasMoved(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1500=9`)
+		w.load(`{name: old, `+highLoad, 0)
+		w.runTo(400)
+		w.elect(0, 2, false)
+		w.runTo(410)
+		w.load(`{name: new, `+highLoad, 1)
+		w.delete("old")
+		require.Regexp(t, `resolved.*\n.*fires from 41\ds\n$`, w.runTo(440))
+		assert.Empty(t, w.runTo(1400))
+	})
+}

@@ -1,0 +1,129 @@
+package notify
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A destination knows an alert by its labels alone. When a rule moves from one group to another, both can have a page
+// for the same alert at the same time, and the resolution of either would end the other's. So a resolution
+//   - is left to a namesake that the destination has taken and that still fires, whose own resolution is sure to follow;
+//   - waits for one that is about to be sent, and for one that has ended but must be shown for longer.
+//
+// No two pages wait for each other: a page that is about to be sent waits for nothing, and the others are in a total order.
+
+// askAgainAfter is how soon a resolution that waits for a namesake is looked at again.
+const askAgainAfter = time.Second
+
+// A Namesake is a page that a destination has not taken as resolved, as the dispatchers of other groups need to know it.
+type Namesake struct {
+	Group    uint64       `json:"group"`
+	Labels   model.Labels `json:"labels"`
+	External model.Labels `json:"external,omitempty"`
+	// Taken says that the destination has had it as firing.
+	Taken bool `json:"taken,omitempty"`
+	// ShownUntil is when its resolution is due. It is 0 while it fires.
+	ShownUntil int64 `json:"shown_until,omitempty"`
+}
+
+// Namesakes returns those of a tenant's pages in one partition that have some labels, and that a destination has or is to get next.
+func Namesakes(pages []*rulestate.Page, to uint64, labels []model.Labels) (found []Namesake) {
+	// next has the labels for which no ended page has been passed that holds up later ones. See planFor.
+	next := make(map[string]bool, len(labels))
+	for _, ls := range labels {
+		next[string(ls)] = true
+	}
+	for _, page := range pages {
+		isNext, wanted := next[string(page.Labels)]
+		delivery, taken := page.Delivery(to)
+		if !wanted || delivery.Resolved || page.Settled || (!taken && !isNext) {
+			continue
+		}
+		next[string(page.Labels)] = isNext && page.EndsAt == 0
+		found = append(found, namesakeOf(page, to))
+	}
+	return found
+}
+
+func namesakeOf(page *rulestate.Page, to uint64) Namesake {
+	delivery, taken := page.Delivery(to)
+	n := Namesake{Group: page.Rule.Group, Labels: page.Labels, External: page.External, Taken: taken}
+	if taken && page.EndsAt != 0 {
+		n.ShownUntil = delivery.At + leastShown(page).Milliseconds()
+	}
+	return n
+}
+
+// A namesakeTimer knows the resolutions that have lately had to wait for a namesake.
+type namesakeTimer struct {
+	waiting    map[uint64]bool
+	askAgainAt time.Duration
+}
+
+// notWaiting leaves out the pages that it is too soon to ask about again.
+func (t *namesakeTimer) notWaiting(pages []*rulestate.Page, mono time.Duration) []*rulestate.Page {
+	if mono >= t.askAgainAt {
+		t.waiting = nil
+		return pages
+	}
+	return slices.DeleteFunc(slices.Clone(pages), func(page *rulestate.Page) bool { return t.waiting[page.ID] })
+}
+
+// spareNamesakes takes out of a batch the resolutions that would end another group's page. It returns those that are left to such a page.
+func (d *Dispatcher) spareNamesakes(ctx context.Context, r route, state *routeState, batch []notification) (rest []notification, left []uint64) {
+	var ending []*rulestate.Page
+	for _, n := range batch {
+		if n.purpose == asResolved {
+			ending = append(ending, n.Page)
+		}
+	}
+	if len(ending) == 0 || d.Namesakes == nil {
+		return batch, nil
+	}
+	to := d.Client.destinationID(r.destination)
+	namesakes := d.Namesakes(ctx, r.tenant, to, ending)
+	for _, n := range batch {
+		var fires, waits bool
+		if n.purpose == asResolved {
+			fires, waits = judge(n.Page, to, namesakes)
+		}
+		switch delivery, _ := n.Delivery(to); {
+		case !fires && !waits:
+			rest = append(rest, n)
+		case delivery.Resolved:
+			state.noteSent([]notification{n}, d.Clock.Mono()) // This repeat is left out.
+		case fires:
+			left = append(left, n.ID)
+		default:
+			if state.waiting == nil {
+				state.waiting = map[uint64]bool{}
+			}
+			state.waiting[n.ID], state.askAgainAt = true, d.Clock.Mono()+askAgainAfter
+		}
+	}
+	return rest, left
+}
+
+// judge reports whether a namesake of an ended page still fires at a destination, and whether there is one to wait for.
+func judge(page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits bool) {
+	own := namesakeOf(page, to)
+	for _, n := range namesakes {
+		switch {
+		case n.Group == own.Group || !bytes.Equal(n.Labels, own.Labels):
+		case !n.Taken:
+			waits = true
+		case !bytes.Equal(n.External, own.External):
+		case n.ShownUntil == 0:
+			fires = true
+		case cmp.Or(cmp.Compare(n.ShownUntil, own.ShownUntil), cmp.Compare(n.Group, own.Group)) > 0:
+			waits = true
+		}
+	}
+	return fires, waits
+}
