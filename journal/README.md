@@ -333,7 +333,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D12](bug-d12-late-put-with-a-clock-ahead.md): a former leader's late PUT set the bucket's copy back if its clock was ahead.
 - [D13](bug-d13-a-copy-of-the-bucket.md) **(open)**: a node whose bucket is a copy of the right one seals where no other looks.
 - [D14](bug-d14-killed-restore.md) **(open)**: a restore that is killed leaves the limits lifted.
-- [D15](bug-d15-lost-block-stops-a-group.md) **(open)**: a lost block stops the alerts that share a group with a rule that reads it.
+- [D15](bug-d15-lost-block-stops-a-group.md) **(open)**: a lost block still delays the alerts of its group that cannot be evaluated early.
 - [D16](bug-d16-later-tenant-inherits-a-loss.md): a later tenant of a name inherited a deleted one's record of loss.
 - [D17](bug-d17-verbatim-zero-bucket.md): a verbatim write could store a histogram that no query can show.
 - [D18](bug-d18-blocks-from-before-going-back.md) **(open)**: blocks from before a leader went back stay in the bucket, deleted points and all.

@@ -1,19 +1,45 @@
-# D15: a lost block stops the alerts that share a group with a rule that reads it
+# D15: a lost block stopped the alerts that share a group with a rule that reads it
 
-**This bug is open.**
+**Part of this bug is open.** No page is lost by it, but some are late.
 
-## How it shows
+## How it showed
 
-A recording rule reads seven days, in which the bucket has lost a block. An alert in the same group reads nothing of it, and does not fire until the block is [given up](../docs/storage.md#giving-up-a-lost-block) or leaves the rule's range. The group shows that it waits for a query. Sending the points again does not help.
+A recording rule read seven days, in which the bucket had lost a block. An alert in the same group read nothing of it, and did not fire until the block was [given up](../docs/storage.md#giving-up-a-lost-block) or left the rule's range.
+Since [W19's fix](bug-w19-an-edit-reaches-back-into-a-hold.md) it did not even help to take the rule out, because the old definition had to finish its windows first.
 
 ## The cause
 
-A group evaluates each window as a whole, and waits while any of its answers is incomplete.
+A group evaluates each window as a whole, and waited while any of its answers was incomplete.
 
-## The test
+## The fix
 
-`TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, a slow test in `test/cluster`. It is the first case of [S5](bug-s5-one-lost-block.md) as it was written.
+- While a window waits for a block that no replica can read, the group runs early passes, as in a hold. So do the groups that wait for it. Those already give each rule its own progress, and know which read one that waits.
+- A replica now says whether the block is lost or only out of reach. If all say that it is lost, a recording rule that no rule reads fails, and the window goes on.
+- So does a rule that has since been taken out, or an alert whose expression has changed. A recording rule with a new expression records by that. Every other rule is still judged by its old definition, so W19 stays fixed.
+  While the bucket is only down, even a deleted rule is waited for, and pages.
 
-## What was tried
+Failing every rule that needs the block would have been simpler. But its breaches would never page, though the block may be put back.
 
-S5's fix gave the operator a way out. No more was tried. Letting the other rules go on needs a window for each rule, and the knowledge of which of them read the one that waits.
+## What is left
+
+While an alert, or a recording rule that another reads, needs the block, the rules that cannot be evaluated early wait with it: totals of recorded series, readers of `ALERTS`, and groups with a `limit`. `TidemarkAlertsDelayed` says so.
+They page once the block is back or given up, or the rule is taken out. `TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` is marked as expected to fail. Mending that needs a committed window for each rule, which was not built.
+
+## The tests
+
+`TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, a slow test in `test/cluster`, is the first case of [S5](bug-s5-one-lost-block.md) as it was written, and was marked as expected to fail.
+`TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup`, beside it, fails on the program from before the fix. `internal/ruler/lost_block_test.go` has the other cases. All of those fail when the ruler ignores why an answer is incomplete,
+but for the one that a deleted rule still pages after an outage of the bucket.
+
+## What it cost
+
+A new field in a scan's reply and one in a group's progress, which older nodes ignore. A recording rule that no rule reads has a hole for as long as the block is lost, also if it is then put back, or if every node's bucket folder is empty for a while.
+A breach of the rule that was taken out or changed does not page. The readers of a recording rule that was taken out are suspended for those windows, with the error that speaks of `max_series`.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -18,7 +18,7 @@ Backups and restores took all of a partition or none. Garbage was not collected 
 
 ## The tests
 
-`TestOneLostBlockDoesNotStopARestoreOfTheOthers`, `TestOneLostBlockDoesNotStopBackups`, `TestOneLostBlockDoesNotStopOtherTenantsDeletions` and `TestOneLostBlockDoesNotStopARuleGroupForGood` are the first cases, on real processes. All fail with the program from before the fix. The last has been [changed](changed-fault-tests.md#storage-backups-and-imports) to give the block up. In its first form, in which the operator only sends the points again, the group still waits.
+`TestOneLostBlockDoesNotStopARestoreOfTheOthers`, `TestOneLostBlockDoesNotStopBackups`, `TestOneLostBlockDoesNotStopOtherTenantsDeletions` and `TestOneLostBlockDoesNotStopARuleGroupForGood` are the first cases, on real processes. All fail with the program from before the fix. The last has been [changed](changed-fault-tests.md#storage-backups-and-imports) to give the block up. In its first form, in which the operator only sends the points again, the group still waited.
 
 ## What it cost
 
@@ -32,4 +32,4 @@ Nothing.
 
 Giving up a block that is not lost is refused. A backup of the tenant that had the points exits with 3, and so does its restore.
 
-A second reader ran the first cases again as they were written. Three passed. That of the rule group still fails, and is now the open bug [D15](bug-d15-lost-block-stops-a-group.md). By reading only, the garbage that is collected while a block is missing cannot be what that block was made of, also after a recovery or under a new ID.
+A second reader ran the first cases again as they were written. Three passed. That of the rule group still failed, and became [D15](bug-d15-lost-block-stops-a-group.md). By reading only, the garbage that is collected while a block is missing cannot be what that block was made of, also after a recovery or under a new ID.

@@ -52,4 +52,4 @@ These held there: a rule that is removed and put back in a hold; a group that is
 On three real nodes, 500 groups were applied six times, with one kill, and were deleted, first by namespace and then with their tenant. Each definition that was looked for showed within 9 s, a sampled series changed once for each edit, and no group was left running.
 Applying 500 edits took 4 to 8 s, and making the groups took 2 s. The test of Z12, whose leader is cut from the catalog, passes with both fixes.
 
-By reading, the kept revisions are bounded by the tenant's room, and go with their tenant. But an edit no longer frees a group that waits for [a lost block](bug-d15-lost-block-stops-a-group.md).
+By reading, the kept revisions are bounded by the tenant's room, and go with their tenant. An edit no longer freed a group that waits for a lost block, which has been [mended](bug-d15-lost-block-stops-a-group.md).

@@ -147,6 +147,9 @@ func (s *Store) Fetch(ctx context.Context, misses []*Miss) error {
 		case <-done:
 			// A fetch that began earlier may have met an outage that is over. The caller will miss that piece again.
 			if err := pending[0].err; err != nil && pending[0].began >= began {
+				if errors.Is(err, ErrNotInBucket) {
+					return fmt.Errorf("%w: %w", ErrUnavailable, err)
+				}
 				return fmt.Errorf("%w: %v", ErrUnavailable, err)
 			}
 			pending = pending[1:]
@@ -192,11 +195,12 @@ func (s *Store) fetchPiece(id pieceID, began time.Duration) error {
 	}
 	offset, length := id.bounds()
 	data, err := id.block.readBucket(s.running, offset, length)
+	// A missing object is no fault of the bucket's: a replica that is behind may ask for one that has been replaced.
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %v", ErrNotInBucket, err)
+	}
 	if err != nil {
-		// A missing object is no fault of the bucket's: a replica that is behind may ask for one that has been replaced.
-		if !errors.Is(err, fs.ErrNotExist) {
-			s.failFast(began)
-		}
+		s.failFast(began)
 		return err
 	}
 	if s.cfg.Clock.Mono()-began < maxWait {

@@ -168,7 +168,7 @@ func TestADamagedReplicaCostsOnlyItsPartitionAndNoTime(t *testing.T) {
 			w.writeAll("up", epoch, 1)
 			w.Nodes[0].Damage(1)
 			a := w.ask("sum(up)")
-			require.Equal(t, query.Coverage{Complete: missing == nil, Missing: missing, Unreadable: missing}, a.Coverage)
+			require.Equal(t, query.Coverage{Complete: missing == nil, Missing: missing, Unreadable: missing, Lost: missing != nil}, a.Coverage)
 			require.Equal(t, missing == nil, sumOf(a) == hosts)
 			require.Greater(t, sumOf(a), float64(hosts/2))
 			require.Zero(t, a.Stats.Total)

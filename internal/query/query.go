@@ -96,6 +96,8 @@ type Coverage struct {
 	Missing []model.Partition
 	// Unreadable are those of them that have a majority, but no replica that could serve the read.
 	Unreadable []model.Partition
+	// Lost says that for one of those, every replica has found the points damaged or missing from the bucket.
+	Lost bool
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were checked against an outlook.
 	Watermark int64

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"runtime/debug"
 	"slices"
@@ -85,8 +86,8 @@ type read struct {
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
-	// damaged are the partitions whose only replica has met a damaged file.
-	damaged map[model.Partition][]rpc.NodeID // the replicas that cannot read each
+	// damaged has the replicas that cannot read each partition, and for each whether it has found the points lost.
+	damaged map[model.Partition]map[rpc.NodeID]bool
 	// outOfMemory is the refusal of a node that other work has filled. It fails the read if no other replica serves.
 	outOfMemory error
 }
@@ -143,7 +144,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	_, err = r.fetch(ctx, nil)
 	r.coverage.Complete = true
 	r.coverage.Missing = nil
-	r.coverage.Unreadable = nil
+	r.coverage.Unreadable, r.coverage.Lost = nil, false
 	return err
 }
 
@@ -323,11 +324,12 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		}
 		partitions = slices.DeleteFunc(partitions, func(p model.Partition) bool {
 			_, lost := slices.BinarySearch(r.coverage.Missing, p)
-			damaged := r.isDamaged(p)
+			damaged, forGood := r.isDamaged(p)
 			if !lost && (damaged || r.elapsed() > giveUpAt) {
 				r.markMissing(p)
 				r.coverage.Unreadable = append(r.coverage.Unreadable, p)
 				slices.Sort(r.coverage.Unreadable)
+				r.coverage.Lost = r.coverage.Lost || forGood
 			}
 			if lost || damaged {
 				r.coverage.Watermark = 0
@@ -365,22 +367,25 @@ func (r *read) recheck(ctx context.Context, partitions []model.Partition) (_ *ti
 }
 
 // isDamaged reports whether every replica of a partition has said that it cannot read it, so that there is none to wait for.
-func (r *read) isDamaged(p model.Partition) bool {
+// It is so for good if they have all found the points lost.
+func (r *read) isDamaged(p model.Partition) (damaged, forGood bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.damaged[p]) > 0 && len(r.damaged[p]) >= len(r.cfg.Catalog.Replicas(p))
+	damaged = len(r.damaged[p]) > 0 && len(r.damaged[p]) >= len(r.cfg.Catalog.Replicas(p))
+	return damaged, damaged && !slices.Contains(slices.Collect(maps.Values(r.damaged[p])), false)
 }
 
-func (r *read) noteDamage(node rpc.NodeID, partitions []model.Partition) {
+func (r *read) noteDamage(node rpc.NodeID, reply *scan.Reply) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.damaged == nil {
-		r.damaged = map[model.Partition][]rpc.NodeID{}
+		r.damaged = map[model.Partition]map[rpc.NodeID]bool{}
 	}
-	for _, p := range partitions {
-		if !slices.Contains(r.damaged[p], node) {
-			r.damaged[p] = append(r.damaged[p], node)
+	for _, p := range reply.Damaged {
+		if r.damaged[p] == nil {
+			r.damaged[p] = map[rpc.NodeID]bool{}
 		}
+		r.damaged[p][node] = slices.Contains(reply.Lost, p)
 	}
 }
 
@@ -475,7 +480,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 	stats.Bytes = bytes
 	stats.Work = reply.Work
 	if len(reply.Refused) > 0 {
-		r.noteDamage(c.Node, reply.Damaged)
+		r.noteDamage(c.Node, reply)
 		stats.Outcome = fmt.Sprintf("refused %d partitions", len(reply.Refused))
 	}
 	if reply.Err != nil {

@@ -68,6 +68,14 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 	}
 }
 
+// evaluateAround runs an early pass, if one is due, for a group that waits for a block. The block may be gone
+// for days, and the alerts that do not need it should page meanwhile.
+func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
+	if now := s.cfg.Clock.Mono(); s.work.early.wanted(&s.outlook, now) && now >= s.work.early.restedAt {
+		s.evaluateEarly(ctx, state)
+	}
+}
+
 // evaluateEarly runs an early pass. Its failure delays nothing but early pages, so the step does not fail with it.
 func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	leave, err := s.cfg.Engine.AdmitRules(ctx, s.tenantID)

@@ -359,7 +359,10 @@ func (s *Scheduler) finish(ctx context.Context, j *job, st *step, due int64, err
 	case !slices.Equal(j.revisions, st.listed), st.clockResets != s.clockResets:
 		l.enqueue(j, immediately)
 	case err != nil:
-		s.noteWait(j.id, err)
+		st.noteWait(err)
+		if st.unreadable {
+			l.catchingUp = j
+		}
 		j.backoff = min(max(2*j.backoff, firstRetry), lastRetry)
 		l.backOff(j, s.cfg.Clock.Mono()+j.backoff)
 	case len(j.revisions) == 0:

@@ -78,6 +78,8 @@ type step struct {
 
 	tenant *tenant.Tenant
 	view   *query.View
+	// unreadable says that the window, or one that it waits for, needs a block that no replica can read.
+	unreadable bool
 }
 
 // run returns the time that the watermark must pass before the next step, or why this one must be tried again.
@@ -134,6 +136,9 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 		s.evaluateEarly(ctx, state)
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Tenant:
 		err = s.evaluate(ctx, state)
+		if err != nil && s.unreadable {
+			s.evaluateAround(ctx, state)
+		}
 	case state.Revision == s.source.Revision && s.due(state) < s.outlook.Limit && s.outlook.Held():
 		s.evaluateEarly(ctx, state)
 	}
@@ -217,6 +222,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		}
 		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external())
 	}
+	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
@@ -230,6 +236,9 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	began := s.cfg.Clock.Mono()
 	op, err := s.work.window.Run(ctx, s, s.streak.batch)
 	leave()
+	if errors.Is(err, rules.ErrLost) {
+		return waitf(WaitQuery, "a rule cannot be evaluated: %v", err)
+	}
 	if err != nil {
 		return err
 	}
@@ -270,6 +279,7 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 	if sources := s.owing(window); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
 			s.tenantGroups.entries[id].noteProgress(p)
+			s.unreadable = s.unreadable || p.Leader.Unreadable
 		}
 	}
 	if sources := s.owing(window); len(sources) > 0 {
@@ -368,6 +378,10 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if err != nil {
 		return nil, err
 	}
+	s.unreadable = len(answer.Unreadable) > 0
+	if answer.Lost {
+		return nil, rules.ErrLost
+	}
 	if !answer.Complete {
 		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
@@ -418,6 +432,8 @@ type leaderStatus struct {
 	Took  time.Duration                           `json:"took,omitempty"`
 	Wait  *Wait                                   `json:"wait,omitempty"`
 	Early map[rulestate.RuleKey]rules.EarlyStatus `json:"early,omitempty"`
+	// Unreadable is as in a step.
+	Unreadable bool `json:"unreadable,omitempty"`
 }
 
 func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
@@ -427,11 +443,15 @@ func (s *Scheduler) leaderStatusOf(id uint64) leaderStatus {
 	return leaderStatus{}
 }
 
-func (s *Scheduler) noteWait(id uint64, err error) {
-	n := s.leaderStatusOf(id)
+func (s *step) noteWait(err error) {
+	n := s.leaderStatusOf(s.id)
+	n.Unreadable = s.unreadable
+	if s.unreadable {
+		n.Early = s.work.early.progress.Statuses()
+	}
 	if !errors.As(err, &n.Wait) {
 		n.Wait = waitf(WaitQuery, "%v", err)
 	}
 	s.metrics.waits.WithLabelValues(n.Wait.Reason).Inc()
-	s.leaderStatuses.Store(id, &n)
+	s.leaderStatuses.Store(s.id, &n)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -117,9 +116,6 @@ func TestOneLostBlockDoesNotStopARuleGroupForGood(t *testing.T) {
 // The alert reads nothing of the lost block, and nobody gives that up.
 func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "D15", "the alert has not fired") {
-		return
-	}
 	c, _, _, lostAt := loseABlock(t)
 	n := c.Nodes[0]
 	writeHosts(t, n, "a", "old", 3, lostAt)
@@ -130,6 +126,22 @@ func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
   {alert: Always, expr: "vector(1)"}]}`)
 	require.Eventually(t, func() bool { return strings.Contains(a.call("GET", "/api/v1/alerts", "").body, "firing") }, 90*time.Second, time.Second,
 		"the alert has not fired")
+}
+
+// The total cannot be evaluated early, so it fires only once the group no longer waits for the other alert.
+func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup(t *testing.T) {
+	t.Parallel()
+	c, _, _, lostAt := loseABlock(t)
+	writeHosts(t, c.Nodes[0], "a", "old", 3, lostAt)
+	a := team{t, c.Nodes[0].URL, "a"}
+	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
+	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one)"}]}`
+	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(group, `{alert: Weekly, expr: "count_over_time(old[7d])"},`))
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, a.call("GET", "/api/v1/rules", "").body, "a block that is lost")
+	})
+	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(group, ""))
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, a.call("GET", "/api/v1/alerts", "").body, "firing") })
 }
 
 // The operator adds nodes, so that the data has more copies.

@@ -295,6 +295,8 @@ type ScanReply struct {
 	Refused []uint32 `protobuf:"varint,1,rep,packed,name=refused,proto3" json:"refused,omitempty"`
 	// Those of them that were refused for a damaged file.
 	Damaged []uint32 `protobuf:"varint,2,rep,packed,name=damaged,proto3" json:"damaged,omitempty"`
+	// Those of the damaged for which the bucket is no help: it lacks the block, or has no good copy. Release 0.1.0 neither sends nor reads it.
+	Lost []uint32 `protobuf:"varint,50,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	// The least watermark of the other partitions, taken before reading.
 	Watermark int64 `protobuf:"varint,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Whether a replica knows of a larger shard size than the request's.
@@ -366,6 +368,13 @@ func (x *ScanReply) GetRefused() []uint32 {
 func (x *ScanReply) GetDamaged() []uint32 {
 	if x != nil {
 		return x.Damaged
+	}
+	return nil
+}
+
+func (x *ScanReply) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -522,10 +531,11 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18) \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01B\r\n" +
-	"\v_generation\"\xfb\x03\n" +
+	"\v_generation\"\x8f\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
-	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x1c\n" +
+	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
+	"\x04lost\x182 \x03(\rR\x04lost\x12\x1c\n" +
 	"\twatermark\x18\x03 \x01(\x03R\twatermark\x12\x1c\n" +
 	"\tresharded\x18\x04 \x01(\bR\tresharded\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\tR\x05limit\x12!\n" +

@@ -22,6 +22,8 @@ type Reply struct {
 	Refused []model.Partition
 	// Damaged are those of them that were refused for a damaged file.
 	Damaged []model.Partition
+	// Lost are those of the damaged whose bytes are not merely out of reach.
+	Lost []model.Partition
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
 	// Changes is also taken before reading, if the request asks for it.
@@ -55,7 +57,7 @@ type Work struct {
 // them once more at each end. It takes each result in pieces, for the same reason.
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
-		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Watermark: p.Watermark, Resharded: p.Resharded,
+		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs,
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
@@ -102,7 +104,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 	}
 	p := &Reply{
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
-		Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
+		Lost: convert[model.Partition](m.Lost), Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
 		Work: Work{
 			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs,
 			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),

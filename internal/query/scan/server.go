@@ -78,7 +78,10 @@ func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, 
 		}
 		i := slices.Index(partitions, damage.Partition)
 		partitions, replicas = slices.Concat(partitions[:i], partitions[i+1:]), slices.Delete(replicas, i, i+1)
-		reply = &Reply{Refused: append(reply.Refused, damage.Partition), Damaged: append(reply.Damaged, damage.Partition)}
+		reply = &Reply{Refused: append(reply.Refused, damage.Partition), Damaged: append(reply.Damaged, damage.Partition), Lost: reply.Lost}
+		if damage.IsLost() {
+			reply.Lost = append(reply.Lost, damage.Partition)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 // A Succession is what later revisions change in a group.
@@ -23,6 +24,9 @@ type Succession struct {
 	Lasting map[rulestate.RuleKey]bool
 	// DeletedAlerts are the alerting rules whose name the newest revision lacks.
 	DeletedAlerts []rulestate.RuleKey
+	// Replaced has the rules whose expression the newest revision lacks. It gives the new one, if there is one that can
+	// be evaluated as soon as the old.
+	Replaced map[rulestate.RuleKey]*query.Prepared
 }
 
 // SucceededBy compares a group with its later revisions, oldest first. One that is nil has no rules.
@@ -53,7 +57,26 @@ func (g *Group) SucceededBy(later iter.Seq[*Group]) (s Succession) {
 			s.DeletedAlerts = append(s.DeletedAlerts, r.Key)
 		}
 	}
+	s.Replaced = g.replacedIn(newest)
 	return s
+}
+
+func (g *Group) replacedIn(newest *Group) map[rulestate.RuleKey]*query.Prepared {
+	exprs := make(map[rulestate.RuleKey]*query.Prepared, len(newest.Rules))
+	for _, r := range newest.Rules {
+		exprs[r.Key] = r.Expr
+	}
+	replaced := map[rulestate.RuleKey]*query.Prepared{}
+	for _, r := range g.Rules {
+		switch expr := exprs[r.Key]; {
+		case expr != nil && expr.String() == r.Expr.String():
+		case newest.Ahead <= g.Ahead && newest.Pinned <= g.Pinned:
+			replaced[r.Key] = expr
+		default:
+			replaced[r.Key] = nil
+		}
+	}
+	return replaced
 }
 
 // sameIn returns the rules that another revision evaluates in the same way. Recording rules count only if all of

@@ -35,7 +35,7 @@ const (
 type Store interface {
 	// Query returns a complete answer that reflects every earlier Write, or an
 	// error. Errors of package query that blame the expression fail the rule;
-	// any other makes the window wait.
+	// any other makes the window wait, but see ErrLost.
 	Query(ctx context.Context, expr *query.Prepared, at int64) (parser.Value, error)
 	// QueryBatch returns such an answer or nil for each request. With an outlook, an
 	// answer lists the selected series that the outlook does not show to be complete.
@@ -87,6 +87,7 @@ type Window struct {
 	gaps           map[*Rule]rulestate.Gap
 	dependencyGaps []ShortOutput
 	unrecorded     []string
+	succession     Succession
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -194,6 +195,9 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	change, err := w.apply(ctx, store, r, before, &out)
 	if err == nil && w.logged+size(change) > maxChangeBytes {
 		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
+	}
+	if errors.Is(err, ErrLost) {
+		err = w.lostError(r)
 	}
 	if errors.Is(err, query.ErrLimit) && before.Error == "" {
 		w.strikes++
@@ -326,7 +330,7 @@ func (w *Window) query(ctx context.Context, store Store, r *Rule) (promql.Vector
 	if vector, ok := w.batch.takeWindow(r, w.group, w.state.Next); ok {
 		return vector, nil
 	}
-	return instant(ctx, store, r.Expr, w.state.Next)
+	return w.queryAlone(ctx, store, r)
 }
 
 // missingSpans returns a span for each rule that is still to come and has no result. It reaches to the batch's last

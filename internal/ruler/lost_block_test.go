@@ -1,0 +1,113 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// In these tests, a range of a week needs a block. That is lost while "block" is out of order, and only out of reach while "bucket" is.
+const (
+	weeklyAlert    = `{alert: Weekly, expr: 'load > 5 and count_over_time(load[1w])'}`
+	weeklyRecorder = `{record: weekly, expr: 'count_over_time(load[1w])'}`
+	// totalAlert cannot be evaluated early.
+	totalAlert = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 5}`
+)
+
+// withoutABlock returns a world whose host breaches from 100 s to 160 s. Its group g has the given rules, and the trouble begins at 60 s.
+func withoutABlock(t *testing.T, trouble, rules string) *world {
+	w := newWorld(t, "http://a")
+	w.send(`load{host="a"} 0-100=1 100-160=9 160-1000=1`)
+	w.loadRules(rules)
+	w.runTo(60)
+	w.fail(trouble, true)
+	return w
+}
+
+func (w *world) loadRules(rules string) {
+	w.load(fmt.Sprintf(`{name: g, interval: 10s, rules: [%s]}`, rules), 0)
+}
+
+func TestAnAlertPagesOnTimeThoughAnotherOfItsGroupWaitsForABlock(t *testing.T) {
+	for _, trouble := range []string{"block", "bucket"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := withoutABlock(t, trouble, weeklyAlert+`, {alert: High, expr: load > 5}`)
+			assert.Regexp(t, `^a: High{host="a"} fires from 10\ds\n$`, w.runTo(135))
+			assert.Regexp(t, `^a: High{host="a"} resolved at 16\ds\n$`, w.runTo(250))
+			w.fail(trouble, false)
+			assert.Regexp(t, `^a: Weekly{host="a"} fires from 10\ds\na: Weekly{host="a"} resolved at 16\ds\n$`, w.runTo(400))
+		})
+	}
+}
+
+func TestAnAlertPagesOnTimeThoughItsGroupReadsOneThatWaitsForABlock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-400=1 400-1000=9`)
+		w.loadRules(weeklyRecorder)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: Gone, expr: absent(weekly)}, {alert: Few, expr: weekly < 1}, {alert: High, expr: load > 5}]}`, 1)
+		w.runTo(60)
+		w.fail("block", true)
+		assert.Regexp(t, `^a: High{host="a"} fires from 40\ds\na: `+delayedAlert+`.*\n$`, w.runTo(450))
+	})
+}
+
+func TestARecorderThatNoRuleReadsFailsForALostBlockButWaitsForTheBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withoutABlock(t, "block", weeklyRecorder+", "+totalAlert)
+		assert.Contains(t, w.runTo(135), "Total{} fires")
+		assert.Contains(t, w.status(), "weekly fails: it needs a block that is lost")
+	})
+	bubble.Test(t, func(t *testing.T) {
+		w := withoutABlock(t, "bucket", weeklyRecorder)
+		w.runTo(200)
+		w.fail("bucket", false)
+		w.runTo(220)
+		assert.Regexp(t, ` 12\ds=`, w.points("weekly"))
+	})
+}
+
+// The threshold of Total is raised in the same edit, so only its old definition can page.
+func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroupAndLosesNoOtherPage(t *testing.T) {
+	const raised = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 50}`
+	const gone = `{alert: Gone, expr: absent(weekly)}`
+	for _, c := range []struct{ before, after string }{
+		{weeklyAlert, raised},
+		{weeklyAlert, raised + `, {alert: Weekly, expr: load > 2}`},
+		{weeklyRecorder + ", " + gone, raised + `, {record: weekly, expr: load}, ` + gone},
+		{weeklyRecorder + ", " + gone, raised},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := withoutABlock(t, "block", c.before+", "+totalAlert)
+			w.runTo(500)
+			w.loadRules(c.after)
+			assert.Regexp(t, `^a: `+delayedAlert+`.* resolved\na: Total{} fires from 10\ds\na: Total{} resolved at 16\ds\n$`, w.runTo(700), c.after)
+			assert.Len(t, w.RuleRevisions(""), 1)
+		})
+	}
+}
+
+func TestARuleThatIsDeletedWhileTheBucketIsDownStillPages(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withoutABlock(t, "bucket", weeklyAlert)
+		w.runTo(200)
+		w.delete("g")
+		w.runTo(250)
+		w.fail("bucket", false)
+		assert.Regexp(t, `Weekly{host="a"} fires from 10\ds`, w.runTo(300))
+	})
+}
+
+func TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock(t *testing.T) {
+	if knownbug.Open(t, "D15", "the alert has not fired") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := withoutABlock(t, "block", weeklyAlert+", "+totalAlert)
+		assert.Contains(t, w.runTo(300), "Total{} fires", "the alert has not fired")
+	})
+}
