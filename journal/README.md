@@ -331,14 +331,14 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D10](bug-d10-lagging-listing.md): a restore from the bucket took an older list if the listing lagged.
 - [D11](bug-d11-late-manifest.md): a killed backup's late manifest hid the run that came after it.
 - [D12](bug-d12-late-put-with-a-clock-ahead.md): a former leader's late PUT set the bucket's copy back if its clock was ahead.
-- [D13](bug-d13-a-copy-of-the-bucket.md) **(open)**: a node whose bucket is a copy of the right one seals where no other looks.
+- [D13](bug-d13-a-copy-of-the-bucket.md): a node whose bucket was a copy of the right one sealed where no other looks.
 - [D14](bug-d14-killed-restore.md) **(open)**: a restore that is killed leaves the limits lifted.
 - [D15](bug-d15-lost-block-stops-a-group.md) **(open)**: a lost block still delays the alerts of its group that cannot be evaluated early.
 - [D16](bug-d16-later-tenant-inherits-a-loss.md): a later tenant of a name inherited a deleted one's record of loss.
 - [D17](bug-d17-verbatim-zero-bucket.md): a verbatim write could store a histogram that no query can show.
-- [D18](bug-d18-blocks-from-before-going-back.md) **(open)**: blocks from before a leader went back stay in the bucket, deleted points and all.
-- [D19](bug-d19-copy-that-is-restarted-at-once.md) **(open)**: a copy that is restarted at once overwrites the newer dashboards in the bucket.
-- [D20](bug-d20-put-from-before-a-recovery.md) **(open)**: a PUT that is delayed across a recovery hides what was saved after it.
+- [D18](bug-d18-blocks-from-before-going-back.md): blocks from before a leader went back stayed in the bucket, deleted points and all.
+- [D19](bug-d19-copy-that-is-restarted-at-once.md): a copy that was restarted at once overwrote the newer dashboards in the bucket.
+- [D20](bug-d20-put-from-before-a-recovery.md): a PUT that was delayed across a recovery hid what was saved after it.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

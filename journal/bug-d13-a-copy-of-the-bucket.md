@@ -1,19 +1,33 @@
-# D13: a node whose bucket is a copy of the right one seals where no other looks
+# D13: a node whose bucket was a copy of the right one sealed where no other looks
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-One node is given an old copy of the cluster's bucket, and leads a partition. The others keep their own files. But a replica that is refilled from that node lacks the blocks that only the copy has, and its reads of them are marked. If all others are refilled and the copy is then lost, so are the points.
+One node was given an old copy of the cluster's bucket, and led a partition. The others kept their own files. But a replica that was refilled from that node lacked the blocks that only the copy had, and its reads of them were marked. If all others were refilled and the copy was then lost, so were the points.
 
 ## The cause
 
-The copy has the other nodes' claims, so it passes the check of [D8](bug-d8-refilled-from-a-wrong-bucket.md).
+The copy has the other nodes' claims, so it passed the check of [D8](bug-d8-refilled-from-a-wrong-bucket.md). Nothing in a bucket can show that it is not a copy.
 
-## The test
+## The fix
 
-`TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint` in `shard`.
+Before a replica adopts a block that is new to it, it asks the other replicas whether they see that block in their buckets, and waits for one to say so. The node with the copy never hears that. So it keeps its own files, and its snapshots have every point. Followers ask too, since after a restart a replica does not know which blocks it uploaded itself.
 
-## What was tried
+The question comes after the replica's own look in the bucket. Otherwise a leader would not learn that the bucket has lost a block, and would not seal it again.
 
-The fix of D8 does not reach it. Nothing in a bucket can show that it is not a copy, so the leader must ask another replica whether it has seen the new block. That needs a new call, which has not been written.
+## The tests
+
+`TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint` in `shard` is the first case. It failed without the fix, and passes.
+
+## What it cost
+
+A new call, `blocks.witness`, from cluster version 4: one to each other replica for each new block, and at most one read of a byte for each call. A replica adopts no new block while it can reach no other. A partition seals nothing while the node with the copy leads it, and that node's log says why.
+
+A partition with one replica has nobody to ask. Two replicas that share one copy vouch for each other.
+
+## What failed first
+
+Two tests' fixtures knew of only one call between replicas. [The changed tests](changed-fault-tests.md) have them.
+
+## How it was attacked
+
+No second reader has attacked it yet.

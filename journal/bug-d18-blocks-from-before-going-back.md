@@ -1,19 +1,37 @@
-# D18: blocks from before a leader went back stay in the bucket, deleted points and all
+# D18: blocks from before a leader went back stayed in the bucket, deleted points and all
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A leader goes back to its own list, because the bucket lacks a block of the latest one. The blocks from before that are never deleted from the bucket, even once their points have been deleted or have expired. By reading, a restore from the bucket then brings back the series that were deleted, as it does after a recovery.
+A leader went back to its own list, because the bucket lacked a block of the latest one. The blocks from before that were never deleted from the bucket, even once their points had been deleted or had expired. The last list from before stayed too, so by reading, a restore from the bucket brought back the deleted series.
 
 ## The cause
 
-The fix of [S10](bug-s10-dropped-on-the-leaders-word.md) gives the list a new ID, and garbage is collected only under the present one.
+The fix of [S10](bug-s10-dropped-on-the-leaders-word.md) gives the list a new ID, and garbage was collected only under the present one. Keeping the ID would let the leader delete blocks for which the other replicas have dropped their files.
 
-## The test
+## The fix
 
-`TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted` in `shard`.
+The new list names its predecessors: each earlier ID, with its last version and how far that had sealed and purged. Their objects become garbage when three things hold.
 
-## What was tried
+- The list has sealed and purged as far as each of them, so that every replica may adopt it.
+- The bucket has all of the list's own blocks.
+- The bucket has nothing of a later version under any of those IDs. That would show that this log is an old copy, and those objects may be all that is left of the original's points.
 
-Nothing was written. Keeping the ID would let the leader delete blocks for which the other replicas have dropped their files. A list needs to name the IDs that it continues, so that their objects can be collected once it has sealed as far as they had.
+A predecessor is forgotten once nothing of it is left. A leader that changes the ID because its log has gone back, as in a recovery, names none.
+
+Garbage is deleted a minute after it is listed, and a leader may go back to it in that minute. That was so before, but now the blocks that had replaced it go too. So each deletion first looks at the logged list and the served one.
+
+## The tests
+
+`TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted` in `shard` is the first case. It failed without the fix, and passes. The four tests after it check what must stay, and that the list does not grow.
+
+## What it cost
+
+A new field in the list, from cluster version 4. What a leader left behind before that version stays in the bucket.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

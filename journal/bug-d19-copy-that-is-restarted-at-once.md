@@ -1,19 +1,31 @@
-# D19: a copy that is restarted at once overwrites the newer dashboards in the bucket
+# D19: a copy that was restarted at once overwrote the newer dashboards in the bucket
 
-**This bug is open.** It is what the fix of [D9](bug-d9-copy-that-is-seconds-old.md) leaves.
+## How it showed
 
-## How it shows
-
-A node starts from a copy of its disk that is seconds old, takes 200 writes, and is restarted within ten seconds, before its first save. The bucket then has the older version of a dashboard, and lacks one that was added after the copy was made. By reading, any change of leader does the same.
+This was left by the fix of [D9](bug-d9-copy-that-is-seconds-old.md). A node started from a copy of its disk that was seconds old, took 200 writes, and was restarted within ten seconds, before its first save. The bucket then had the older version of a dashboard, and lacked one that was added after the copy was made.
 
 ## The cause
 
-The second term begins after the saved index, so its leader takes the saved documents for those of an earlier leader of its own log.
+The second term began after the saved index, so its leader took the saved documents for those of an earlier leader of its own log. No index or term can tell the two apart, since a copy uses the same ones again.
 
-## The test
+## The fix
 
-`TestACopyThatIsRestartedAtOnceOverwritesNoNewerDashboard`, a slow test in `test/cluster`.
+The leader reads the documents, commits a random mark to the log, and only then saves them, with that mark. So a log that has the mark has all that was saved, and one that lacks it keeps what is newer in the bucket.
 
-## What was tried
+A partition remembers eight marks. Each entry also names the mark that is in the bucket, which keeps that one among them however many saves fail.
 
-Nothing was written. Saving as soon as a term begins would only narrow the gap. The log must record each save under a random number that the saved documents repeat, which takes a new kind of entry.
+## The tests
+
+`TestACopyThatIsRestartedAtOnceOverwritesNoNewerDashboard`, a slow test in `test/cluster`, is the first case. It failed with the program from before the fix, and passes. `TestTheMarkThatIsInTheBucketOutlastsFailedSavesAndARestart` in `partition` checks what is remembered.
+
+## What it cost
+
+From cluster version 4, a new kind of entry for each save, and up to 64 bytes in a snapshot. Documents that were saved before that are judged as they were. If the bucket carries out a save after more than six later ones have failed, its mark is forgotten, and the bucket may keep a dashboard that was deleted meanwhile.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

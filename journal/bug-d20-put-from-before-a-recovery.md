@@ -1,19 +1,31 @@
-# D20: a PUT that is delayed across a recovery hides what was saved after it
+# D20: a PUT that was delayed across a recovery hid what was saved after it
 
-**This bug is open.** It is what the fix of [D12](bug-d12-late-put-with-a-clock-ahead.md) leaves.
+## How it showed
 
-## How it shows
-
-The store holds back a save of the catalog while every node is stopped, the cluster is recovered and the catalog is saved again. It then carries that request out. Until the next save, a restore from the bucket takes the catalog from before the recovery. A partition's documents are saved in the same way.
+This was left by the fix of [D12](bug-d12-late-put-with-a-clock-ahead.md). The store held back a save while the cluster was recovered and saved again. It then carried that request out. Until the next save, a restore from the bucket took the catalog or the documents from before the recovery.
 
 ## The cause
 
-The recovered log has gone back, so the late request can have the higher number. The new leader cannot see it in the listing.
+The recovered log had gone back, so the late request could have the higher number. The new leader could not see it in the listing.
 
-## The test
+## The fix
 
-`TestAPutFromBeforeARecoverySetsNothingBack` in `backup`.
+A save's name is now three numbers: an era, the life of the log, and the position in it. A recovery changes the life. A save begins a new era if the highest one in the bucket is of another life or a later position. The life alone would not do, since a cluster that starts from old disks may have an earlier one than the bucket. The era alone would not either, since the late request may itself have begun one.
 
-## What was tried
+The bucket is now listed before the leader confirms its position. It was listed afterwards, so a leader that was paused in between found its successor's save, took its own log to have gone back, and put the older content on top.
 
-Nothing was written. A larger step whenever a log is seen to have gone back would miss one that has already passed the highest number in the listing. The number needs to begin with a count of the recoveries.
+## The tests
+
+`TestAPutFromBeforeARecoverySetsNothingBack` in `backup` has the first case and four more, of the record alone. The first case failed without the fix. `TestALeaderThatWasPausedDuringASaveSetsNothingBack` has the second order of events.
+
+## What it cost
+
+New names in the bucket, from cluster version 4. The earlier ones are still read, and rank below them.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

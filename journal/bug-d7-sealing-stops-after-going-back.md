@@ -18,7 +18,7 @@ Such a leader proposes its own list under a new ID, as it does when it finds tha
 
 ## What it cost
 
-As after any new ID, the earlier blocks are never deleted from the bucket.
+As after any new ID, the earlier blocks were never deleted from the bucket, until the fix of [D18](bug-d18-blocks-from-before-going-back.md).
 
 ## What failed first
 

@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-With a node whose bucket is a copy of the right one, claims and all. That is not noticed, and is [D13](bug-d13-a-copy-of-the-bucket.md).
+With a node whose bucket is a copy of the right one, claims and all. That was not noticed, and is [D13](bug-d13-a-copy-of-the-bucket.md).
 
 A second reader checked that release 0.1.0 writes its claim under the same name, so that the first node to be upgraded goes on adopting blocks. Healthy clusters of one and of three real processes sealed into a folder, and were restored from it.

@@ -847,3 +847,14 @@ It then passed 30 runs of 30, all at once.
 
 A second reader agrees, and ran the test once. `cut_catalog` fails even a node's calls to itself, which otherwise run within the process. So, judging by the code, a cut of the network can delay the leader's copy but not keep it from its own replica.
 The last assertion still requires that the node accepts the old token, so the test is as strict. If the node happens to lead when it is cut off, the deletion waits until the preferred leader has taken over.
+
+## Fixtures for a second call about blocks, and for the ranks of saves
+
+The fixes of [D13](bug-d13-a-copy-of-the-bucket.md), [D18](bug-d18-blocks-from-before-going-back.md) and [D20](bug-d20-put-from-before-a-recovery.md) changed four fixtures. No seed, fault or demand has changed.
+
+- The network of `TestReplicasKeepEveryPointThroughSealingAndFaults` sent every call to the one handler that was registered last. It now goes by the method.
+- `TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica` sealed before the follower's node existed. That node now runs from the start, and still opens its replica afterwards.
+- `goBack` made the bucket lose a block with `DeleteGarbage`, which now spares a listed block. It deletes the object directly.
+- The two tests of late PUTs in `backup` give the log's life with its position. D20's wrote the late object under a fixed number, and now lets the former leader's own code name it. D12's runs at cluster versions 3 and 4.
+
+No second reader has checked this yet.

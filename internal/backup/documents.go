@@ -33,12 +33,28 @@ type origin struct {
 	Saver uint64 `json:"saver,omitempty"`
 	// termStart is where that leader's term began in the log.
 	termStart uint64
+	// Mark is a random number that the log recorded after the documents had been read. It is stored from cluster version 4,
+	// and then stands in for Index and Saver, by which an old copy goes unnoticed once its log has grown and it has changed leaders.
+	Mark uint64 `json:"mark,omitempty"`
+	// hasSave reports whether that log has a mark.
+	hasSave func(mark uint64) bool
 	// Generations has those of the tenants, unless they are 0.
 	Generations map[string]uint64 `json:"generations,omitempty"`
 	// Versions has each dashboard's, by dashboardKey.
 	Versions map[string]version `json:"versions,omitempty"`
 	// OwnSilences says how many of each tenant's silences were the partition's. The orphans come after those.
 	OwnSilences map[string]int `json:"own_silences,omitempty"`
+}
+
+// follows reports whether o's log has all that was saved from an earlier origin.
+func (o *origin) follows(earlier *origin) bool {
+	switch {
+	case earlier == nil || earlier.Life != o.Life:
+		return false
+	case earlier.Mark != 0:
+		return o.hasSave(earlier.Mark)
+	}
+	return earlier.Saver == o.Saver || earlier.Index < o.termStart
 }
 
 type version struct {
@@ -99,7 +115,7 @@ func (d documents) count() (n int) {
 // the only one of what the partition lacks or has in an older version. That stays until the partition changes it.
 func (d documents) orphans(own documents) documents {
 	from := cmp.Or(d.Origin, new(origin))
-	sameLife := d.Origin != nil && from.Life == own.Origin.Life && (from.Saver == own.Origin.Saver || from.Index < own.Origin.termStart)
+	sameLife := own.Origin.follows(d.Origin)
 	orphans := newDocuments(own.Origin.Life)
 	orphans.Origin.Generations = from.Generations
 	for tenant, texts := range d.Dashboards {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -125,6 +126,10 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	record := documentsRecord(s.Catalog.Cluster().ID, r.ID())
+	next, err := record.prepare(ctx, s.Bucket, s.Catalog.Versions().Current)
+	if err != nil {
+		return savedCopy{}, err
+	}
 	stored, err := readDocuments(ctx, s.Bucket, record)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
 		return savedCopy{}, err
@@ -145,6 +150,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 		return savedCopy{}, err
 	}
 	docs.Origin.Index, docs.Origin.Saver, docs.Origin.termStart = index, process, status.TermStart
+	docs.Origin.hasSave = r.HasSave
 	orphans := stored.orphans(docs)
 	if stored.Origin == nil {
 		orphans.Origin.Generations = generations
@@ -157,6 +163,12 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 	}
 	orphans = s.stillWanted(orphans)
 	docs.add(orphans)
+	if s.Catalog.Versions().Current >= release.MarkedSaves {
+		docs.Origin.Mark = 1 + rand.Uint64N(math.MaxUint64)
+		if err := r.ProposeSave(ctx, docs.Origin.Mark, cmp.Or(stored.Origin, new(origin)).Mark); err != nil {
+			return savedCopy{}, err
+		}
+	}
 	saved := savedCopy{h, orphans, docs.Origin}
 	if !h.withOrigin {
 		docs.Origin = nil
@@ -165,7 +177,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 	if err != nil {
 		return savedCopy{}, err
 	}
-	return saved, record.write(ctx, s.Bucket, data, index, s.Catalog.Versions().Current)
+	return saved, next.write(ctx, data, status.Life(), index)
 }
 
 // stillWanted leaves out the documents of tenants and pagers that have been deleted, and silences that have ended.

@@ -23,6 +23,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -52,9 +53,9 @@ func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 type CatalogSaver struct {
 	Catalog *catalog.Catalog
 	Bucket  bucket.Bucket
-	// Leading reports whether this node leads the catalog's group. No other saves it.
-	Leading func() bool
-	Logger  *slog.Logger
+	// Status reports on this node's replica of the catalog's group. Only the leader saves the catalog.
+	Status func() multiraft.Status
+	Logger *slog.Logger
 }
 
 // Run works until ctx ends.
@@ -64,14 +65,15 @@ func (s CatalogSaver) Run(ctx context.Context) error {
 	var failing bool
 	for clock.Sleep(ctx, saveInterval) {
 		version := s.Catalog.Version()
-		if !s.Leading() {
+		status := s.Status()
+		if !status.Leading {
 			saved = 0
 			continue
 		}
 		if version == saved {
 			continue
 		}
-		err := s.save(ctx, saved == 0)
+		err := s.save(ctx, status.Life(), saved == 0)
 		if err == nil {
 			saved = version
 		} else if !failing && ctx.Err() == nil {
@@ -82,13 +84,17 @@ func (s CatalogSaver) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s CatalogSaver) save(ctx context.Context, first bool) error {
+func (s CatalogSaver) save(ctx context.Context, life uint64, first bool) error {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
+	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
+	next, err := record.prepare(ctx, s.Bucket, s.Catalog.Versions().Current)
+	if err != nil {
+		return err
+	}
 	if err := s.Catalog.Sync(ctx); err != nil {
 		return err
 	}
-	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
 	snapshot := WithoutSecrets(s.Catalog)
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: snapshot})
 	// A recovery stops every node, so only a leader's first save can follow one.
@@ -98,7 +104,7 @@ func (s CatalogSaver) save(ctx context.Context, first bool) error {
 	if err != nil {
 		return err
 	}
-	return record.write(ctx, s.Bucket, data, snapshot.Version, s.Catalog.Versions().Current)
+	return next.write(ctx, data, life, snapshot.Version)
 }
 
 // keepWhatWasLost copies the saved catalog to a name of its own, if the cluster has since been recovered and

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -18,11 +20,11 @@ import (
 // A changingRecord is a record in the bucket that is saved again whenever its subject changes.
 //
 // A bucket may carry out a request long after it was given up, and so put an old content back under a name. So
-// each content also gets a name of its own, a rising number, and readers take the highest. The fixed name
-// is all that a cluster before release.VersionedRecords has, and stands in if the numbered one cannot be read.
+// each content also gets a name of its own, a rising rank, and readers take the highest. The fixed name
+// is all that a cluster before release.VersionedRecords has, and stands in if the ranked one cannot be read.
 type changingRecord struct {
 	name string
-	// versions is the folder of the numbered ones.
+	// versions is the folder of the ranked ones.
 	versions string
 }
 
@@ -35,29 +37,61 @@ func documentsRecord(cluster uint64, p model.Partition) changingRecord {
 	return changingRecord{path.Join(blockstore.ClusterFolder(cluster), name), path.Join(blockstore.ClusterFolder(cluster), "versions", name)}
 }
 
-func (r changingRecord) versionName(number uint64) string {
-	return fmt.Sprintf("%s/%020d", r.versions, number)
+// A rank puts a save above any earlier one whose request is still on its way, whatever the clocks say.
+type rank struct {
+	// era rises whenever a save finds that the log has gone back. Before release.RecordEras it is 0, and so is the life.
+	era uint64
+	// life is that of the log. It orders a save from before a recovery and one from after it, if they have begun the same era.
+	life uint64
+	// position is in the log.
+	position uint64
 }
 
-// numbers returns those of the versions in the bucket, the highest last.
-func (r changingRecord) numbers(ctx context.Context, b bucket.Bucket) (numbers []uint64, _ error) {
+func (r rank) compare(other rank) int {
+	return cmp.Or(cmp.Compare(r.era, other.era), cmp.Compare(r.life, other.life), cmp.Compare(r.position, other.position))
+}
+
+func (r rank) String() string {
+	if r.era == 0 {
+		return fmt.Sprintf("%020d", r.position)
+	}
+	return fmt.Sprintf("%010d-%010d-%020d", r.era, r.life, r.position)
+}
+
+func parseRank(name string) (r rank, ok bool) {
+	var numbers []uint64
+	for part := range strings.SplitSeq(name, "-") {
+		number, _ := strconv.ParseUint(part, 10, 64) // The comparison below finds what is no number.
+		numbers = append(numbers, number)
+	}
+	r.position = numbers[len(numbers)-1]
+	if len(numbers) == 3 {
+		r.era, r.life = numbers[0], numbers[1]
+	}
+	return r, r.String() == name
+}
+
+func (r changingRecord) versionName(of rank) string { return path.Join(r.versions, of.String()) }
+
+// ranks returns those of the versions in the bucket, the highest last.
+func (r changingRecord) ranks(ctx context.Context, b bucket.Bucket) (ranks []rank, _ error) {
 	names, err := b.List(ctx, r.versions)
 	for _, name := range names {
-		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
-			numbers = append(numbers, number)
+		if found, ok := parseRank(name); ok {
+			ranks = append(ranks, found)
 		}
 	}
-	slices.Sort(numbers)
-	return numbers, err
+	slices.SortFunc(ranks, rank.compare)
+	return ranks, err
 }
 
 func (r changingRecord) read(ctx context.Context, b bucket.Bucket) ([]byte, error) {
-	numbers, err := r.numbers(ctx, b)
+	ranks, err := r.ranks(ctx, b)
 	if err != nil {
 		return nil, err
 	}
-	if len(numbers) > 0 {
-		data, err := bucket.ReadRecord(ctx, b, r.versionName(numbers[len(numbers)-1]))
+	if len(ranks) > 0 {
+		data, err := bucket.ReadRecord(ctx, b, r.versionName(ranks[len(ranks)-1]))
 		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
 			return data, err
 		}
@@ -65,29 +99,55 @@ func (r changingRecord) read(ctx context.Context, b bucket.Bucket) ([]byte, erro
 	return bucket.ReadRecord(ctx, b, r.name)
 }
 
-// write saves the content as of a position in its subject's log.
-func (r changingRecord) write(ctx context.Context, b bucket.Bucket, data []byte, position uint64, current release.Version) error {
-	if current < release.VersionedRecords {
-		return bucket.WriteRecord(ctx, b, r.name, data)
+// A preparedSave knows the versions that it is to replace.
+type preparedSave struct {
+	changingRecord
+	bucket  bucket.Bucket
+	cluster release.Version
+	earlier []rank
+}
+
+// prepare must come before the log's position is confirmed. Otherwise a leader that has
+// been paused in between would find its successor's save, and conclude that the log had gone back.
+func (r changingRecord) prepare(ctx context.Context, b bucket.Bucket, current release.Version) (s preparedSave, err error) {
+	s = preparedSave{changingRecord: r, bucket: b, cluster: current}
+	if current >= release.VersionedRecords {
+		s.earlier, err = r.ranks(ctx, b)
 	}
-	earlier, err := r.numbers(ctx, b)
-	if err != nil {
+	return s, err
+}
+
+func (s preparedSave) rankAt(life, position uint64) rank {
+	var highest rank
+	if len(s.earlier) > 0 {
+		highest = s.earlier[len(s.earlier)-1]
+	}
+	switch {
+	case s.cluster < release.RecordEras && highest.position > position:
+		// The sum keeps the order of the saves from now on.
+		return rank{position: highest.position + position}
+	case s.cluster < release.RecordEras:
+		return rank{position: position}
+	case highest.era == 0 || highest.life != life || highest.position > position:
+		return rank{highest.era + 1, life, position}
+	}
+	return rank{highest.era, life, position}
+}
+
+// write saves the content as of a position in a life of its subject's log.
+func (s preparedSave) write(ctx context.Context, data []byte, life, position uint64) error {
+	if s.cluster < release.VersionedRecords {
+		return bucket.WriteRecord(ctx, s.bucket, s.name, data)
+	}
+	own := s.rankAt(life, position)
+	if err := bucket.WriteRecord(ctx, s.bucket, s.versionName(own), data); err != nil {
 		return err
 	}
-	// The position puts it above any request that is still on its way, whatever the clocks say. A log that has
-	// gone back, as in a recovery, adds its position to the highest number, which keeps that order.
-	number := position
-	if len(earlier) > 0 && earlier[len(earlier)-1] > position {
-		number += earlier[len(earlier)-1]
-	}
-	if err := bucket.WriteRecord(ctx, b, r.versionName(number), data); err != nil {
+	if err := bucket.WriteRecord(ctx, s.bucket, s.name, data); err != nil {
 		return err
 	}
-	if err := bucket.WriteRecord(ctx, b, r.name, data); err != nil {
-		return err
-	}
-	for _, lower := range slices.DeleteFunc(earlier, func(n uint64) bool { return n == number }) {
-		if err := b.Delete(ctx, r.versionName(lower)); err != nil {
+	for _, replaced := range slices.DeleteFunc(s.earlier, func(r rank) bool { return r == own }) {
+		if err := s.bucket.Delete(ctx, s.versionName(replaced)); err != nil {
 			return err
 		}
 	}

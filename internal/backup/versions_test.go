@@ -1,54 +1,110 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
-// The former leader's request is made last here, so by the clock it is the later one, as when its clock is ahead.
+// A savedRecord is a record in a bucket of its own.
+type savedRecord struct {
+	t      *testing.T
+	bucket bucket.Bucket
+	disk   *vfstest.Memory
+}
+
+func newSavedRecord(t *testing.T) savedRecord {
+	disk := vfstest.NewMemory()
+	return savedRecord{t, bucket.InFolder(disk), disk}
+}
+
+func (r savedRecord) prepare(cluster release.Version) preparedSave {
+	next, err := catalogRecord("cluster").prepare(r.t.Context(), r.bucket, cluster)
+	require.NoError(r.t, err)
+	return next
+}
+
+func (r savedRecord) save(cluster release.Version, text string, life, position uint64) {
+	require.NoError(r.t, r.prepare(cluster).write(r.t.Context(), []byte(text), life, position))
+}
+
+// saveLate makes a save whose two requests the bucket carries out only when the result is called.
+func (r savedRecord) saveLate(cluster release.Version, text string, life, position uint64) (arrive func()) {
+	record := catalogRecord("cluster")
+	onItsWay := savedRecord{t: r.t, bucket: bucket.InFolder(r.disk.Crash(nil))}
+	onItsWay.save(cluster, text, life, position)
+	late, err := record.ranks(r.t.Context(), onItsWay.bucket)
+	require.NoError(r.t, err)
+	require.Len(r.t, late, 1)
+	return func() {
+		require.NoError(r.t, bucket.WriteRecord(r.t.Context(), r.bucket, record.versionName(late[0]), []byte(text)))
+		require.NoError(r.t, bucket.WriteRecord(r.t.Context(), r.bucket, record.name, []byte(text)))
+	}
+}
+
+func (r savedRecord) read() string {
+	got, err := catalogRecord("cluster").read(r.t.Context(), r.bucket)
+	require.NoError(r.t, err)
+	return string(got)
+}
+
 func TestAFormerLeadersLatePutSetsNothingBackWhateverItsClock(t *testing.T) {
 	for name, before := range map[string]uint64{"in one life of the log": 5, "after the log has gone back": 500} {
-		t.Run(name, func(t *testing.T) {
-			record := catalogRecord("cluster")
-			save := func(b bucket.Bucket, text string, position uint64) {
-				require.NoError(t, record.write(t.Context(), b, []byte(text), position, release.VersionedRecords))
-			}
-			disk := vfstest.NewMemory()
-			stored := bucket.InFolder(disk)
-			save(stored, "first", before)
-			onItsWay := bucket.InFolder(disk.Crash(nil))
-			save(stored, "newer", 20)
-			save(stored, "newer", 20)
-			save(onItsWay, "older", 10)
+		for _, cluster := range []release.Version{release.VersionedRecords, release.RecordEras} {
+			t.Run(fmt.Sprint(name, " at cluster version ", cluster), func(t *testing.T) {
+				r := newSavedRecord(t)
+				r.save(cluster, "first", 0, before)
+				earlier := savedRecord{t: t, bucket: r.bucket, disk: r.disk.Crash(nil)}
+				r.save(cluster, "newer", 0, 20)
+				r.save(cluster, "newer", 0, 20)
+				// The former leader's request is made last here, so by the clock it is the later one, as when its clock is ahead.
+				earlier.saveLate(cluster, "older", 0, 10)()
+				require.Equal(t, "newer", r.read())
+			})
+		}
+	}
+}
 
-			late, err := record.numbers(t.Context(), onItsWay)
-			require.NoError(t, err)
-			require.Len(t, late, 1)
-			require.NoError(t, bucket.WriteRecord(t.Context(), stored, record.versionName(late[0]), []byte("older")))
-			require.NoError(t, bucket.WriteRecord(t.Context(), stored, record.name, []byte("older")))
-			got, err := record.read(t.Context(), stored)
-			require.NoError(t, err)
-			require.Equal(t, "newer", string(got))
+// The request of a leader at position 510 is carried out after the cluster has been recovered to an earlier one.
+func TestAPutFromBeforeARecoverySetsNothingBack(t *testing.T) {
+	for name, c := range map[string]struct {
+		cluster                         release.Version
+		firstLife, firstPosition, after uint64
+	}{
+		"to before the last save":          {release.RecordEras, 0, 500, 5},
+		"to after the last save":           {release.RecordEras, 0, 500, 505},
+		"of a log that had just gone back": {release.RecordEras, 0, 900, 5},
+		"of a disk from an earlier life":   {release.RecordEras, 3, 500, 5},
+		"and an upgrade":                   {release.VersionedRecords, 0, 500, 5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newSavedRecord(t)
+			r.save(c.cluster, "first", c.firstLife, c.firstPosition)
+			arrive := r.saveLate(c.cluster, "late", 0, 510)
+			r.save(release.RecordEras, "recovered", 1, c.after)
+			arrive()
+			require.Equal(t, "recovered", r.read(), "the save from before the recovery is on top")
 		})
 	}
 }
 
-// The request of a leader at position 510 is carried out after the cluster has been recovered to position 5.
-func TestAPutFromBeforeARecoverySetsNothingBack(t *testing.T) {
-	if knownbug.Open(t, "D20", "the save from before the recovery is on top") {
-		return
-	}
-	record, stored := catalogRecord("cluster"), bucket.InFolder(vfstest.NewMemory())
-	require.NoError(t, record.write(t.Context(), stored, []byte("first"), 500, release.VersionedRecords))
-	require.NoError(t, record.write(t.Context(), stored, []byte("recovered"), 5, release.VersionedRecords))
-	require.NoError(t, bucket.WriteRecord(t.Context(), stored, record.versionName(510), []byte("late")))
-	got, err := record.read(t.Context(), stored)
-	require.NoError(t, err)
-	require.Equal(t, "recovered", string(got), "the save from before the recovery is on top")
+func TestALeaderThatWasPausedDuringASaveSetsNothingBack(t *testing.T) {
+	r := newSavedRecord(t)
+	r.save(release.RecordEras, "first", 0, 5)
+	paused := r.prepare(release.RecordEras)
+	r.save(release.RecordEras, "newer", 0, 20)
+	require.NoError(t, paused.write(t.Context(), []byte("older"), 0, 10))
+	require.Equal(t, "newer", r.read())
+}
+
+func TestASaveFromDisksThatAreOlderThanTheUpgradeIsRead(t *testing.T) {
+	r := newSavedRecord(t)
+	r.save(release.RecordEras, "the original's", 0, 500)
+	r.save(release.VersionedRecords, "the copy's", 0, 5)
+	require.Equal(t, "the copy's", r.read())
 }

@@ -31,6 +31,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -65,6 +66,8 @@ type Config struct {
 	MaxOpenFiles int
 	Clock        clock.Clock
 	Metrics      prometheus.Registerer
+	// ClusterVersion is the newest that this build supports by default.
+	ClusterVersion func() release.Version
 }
 
 const defaultMaxOpenFiles = 2048
@@ -101,6 +104,9 @@ func New(cfg Config) (*Store, error) {
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
 	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
+	}
 	s := &Store{
 		cfg:        cfg,
 		fetches:    make(chan struct{}, maxFetches),
@@ -121,6 +127,7 @@ func New(cfg Config) (*Store, error) {
 	s.metrics = newMetrics(cfg.Metrics, s)
 	if cfg.Network != nil {
 		cfg.Network.Handle(methodRead, s.serveRead)
+		cfg.Network.Handle(methodWitness, s.serveWitness)
 	}
 	return s, nil
 }

@@ -57,6 +57,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.DeleteTenantEntry))
 	case kindDashboard:
 		err = dashboard.CheckEntry(in.Rest())
+	case kindSave:
+		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.SaveEntry))
 	default:
 		err = unknownKind(kind)
 	}

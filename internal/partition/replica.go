@@ -47,6 +47,7 @@ const (
 	kindExemplars
 	kindPager
 	kindRepeatedDeletion
+	kindSave
 )
 
 // Replica is one node's copy of a partition.
@@ -73,6 +74,7 @@ type Replica struct {
 	orders    sync.Map
 
 	dashboards dashboard.Store
+	saves      saves
 }
 
 // The host finds these by type assertions, so without these lines a changed signature would go unnoticed.
@@ -236,6 +238,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		err = r.applyDeleteTenant(in.Rest())
 	case kindDashboard:
 		result, err = r.dashboards.Apply(in.Rest(), r.deletedTenants)
+	case kindSave:
+		err = r.saves.apply(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}
@@ -265,6 +269,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Metadata:       r.metadata.Snapshot(),
 		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
+		SaveMarks:      r.saves.snapshot(),
 	}
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
@@ -347,6 +352,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		return nil, fmt.Errorf("%w: the shard's state is missing", codec.ErrMalformed)
 	}
 	r.fences.restore(snapshot.Fences)
+	r.saves.marks = snapshot.SaveMarks
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.knownDeletions.note(d.Tenant, d.CatalogVersion)

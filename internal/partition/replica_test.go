@@ -151,6 +151,25 @@ func TestASnapshotHoldsEverythingAsOfItsCapture(t *testing.T) {
 		restored.write(t, point(8, "a", false, 1), point(8, "b", false, 1), point(8, "a", false, 700)))
 }
 
+func TestTheMarkThatIsInTheBucketOutlastsFailedSavesAndARestart(t *testing.T) {
+	s := empty(t)
+	const inBucket, last = 1, 100
+	require.NoError(t, s.ProposeSave(t.Context(), inBucket, 0))
+	for mark := uint64(2); mark <= last; mark++ {
+		require.NoError(t, s.ProposeSave(t.Context(), mark, inBucket))
+	}
+	const ofAnotherLog = 500
+	require.NoError(t, s.ProposeSave(t.Context(), last+1, ofAnotherLog))
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	restored, err := open(t, s.dir, snapshot)
+	require.NoError(t, err)
+	require.True(t, restored.HasSave(inBucket))
+	require.True(t, restored.HasSave(last))
+	require.False(t, restored.HasSave(ofAnotherLog))
+	require.Len(t, restored.saves.snapshot(), keptSaves)
+}
+
 func TestASnapshotIsCompressedOnlyOnceTheClusterVersionAllowsIt(t *testing.T) {
 	s, _ := busy(t)
 	for version, format := range map[release.Version]byte{release.FirstFormats: FormatVersion, release.CompressedSnapshots: CompressedVersion} {

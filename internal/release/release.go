@@ -108,6 +108,14 @@ const (
 	CheckedDrains Version = 3
 	// RecentDeletions has the catalog keep each deletion until every replica has it, and a recovery repeat it.
 	RecentDeletions Version = 3
+	// WitnessedBlocks lets a replica ask another whether it has seen a block in its bucket.
+	WitnessedBlocks Version = 4
+	// ListPredecessors has a list of blocks name the IDs that it has taken over from, so that their objects are deleted.
+	ListPredecessors Version = 4
+	// MarkedSaves has a partition's log record each save of its documents in the bucket.
+	MarkedSaves Version = 4
+	// RecordEras has the names of the saved catalogs and documents in the bucket say how often their log has gone back.
+	RecordEras Version = 4
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

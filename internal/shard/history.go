@@ -179,7 +179,7 @@ func (sh *Shard) adopt(ctx context.Context) error {
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's
 // word is not enough: it may have another bucket, or this node may have none yet. Nor is the leader's own upload, until
-// it knows that others use that bucket, since they may be refilled from its snapshot.
+// another replica has seen the block too, since they may be refilled from its snapshot.
 func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error {
 	confirmed := map[string]bool{}
 	for _, m := range earlier.Blocks {
@@ -194,6 +194,11 @@ func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error 
 	}
 	for _, b := range unseen {
 		if err := b.bytes.ConfirmUpload(ctx); err != nil {
+			return err
+		}
+	}
+	for _, b := range unseen {
+		if err := b.bytes.ConfirmWitnessed(ctx); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ type member struct {
 	disk     *vfstest.Memory
 	store    *Store
 	shard    *Shard
-	serve    rpc.Handler
+	serve    map[rpc.Method]rpc.Handler
 	cutOff   bool
 	applied  int
 	write    func() // a captured snapshot's
@@ -66,14 +66,14 @@ const simulatedBlockDuration = time.Minute
 func (w *world) Now() time.Time      { return time.UnixMilli(w.now) }
 func (w *world) Mono() time.Duration { return time.Duration(w.mono.Load()) }
 
-func (m *member) Self() rpc.NodeID                   { return m.id }
-func (m *member) Handle(_ rpc.Method, h rpc.Handler) { m.serve = h }
+func (m *member) Self() rpc.NodeID                        { return m.id }
+func (m *member) Handle(method rpc.Method, h rpc.Handler) { m.serve[method] = h }
 
-func (m *member) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, _ rpc.Method, body []byte) ([]byte, error) {
+func (m *member) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, method rpc.Method, body []byte) ([]byte, error) {
 	if m.cutOff || m.members[to].cutOff {
 		return nil, rpc.ErrUnreachable
 	}
-	return m.members[to].serve(ctx, m.id, body)
+	return m.members[to].serve[method](ctx, m.id, body)
 }
 
 func (m *member) dir() vfs.FS { return vfs.Sub(m.disk, "replica") }
@@ -353,7 +353,7 @@ func newWorld(t *testing.T, seed uint64) *world {
 		w.expired[tenant] = math.MinInt64
 	}
 	for id := range rpc.NodeID(3) {
-		w.members = append(w.members, &member{world: w, id: id, disk: vfstest.NewMemory()})
+		w.members = append(w.members, &member{world: w, id: id, disk: vfstest.NewMemory(), serve: map[rpc.Method]rpc.Handler{}})
 		w.members[id].start()
 	}
 	return w

@@ -59,7 +59,7 @@ func TestEachBlockInTheBucketIsVerifiedOnceInACycle(t *testing.T) {
 func TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica(t *testing.T) {
 	objects := bucket.InFolder(vfstest.NewMemory())
 	networks := rpctest.New(t, 2)
-	open := func(i int, state []byte) (*Store, *Shard) {
+	newStore := func(i int) (*Store, vfs.FS) {
 		disk := vfstest.NewMemory()
 		blocks, err := blockstore.New(blockstore.Config{
 			FS: vfs.Sub(disk, "cache"), Bucket: objects, Network: networks[i],
@@ -67,17 +67,18 @@ func TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica(t *testing.T) {
 		})
 		require.NoError(t, err)
 		t.Cleanup(blocks.Close)
-		store := New(Config{Blocks: blocks})
-		return store, openShard(t, store, 0, disk, state)
+		return New(Config{Blocks: blocks}), disk
 	}
-	_, leader := open(0, nil)
+	first, firstDisk := newStore(0)
+	follower, followerDisk := newStore(1)
+	leader := openShard(t, first, 0, firstDisk, nil)
 	for i := range int64(2) {
 		sealPoint(t, leader, start+i)
 	}
 	const folder = "0000000000000000/0000/"
 	state, err := bucket.ReadRecord(t.Context(), objects, folder+leader.served.ObjectName())
 	require.NoError(t, err)
-	follower, _ := open(1, state)
+	openShard(t, follower, 0, followerDisk, state)
 	_, err = query(t, follower, everything("red"))
 	require.NoError(t, err, "this caches both blocks")
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -60,11 +61,11 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		return true, nil // Another version has just been applied.
 	case behind && err == nil && c.served.InBucket:
 		// An earlier leader went back to a list that is older than the served one, and did not seal again.
-		err = c.fork()
+		err = c.fork(c.lineage(logged))
 	case behind && logged.InBucket && err != nil && !errors.Is(err, blockstore.ErrNotInBucket):
 		return false, err
 	case behind && logged.InBucket:
-		err = c.sealAgain()
+		err = c.sealAgain(c.lineage(logged))
 	case behind:
 		// Nobody can send a block of the logged list, as when its builder has died. The served list is complete too.
 		err = c.publish(nil)
@@ -72,7 +73,7 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		progress, err = c.step()
 		if errors.Is(err, errOvertaken) {
 			progress = true
-			err = c.fork()
+			err = c.fork(nil)
 		}
 		if !progress {
 			return false, sh.reportDamage(err)
@@ -103,6 +104,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	}
 	c.next = new(*c.served.List)
 	c.next.ID = logged.ID
+	c.next.Predecessors = logged.Predecessors
 	c.next.Version = logged.Version + 1
 	if logged.Version == 0 {
 		c.next.ID = rand.Uint64()
@@ -189,11 +191,12 @@ var (
 
 // fork proposes the served list under a new ID. A leader that is merely stale is refused by the log. Otherwise
 // the partition has gone on from an old copy, and the bucket has later blocks, which may be all that is left
-// of their points. Under the old ID they would look like garbage.
-func (c *compaction) fork() error {
+// of their points. Under the old ID they would look like garbage, and so they would if that were among the predecessors.
+func (c *compaction) fork(predecessors []block.Predecessor) error {
 	next := *c.served.List
 	next.Version = c.next.Version
 	next.ID = rand.Uint64()
+	next.Predecessors = predecessors
 	c.next = &next
 	return c.publish(nil)
 }
@@ -201,8 +204,9 @@ func (c *compaction) fork() error {
 // sealAgain goes back to the served list, when the logged one names a block that this node's bucket lacks. An
 // earlier leader may have had another bucket. This replica has kept its own files of those periods for that reason.
 // The list gets a new ID, as in fork, since it may be this node that has the wrong bucket.
-func (c *compaction) sealAgain() error {
+func (c *compaction) sealAgain(predecessors []block.Predecessor) error {
 	c.next.ID = rand.Uint64()
+	c.next.Predecessors = predecessors
 	c.next.InBucket = true
 	if !c.served.InBucket {
 		return c.publish(c.served)
@@ -214,6 +218,14 @@ func (c *compaction) sealAgain() error {
 		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
 	}
 	return c.publish(nil)
+}
+
+// lineage returns the predecessors for a list that takes the logged one's place under a new ID.
+func (c *compaction) lineage(logged *block.List) []block.Predecessor {
+	if c.store.cfg.ClusterVersion() < release.ListPredecessors {
+		return logged.Predecessors
+	}
+	return logged.Lineage()
 }
 
 // checkBucket saves building a block that could not be uploaded. It also keeps a node that
@@ -256,6 +268,10 @@ func (c *compaction) publish(built *history) error {
 			}
 		}
 	}
+	// A leader that changes the ID may be the one with the wrong bucket.
+	if c.checked && c.next.ID == c.served.ID {
+		c.next.Predecessors = c.next.UncollectedPredecessors(c.objects)
+	}
 	// If the outcome is unknown the entry may still be applied, and the other replicas will ask for these blocks.
 	proposed := c.acquire(c.next)
 	c.adopting.release()
@@ -288,7 +304,10 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	return served.Garbage(objects)
 }
 
-// DeleteGarbage deletes one of the objects that Garbage has listed.
+// DeleteGarbage deletes one of the objects that Garbage has listed, unless a leader has since gone back to a list that names it.
 func (sh *Shard) DeleteGarbage(ctx context.Context, name string) error {
+	if logged, served := sh.lists(); logged.Names(name) || served.Names(name) {
+		return nil
+	}
 	return sh.blocks.DeleteObject(ctx, name)
 }

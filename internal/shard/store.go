@@ -53,6 +53,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/index"
 	"github.com/harborlight/tidemark/internal/shard/slab"
@@ -91,6 +92,8 @@ type Config struct {
 	MayRecordLoss func(model.Partition) bool
 	// MayLackBlocks lets a shard be opened without some of its blocks, for SkipRemoteBlocks.
 	MayLackBlocks bool
+	// ClusterVersion is the newest that this build supports by default.
+	ClusterVersion func() release.Version
 	// Blocks is needed to build or read blocks.
 	Blocks *blockstore.Store
 	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.
@@ -136,6 +139,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.MayRecordLoss == nil {
 		cfg.MayRecordLoss = func(model.Partition) bool { return false }
+	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	if cfg.BlockDuration == 0 {
 		cfg.BlockDuration = block.DefaultDuration

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -79,7 +78,7 @@ func goBack(t *testing.T) (first, second bucketUser) {
 	_, err = lead(t, first, second)
 	require.NoError(t, err)
 	lost := first.served.blocks[1]
-	require.NoError(t, first.DeleteGarbage(t.Context(), lost.Name))
+	require.NoError(t, first.blocks.DeleteObject(t.Context(), lost.Name))
 	_, err = lead(t, second, first)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, first.logged.Sealed)
@@ -87,9 +86,6 @@ func goBack(t *testing.T) (first, second bucketUser) {
 }
 
 func TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted(t *testing.T) {
-	if knownbug.Open(t, "D18", "the bucket still has the deleted points") {
-		return
-	}
 	_, leader := goBack(t)
 	earlier := leader.served.Blocks[0].Name
 	leader.DeleteTenant("a")
@@ -99,6 +95,82 @@ func TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted(t
 	garbage, err := leader.Garbage(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, garbage, earlier, "the bucket still has the deleted points")
+}
+
+// Until then the other replica cannot adopt the leader's list, and has dropped its files for those blocks.
+func TestNothingFromBeforeALeaderWentBackIsGarbageUntilItHasSealedAsFar(t *testing.T) {
+	first, leader := goBack(t)
+	require.NoError(t, first.SaveList(t.Context(), nil))
+	garbage, err := leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, garbage)
+
+	_, err = lead(t, leader, first)
+	require.NoError(t, err)
+	garbage, err = leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{first.served.ObjectName()}, garbage, "a restore would read the earlier list, which has no later deletion")
+}
+
+func TestAListForgetsAPredecessorThatHasLeftTheBucket(t *testing.T) {
+	_, leader := goBack(t)
+	leader.DeleteTenant("a")
+	leader.Cut(4)
+	settleBlocks(t, leader.Shard, start)
+	require.Len(t, leader.served.Predecessors, 1)
+	garbage, err := leader.Garbage(t.Context())
+	require.NoError(t, err)
+	for _, name := range garbage {
+		require.NoError(t, leader.DeleteGarbage(t.Context(), name))
+	}
+	endPeriod(leader.period.number, start+2, leader)
+	settleBlocks(t, leader.Shard, start)
+	require.Empty(t, leader.served.Predecessors)
+}
+
+// The leader's log is an old copy, and the original has saved a later list, which may name any of the earlier blocks.
+func TestNothingIsCollectedOfAnIDThatAnotherLogHasGoneOnWith(t *testing.T) {
+	first, leader := goBack(t)
+	later := *first.served.List
+	later.Version++
+	require.NoError(t, first.blocks.WriteRecord(t.Context(), later.ObjectName(), nil))
+	leader.DeleteTenant("a")
+	leader.Cut(4)
+	settleBlocks(t, leader.Shard, start)
+	garbage, err := leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, first.served.Blocks[0].Name)
+}
+
+// Garbage is deleted a minute after it is listed, or whenever the replica that listed it leads again.
+func TestGarbageIsSparedIfALeaderHasGoneBackToAListThatNamesIt(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared)
+	for period := range uint64(2) {
+		endPeriod(period+1, start+int64(period), r...)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	require.NoError(t, r[1].Adopt(t.Context()))
+	_, err := r[0].Compact(t.Context(), start+100*24*hour, func(_ context.Context, list []byte) error {
+		r[0].Publish(decodeList(t, list))
+		r[1].Publish(decodeList(t, list))
+		return nil
+	})
+	require.NoError(t, err)
+	garbage, err := r[0].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Len(t, garbage, 2, "the inputs of the merge")
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), r[0].served.Blocks[0].Name))
+	_, err = lead(t, r[1], r[0])
+	require.NoError(t, err)
+
+	for _, name := range garbage {
+		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
+	}
+	objects, err := r[1].blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.Subset(t, objects, garbage, "the bucket has lost the blocks that the leader went back to")
 }
 
 // The leader that went back dies before it has sealed again.
@@ -140,9 +212,6 @@ func TestAReplicaThatIsRefilledFromANodeWithABucketOfItsOwnHasEveryPoint(t *test
 }
 
 func TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
-	if knownbug.Open(t, "D13", "the refilled replica lacks the point") {
-		return
-	}
 	shared, copied := emptyBucket(), emptyBucket()
 	r := replicasOn(t, copied, shared, shared)
 	const claims = "0000000000000000/nodes/"

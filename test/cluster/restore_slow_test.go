@@ -23,7 +23,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -103,9 +102,6 @@ func TestACopyThatIsSecondsOldOverwritesNoNewerDashboard(t *testing.T) {
 // The restart must come before the copy's first save.
 func TestACopyThatIsRestartedAtOnceOverwritesNoNewerDashboard(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "D19", `does not contain "newer"`) {
-		return
-	}
 	testCopyThatIsSecondsOld(t, func(n *localcluster.Node) {
 		n.Kill()
 		require.NoError(t, n.Restart(patiently(t)))

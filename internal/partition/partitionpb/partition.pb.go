@@ -241,6 +241,61 @@ func (x *DeleteTenantEntry) GetCatalogVersion() uint64 {
 	return 0
 }
 
+// A SaveEntry records that the partition's dashboards and silences are about to be saved in the bucket.
+type SaveEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A random number, which the saved documents repeat.
+	Mark uint64 `protobuf:"fixed64,1,opt,name=mark,proto3" json:"mark,omitempty"`
+	// The mark of the documents that they are to replace. If the partition has it, it counts as the latest but one.
+	Replaces      uint64 `protobuf:"fixed64,2,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SaveEntry) Reset() {
+	*x = SaveEntry{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SaveEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SaveEntry) ProtoMessage() {}
+
+func (x *SaveEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SaveEntry.ProtoReflect.Descriptor instead.
+func (*SaveEntry) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SaveEntry) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *SaveEntry) GetReplaces() uint64 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -254,7 +309,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -266,7 +321,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[4]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -279,7 +334,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fence) GetTenant() string {
@@ -319,13 +374,15 @@ type Snapshot struct {
 	DeletedTenants []*DeleteTenantEntry `protobuf:"bytes,6,rep,name=deleted_tenants,json=deletedTenants,proto3" json:"deleted_tenants,omitempty"`
 	Dashboards     []byte               `protobuf:"bytes,7,opt,name=dashboards,proto3" json:"dashboards,omitempty"`
 	Exemplars      []byte               `protobuf:"bytes,9,opt,name=exemplars,proto3" json:"exemplars,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The marks of the latest saves, the oldest first.
+	SaveMarks     []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -337,7 +394,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -350,7 +407,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -423,6 +480,13 @@ func (x *Snapshot) GetExemplars() []byte {
 	return nil
 }
 
+func (x *Snapshot) GetSaveMarks() []uint64 {
+	if x != nil {
+		return x.SaveMarks
+	}
+	return nil
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -442,12 +506,15 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06period\x18\x01 \x01(\x04R\x06period\"T\n" +
 	"\x11DeleteTenantEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"R\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\";\n" +
+	"\tSaveEntry\x12\x12\n" +
+	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xdf\x02\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"\xfe\x02\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -461,7 +528,9 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
 	"dashboards\x18\a \x01(\fR\n" +
 	"dashboards\x12\x1c\n" +
-	"\texemplars\x18\t \x01(\fR\texemplarsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"\texemplars\x18\t \x01(\fR\texemplars\x12\x1d\n" +
+	"\n" +
+	"save_marks\x18\r \x03(\x06R\tsaveMarksB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once
@@ -475,17 +544,18 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
 	(*CutEntry)(nil),          // 2: tidemark.partition.CutEntry
 	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
-	(*Fence)(nil),             // 4: tidemark.partition.Fence
-	(*Snapshot)(nil),          // 5: tidemark.partition.Snapshot
+	(*SaveEntry)(nil),         // 4: tidemark.partition.SaveEntry
+	(*Fence)(nil),             // 5: tidemark.partition.Fence
+	(*Snapshot)(nil),          // 6: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	4, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	5, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
 	3, // 1: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
@@ -505,7 +575,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,6 +80,9 @@ type List struct {
 	// InBucket says that every block is in the bucket. Otherwise every replica keeps every block.
 	InBucket bool
 	Blocks   []*Meta
+	// Predecessors are the earlier IDs that may still have objects in the bucket, of those that a leader gave up
+	// because it went back to another list. An ID that was given up because the log itself had gone back is not among them.
+	Predecessors []Predecessor
 }
 
 // MayFollow reports whether the log accepts l after previous.
@@ -143,7 +146,12 @@ func (l *List) IsOvertaken(objects []string) bool {
 // HasReplaced reports whether a block was built for this version of the list or an earlier one, and has since been merged, purged or has expired.
 func (l *List) HasReplaced(name string) bool {
 	id, version, ok := parseName(name)
-	return ok && id == l.ID && version <= l.Version && !slices.ContainsFunc(l.Blocks, func(m *Meta) bool { return m.Name == name })
+	return ok && l.covers(id, version) && !l.Names(name)
+}
+
+// Names reports whether a block is one of the list's.
+func (l *List) Names(name string) bool {
+	return slices.ContainsFunc(l.Blocks, func(m *Meta) bool { return m.Name == name })
 }
 
 // Garbage returns those of the bucket's objects that neither l nor any later list can name.
@@ -161,10 +169,14 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 	var garbage []string
 	for _, name := range objects {
 		id, version, ok := parseName(name)
-		if ok && !unseen[name] && id == l.ID && version <= l.Version && name != l.ObjectName() {
+		if ok && !unseen[name] && l.covers(id, version) && name != l.ObjectName() {
 			garbage = append(garbage, name)
 		}
 		delete(unseen, name)
+	}
+	// A predecessor's block may be what a missing one was merged into, or be named by a list of the log that this one is a copy of.
+	if len(unseen) > 0 || slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool { return p.isOvertaken(objects) }) {
+		garbage = slices.DeleteFunc(garbage, func(name string) bool { return !hasID(name, l.ID) })
 	}
 	var err error
 	for missing := range unseen {
@@ -181,6 +193,9 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 // Encode returns the list as a blockpb.List.
 func (l *List) Encode() []byte {
 	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged, Serial: l.Serial, InBucket: l.InBucket}
+	for _, p := range l.Predecessors {
+		message.Predecessors = append(message.Predecessors, &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
+	}
 	for _, m := range l.Blocks {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
@@ -205,6 +220,9 @@ func DecodeList(data []byte) (*List, error) {
 		return nil, fmt.Errorf("reading a list of blocks: %w", err)
 	}
 	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Purged: message.Purged, Serial: message.Serial, InBucket: message.InBucket}
+	for _, p := range message.Predecessors {
+		l.Predecessors = append(l.Predecessors, Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
+	}
 	for _, b := range message.Blocks {
 		n := len(b.Tenants)
 		if !validName.MatchString(b.Name) || b.Size <= 0 || len(b.TenantBytes) != n || len(b.TenantPoints) != n || !slices.IsSorted(b.Tenants) {

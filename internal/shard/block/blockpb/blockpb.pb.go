@@ -37,7 +37,9 @@ type List struct {
 	// No block has a point that a tombstone of this period or an earlier one covers.
 	Purged uint64 `protobuf:"varint,14,opt,name=purged,proto3" json:"purged,omitempty"`
 	// The highest serial number of any series that has been sealed.
-	Serial        uint64 `protobuf:"varint,15,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,15,opt,name=serial,proto3" json:"serial,omitempty"`
+	// From cluster version 4, the earlier IDs of this log that may still have objects in the bucket.
+	Predecessors  []*Predecessor `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +123,82 @@ func (x *List) GetSerial() uint64 {
 	return 0
 }
 
+func (x *List) GetPredecessors() []*Predecessor {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
+// A Predecessor is the last list that the log accepted under an earlier ID. The fields are as in List.
+type Predecessor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sealed        uint64                 `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Purged        uint64                 `protobuf:"varint,4,opt,name=purged,proto3" json:"purged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predecessor) Reset() {
+	*x = Predecessor{}
+	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predecessor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predecessor) ProtoMessage() {}
+
+func (x *Predecessor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predecessor.ProtoReflect.Descriptor instead.
+func (*Predecessor) Descriptor() ([]byte, []int) {
+	return file_internal_shard_block_blockpb_blockpb_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Predecessor) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Predecessor) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Predecessor) GetSealed() uint64 {
+	if x != nil {
+		return x.Sealed
+	}
+	return 0
+}
+
+func (x *Predecessor) GetPurged() uint64 {
+	if x != nil {
+		return x.Purged
+	}
+	return 0
+}
+
 // Block describes one block.
 type Block struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +232,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[1]
+	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -166,7 +244,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[1]
+	mi := &file_internal_shard_block_blockpb_blockpb_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -179,7 +257,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_internal_shard_block_blockpb_blockpb_proto_rawDescGZIP(), []int{1}
+	return file_internal_shard_block_blockpb_blockpb_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Block) GetName() string {
@@ -291,7 +369,7 @@ var File_internal_shard_block_blockpb_blockpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\n" +
-	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\xc4\x01\n" +
+	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\x85\x02\n" +
 	"\x04List\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -299,7 +377,13 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\tin_bucket\x18\x04 \x01(\bR\binBucket\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
-	"\x06serial\x18\x0f \x01(\x04R\x06serial\"\xd7\x03\n" +
+	"\x06serial\x18\x0f \x01(\x04R\x06serial\x12?\n" +
+	"\fpredecessors\x18\x06 \x03(\v2\x1b.tidemark.block.PredecessorR\fpredecessors\"g\n" +
+	"\vPredecessor\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x06sealed\x18\x03 \x01(\x04R\x06sealed\x12\x16\n" +
+	"\x06purged\x18\x04 \x01(\x04R\x06purged\"\xd7\x03\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
@@ -332,18 +416,20 @@ func file_internal_shard_block_blockpb_blockpb_proto_rawDescGZIP() []byte {
 	return file_internal_shard_block_blockpb_blockpb_proto_rawDescData
 }
 
-var file_internal_shard_block_blockpb_blockpb_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_shard_block_blockpb_blockpb_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_shard_block_blockpb_blockpb_proto_goTypes = []any{
-	(*List)(nil),  // 0: tidemark.block.List
-	(*Block)(nil), // 1: tidemark.block.Block
+	(*List)(nil),        // 0: tidemark.block.List
+	(*Predecessor)(nil), // 1: tidemark.block.Predecessor
+	(*Block)(nil),       // 2: tidemark.block.Block
 }
 var file_internal_shard_block_blockpb_blockpb_proto_depIdxs = []int32{
-	1, // 0: tidemark.block.List.blocks:type_name -> tidemark.block.Block
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: tidemark.block.List.blocks:type_name -> tidemark.block.Block
+	1, // 1: tidemark.block.List.predecessors:type_name -> tidemark.block.Predecessor
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_shard_block_blockpb_blockpb_proto_init() }
@@ -357,7 +443,7 @@ func file_internal_shard_block_blockpb_blockpb_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_shard_block_blockpb_blockpb_proto_rawDesc), len(file_internal_shard_block_blockpb_blockpb_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

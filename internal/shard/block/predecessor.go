@@ -1,0 +1,46 @@
+package block
+
+import "slices"
+
+// A Predecessor describes the last list that the log accepted under an earlier ID.
+type Predecessor struct{ ID, Version, Sealed, Purged uint64 }
+
+// Lineage returns the Predecessors for a list that follows l in the log under another ID.
+func (l *List) Lineage() []Predecessor {
+	return append(slices.Clone(l.Predecessors), Predecessor{ID: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged})
+}
+
+// hasCaughtUp reports whether l has all that its predecessors had. Until then a replica that
+// reads from one of those cannot adopt l, and may have dropped its own files for that one's blocks.
+func (l *List) hasCaughtUp() bool {
+	return !slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool { return l.Sealed < p.Sealed || l.Purged < p.Purged })
+}
+
+// covers reports whether l has taken the place of the list that an object was made for. What was
+// uploaded for the version after a predecessor's last was never accepted, and is covered too.
+func (l *List) covers(id, version uint64) bool {
+	if id == l.ID {
+		return version <= l.Version
+	}
+	return l.hasCaughtUp() && slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool { return id == p.ID && version <= p.Version+1 })
+}
+
+// isOvertaken reports whether the bucket's objects show that some other log has gone on under the ID.
+func (p Predecessor) isOvertaken(objects []string) bool {
+	return (&List{ID: p.ID, Version: p.Version + 1}).IsOvertaken(objects)
+}
+
+// UncollectedPredecessors leaves out those of which nothing is left among the bucket's objects.
+func (l *List) UncollectedPredecessors(objects []string) []Predecessor {
+	if !l.hasCaughtUp() {
+		return l.Predecessors
+	}
+	return slices.DeleteFunc(slices.Clone(l.Predecessors), func(p Predecessor) bool {
+		return !slices.ContainsFunc(objects, func(name string) bool { return hasID(name, p.ID) })
+	})
+}
+
+func hasID(name string, id uint64) bool {
+	own, _, ok := parseName(name)
+	return ok && own == id
+}
