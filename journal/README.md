@@ -332,7 +332,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D11](bug-d11-late-manifest.md): a killed backup's late manifest hid the run that came after it.
 - [D12](bug-d12-late-put-with-a-clock-ahead.md): a former leader's late PUT set the bucket's copy back if its clock was ahead.
 - [D13](bug-d13-a-copy-of-the-bucket.md): a node whose bucket was a copy of the right one sealed where no other looks.
-- [D14](bug-d14-killed-restore.md) **(open)**: a restore that is killed leaves the limits lifted.
+- [D14](bug-d14-killed-restore.md): a restore that was killed left the limits lifted.
 - [D15](bug-d15-lost-block-stops-a-group.md) **(open)**: a lost block still delays the alerts of its group that cannot be evaluated early.
 - [D16](bug-d16-later-tenant-inherits-a-loss.md): a later tenant of a name inherited a deleted one's record of loss.
 - [D17](bug-d17-verbatim-zero-bucket.md): a verbatim write could store a histogram that no query can show.

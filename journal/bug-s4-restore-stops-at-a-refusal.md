@@ -30,4 +30,4 @@ Nothing.
 
 The first test now also compares what the rule stored in both clusters. A proxy refused the points, and then the rules, with 400 and with 403. `TestARestoreGivesWhatTheSourceAnswered` runs random histories with rules' output, deletions, reused names, reshardings and changes of retention on a real S3 server. It compares the source with restores of a full backup, an incremental one and the bucket.
 
-A second reader ran the first cases again as they were written, and they passed. A token with only the write scope got 403 for the header on seven routes. An administrator's histograms with negative, infinite and NaN counts, and labels that are not text, were stored and queried, which found [D17](bug-d17-verbatim-zero-bucket.md). A restore that is killed is [D14](bug-d14-killed-restore.md), which is open.
+A second reader ran the first cases again as they were written, and they passed. A token with only the write scope got 403 for the header on seven routes. An administrator's histograms with negative, infinite and NaN counts, and labels that are not text, were stored and queried, which found [D17](bug-d17-verbatim-zero-bucket.md). A restore that is killed is [D14](bug-d14-killed-restore.md), which has since been fixed.

@@ -858,3 +858,9 @@ The fixes of [D13](bug-d13-a-copy-of-the-bucket.md), [D18](bug-d18-blocks-from-b
 - The two tests of late PUTs in `backup` give the log's life with its position. D20's wrote the late object under a fixed number, and now lets the former leader's own code name it. D12's runs at cluster versions 3 and 4.
 
 No second reader has checked this yet.
+
+## A failed restore is tried at cluster version 1
+
+Since the fix of [D14](bug-d14-killed-restore.md), a restore lifts no limit in a new cluster, so `TestARestoreThatFailsPutsTheLimitsBack` could no longer fail there. It now runs on the data folder of release 0.1.0, where the limits are still lifted. Its steps and its demand are the same.
+
+No second reader has checked this yet.

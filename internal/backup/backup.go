@@ -37,6 +37,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/client"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
@@ -253,14 +254,20 @@ func (m Manifest) save(ctx context.Context, to Store) error {
 	return err
 }
 
-// loadManifest returns that of the last run.
+var errLaterRunUnknown = errors.New("the store will not say whether there is a later manifest; it needs the right to list the bucket for that")
+
+// loadManifest returns that of the last run. With errLaterRunUnknown, it returns the last that it could read.
 func loadManifest(ctx context.Context, from Store) (Manifest, error) {
 	m, err := readManifest(ctx, from, manifestName)
 	for attempt := m.Attempt + 1; err == nil; attempt++ {
 		later, err := readManifest(ctx, from, attemptName(attempt))
-		if errors.Is(err, fs.ErrNotExist) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
 			return m, nil
-		} else if err != nil {
+		case errors.Is(err, bucket.ErrRefused):
+			// Without the right to list, S3 gives the same refusal for an object that is missing as for one that may not be read.
+			return m, fmt.Errorf("%w: %s was refused", errLaterRunUnknown, attemptName(attempt))
+		case err != nil:
 			return m, err
 		}
 		m = later

@@ -25,7 +25,7 @@ func (r *tempReplica) dashboardsOf(t *tenant.Tenant) (map[string]json.RawMessage
 // saveDashboards replaces those of the tenant's dashboards that have the same ids.
 func (r *restore) saveDashboards(ctx context.Context, t *tenant.Tenant, texts map[string]json.RawMessage) error {
 	for id, text := range texts {
-		err := send(ctx, r.to.As(t.ID), http.MethodPut, "/api/v1/dashboards/"+pathSegment(id), text)
+		err := sendVerbatim(ctx, r.to.As(t.ID), http.MethodPut, "/api/v1/dashboards/"+pathSegment(id), text)
 		if err := r.goOn(err, "the dashboard %q of tenant %s", id, t.ID); err != nil {
 			return err
 		}

@@ -105,8 +105,8 @@ func (s *sender) flush(ctx context.Context) error {
 	if len(request) == 0 {
 		return nil
 	}
-	err := send(ctx, s.to, http.MethodPost, "/api/v1/write", snappy.Encode(nil, request),
-		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy", "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")
+	err := sendVerbatim(ctx, s.to, http.MethodPost, "/api/v1/write", snappy.Encode(nil, request),
+		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 	if isOutage(err) {
 		return err
 	}

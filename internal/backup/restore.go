@@ -34,12 +34,14 @@ type restore struct {
 	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
 	tenants []*tenant.Tenant
+	// mustLift says that the cluster is too old to exempt a restore's requests from the tenants' limits.
+	mustLift bool
 
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex
 	done Restored
-	// lifted has the tenants whose limits may have been lifted.
-	lifted map[string]bool
+	// configured has the tenants whose settings may have been replaced.
+	configured map[string]bool
 	// retentions are those in the cluster, of the tenants that it has taken.
 	retentions map[string]time.Duration
 	// tooOld counts each tenant's points that are beyond that retention.
@@ -49,14 +51,16 @@ type restore struct {
 // Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.
 // It goes on past what is damaged, missing or refused. It fails only if the store or the cluster does.
 //
-// A tenant's limits are lifted while its history comes in. Its rules come last
+// A tenant's limits do not apply to its history. Its rules come last
 // and start from the present, so they do not page for the time since the backup.
 func Restore(ctx context.Context, from Store, to client.Cluster, only []string, progress Progress) (done Restored, err error) {
 	m, err := loadManifest(ctx, from)
-	if err != nil {
+	r := &restore{Manifest: m, to: to}
+	if errors.Is(err, errLaterRunUnknown) {
+		r.leaveOut("whatever a later run may have put in this place: %v", err)
+	} else if err != nil {
 		return done, err
 	}
-	r := &restore{Manifest: m, to: to}
 	r.replay = func(ctx context.Context, p model.Partition, users []*tenant.Tenant) error {
 		users = slices.DeleteFunc(users, func(t *tenant.Tenant) bool { return slices.Contains(m.LaterTenants, t.ID) })
 		return r.goOn(r.replayFile(ctx, from, p, users), "%s", r.fileName(p))
@@ -68,14 +72,19 @@ func (r *restore) run(ctx context.Context, partitions int, only []string, progre
 	if err := r.plan(only); err != nil {
 		return Restored{}, err
 	}
+	if err := r.checkVersion(ctx); err != nil {
+		return Restored{}, err
+	}
 	if len(only) == 0 && r.Tenant == "" {
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
 	}
 	err := r.load(ctx, partitions, progress)
-	// The limits come back also after a failure or an interrupt, for as long as the cluster answers.
-	err = errors.Join(err, r.eachTenant(context.WithoutCancel(ctx), r.restoreLimits))
+	if r.mustLift {
+		// The limits come back also after a failure or an interrupt, for as long as the cluster answers.
+		err = errors.Join(err, r.eachTenant(context.WithoutCancel(ctx), r.restoreLimits))
+	}
 	r.done.Tenants = len(r.tenants)
 	for id, points := range r.tooOld {
 		r.leaveOut("%d points of tenant %s, which are beyond its retention_days; raise that and restore again if you want them", points, id)
@@ -89,7 +98,7 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 	if err := r.eachTenant(ctx, r.begin); err != nil {
 		return err
 	}
-	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.lifted[t.ID] })
+	r.tenants = slices.DeleteFunc(r.tenants, func(t *tenant.Tenant) bool { return !r.configured[t.ID] })
 	replays, replaying := errgroup.WithContext(ctx)
 	replays.SetLimit(2 * copyConcurrency)
 	for i := range partitions {
@@ -110,7 +119,7 @@ func (r *restore) load(ctx context.Context, partitions int, progress Progress) e
 }
 
 func (r *restore) plan(only []string) (err error) {
-	r.lifted = map[string]bool{}
+	r.configured = map[string]bool{}
 	r.retentions = map[string]time.Duration{}
 	r.tooOld = map[string]int64{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
@@ -166,7 +175,7 @@ func (r *restore) goOn(err error, format string, args ...any) error {
 }
 
 func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
-	retention, err := r.liftLimits(ctx, t)
+	retention, err := r.restoreSettings(ctx, t)
 	r.note(func() { r.retentions[t.ID] = retention })
 	return r.goOn(err, "all of tenant %s", t.ID)
 }
@@ -177,7 +186,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 		return err
 	}
 	for _, g := range r.catalog.RuleGroups(t.ID) {
-		err := send(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
+		err := sendVerbatim(ctx, r.to.As(t.ID), http.MethodPost, "/prometheus/config/v1/rules/"+pathSegment(g.Namespace), g.YAML)
 		if err == nil {
 			r.note(func() { r.done.RuleGroups++ })
 		}

@@ -67,6 +67,11 @@ func send(ctx context.Context, to client.Cluster, method, path string, body []by
 	return err
 }
 
+// sendVerbatim is send for what a cluster has once stored, which no limit of its tenant may then keep out.
+func sendVerbatim(ctx context.Context, to client.Cluster, method, path string, body []byte, headers ...string) error {
+	return send(ctx, to, method, path, body, append(headers, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")...)
+}
+
 // get is call for a question whose answer is JSON.
 func get(ctx context.Context, from client.Cluster, path string, answer any) error {
 	data, err := call(ctx, from, http.MethodGet, path, nil)

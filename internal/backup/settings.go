@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -53,6 +54,16 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 	return now, decodeAnswer(r.to, answer, &now)
 }
 
+// checkVersion learns whether the tenants' limits must be lifted.
+func (r *restore) checkVersion(ctx context.Context) error {
+	var upgrade struct {
+		ClusterVersion release.Version `json:"cluster_version"`
+	}
+	err := get(ctx, r.to, "/admin/upgrade", &upgrade)
+	r.mustLift = upgrade.ClusterVersion < release.ExemptRestores
+	return err
+}
+
 // restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
 func (r *restore) restoreTemplate(ctx context.Context) error {
 	var tenants []struct{}
@@ -71,9 +82,9 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	return err
 }
 
-// liftLimits gives a tenant its settings from the backup, but no write limits. If the tenant already has a larger
+// restoreSettings gives a tenant its settings from the backup, but no write limits if those must be lifted. If it already has a larger
 // shard size or a longer retention in this cluster, it keeps them. It returns the retention that the tenant then has.
-func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Duration, error) {
+func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.Duration, error) {
 	var here settingsHere
 	err := get(ctx, r.to, tenantPath(t.ID), &here)
 	exists := err == nil
@@ -85,10 +96,12 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Durati
 	}
 
 	o := here.replacedBy(r.catalog.Overrides(t.ID))
-	for _, name := range writeLimits() {
-		o[name] = json.RawMessage("0")
+	if r.mustLift {
+		for _, name := range writeLimits() {
+			o[name] = json.RawMessage("0")
+		}
+		o["rejected_metrics"] = json.RawMessage("[]")
 	}
-	o["rejected_metrics"] = json.RawMessage("[]")
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
 	}
@@ -97,7 +110,7 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Durati
 	} else if exists && here.RetentionDays > t.Settings.RetentionDays {
 		delete(o, "retention_days")
 	}
-	r.note(func() { r.lifted[t.ID] = true })
+	r.note(func() { r.configured[t.ID] = true })
 	now, err := r.configure(ctx, t.ID, o)
 	if client.StatusOf(err) == http.StatusBadRequest && o["partitions"] != nil {
 		// The name may keep a larger shard size from a deleted tenant, which the settings do not show.
@@ -105,7 +118,7 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Durati
 		now, err = r.configure(ctx, t.ID, o)
 	}
 	if err != nil && !isOutage(err) {
-		r.note(func() { delete(r.lifted, t.ID) })
+		r.note(func() { delete(r.configured, t.ID) })
 	}
 	return now.Retention(), err
 }
@@ -113,7 +126,7 @@ func (r *restore) liftLimits(ctx context.Context, t *tenant.Tenant) (time.Durati
 // restoreLimits gives a tenant the write limits that it has in the backup, if they may have been lifted.
 func (r *restore) restoreLimits(ctx context.Context, t *tenant.Tenant) error {
 	var lifted bool
-	r.note(func() { lifted = r.lifted[t.ID] })
+	r.note(func() { lifted = r.configured[t.ID] })
 	if !lifted {
 		return nil
 	}

@@ -48,7 +48,7 @@ type Request struct {
 	SenderTag model.SenderTag
 	// Backfill says that the points are historical. They hold no watermark, and live points go before them.
 	Backfill bool
-	// Verbatim is as in decode.Rules.
+	// Verbatim is as in decode.Rules. Such a request is a restore's, and its tenant's limits do not apply to it.
 	Verbatim bool
 	// Seen, unless nil, is called as soon as the heartbeat sender knows of the request, and before the request waits
 	// for anything. Until then this node's heartbeats are delayed: see package api/conntrack.
@@ -129,6 +129,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 	if err := in.findTenant(ctx, r); err != nil {
 		return Written{}, err
 	}
+	r.exempt()
 	began := in.clock.Mono()
 	written, err := in.process(ctx, r)
 	if r.CancelIfGone != nil {
@@ -203,6 +204,13 @@ func (in *Intake) begin(r *request) {
 	if !r.Backfill {
 		r.watch = in.heartbeats.Begin(r.tenant, r.Sender)
 		r.watch.Headers(r.SenderTag, r.Length)
+	}
+}
+
+// exempt takes the tenant's limits off a restore's request.
+func (r *request) exempt() {
+	if r.Verbatim {
+		r.tenant = r.tenant.WithoutWriteLimits()
 	}
 }
 
@@ -519,6 +527,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		// watermark throughout.
 		old := r.watch
 		r.tenant = resharded
+		r.exempt()
 		in.begin(r)
 		r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 		old.Superseded()

@@ -116,6 +116,8 @@ const (
 	MarkedSaves Version = 4
 	// RecordEras has the names of the saved catalogs and documents in the bucket say how often their log has gone back.
 	RecordEras Version = 4
+	// ExemptRestores has a restore's requests pass their tenant's limits, so that it need not lift those.
+	ExemptRestores Version = 4
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

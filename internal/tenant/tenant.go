@@ -41,6 +41,15 @@ func (t *Tenant) IsFull() bool {
 	return t.Settings.MaxStoredBytes > 0 && t.StoredBytes >= t.Settings.MaxStoredBytes
 }
 
+// WithoutWriteLimits returns a copy of the tenant that may be sent any points, series and dashboards, as by a restore.
+func (t Tenant) WithoutWriteLimits() *Tenant {
+	s := &t.Settings
+	s.MaxSeries, s.MaxNewSeriesPerSecond, s.MaxPointsPerSecond = 0, 0, 0
+	s.MaxLabelsPerSeries, s.MaxLabelBytes, s.MaxStoredBytes, s.MaxDashboardBytes = 0, 0, 0, 0
+	s.RejectedMetrics = nil
+	return &t
+}
+
 // WithLayout returns a copy of the tenant with another layout.
 func (t Tenant) WithLayout(l Layout) *Tenant {
 	t.Layout = l

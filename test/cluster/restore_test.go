@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -120,10 +119,10 @@ func TestADeletedTenantThatHadGrownCanBeRestored(t *testing.T) {
 	require.Equal(t, 100, pointsIn(t, n, "a", "m[1h]"))
 }
 
-// A restore fails once the limits have been lifted, because the cluster stops taking its points.
+// A restore fails because the cluster stops taking its points. That is of version 1, so the limits have been lifted by then.
 func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
 	t.Parallel()
-	n := start(t, 1).Nodes[0]
+	n := startOnFixture(t, "testdata/releases/0.1.0.zip")
 	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
 	writeHosts(t, n, "a", "m", 1, time.Now())
 	place := t.TempDir()
@@ -134,9 +133,6 @@ func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
 
 func TestARestoreThatIsKilledLeavesNoLimitLifted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "D14", "the limit after the kill") {
-		return
-	}
 	n := start(t, 1).Nodes[0]
 	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
 	writeHosts(t, n, "a", "m", 1, time.Now())
@@ -158,6 +154,51 @@ func TestARestoreThatIsKilledLeavesNoLimitLifted(t *testing.T) {
 	cmd, _ := commandOn(ctx, t, n, nil, "restore --url "+front.URL+" "+place)
 	require.Error(t, cmd.Run())
 	require.Contains(t, call("GET", n.URL+"/admin/tenants/a", "").body, `"max_series":4321`, "the limit after the kill")
+}
+
+// The tenant's limits were lowered after it had stored all this.
+func TestARestoreLoadsWhatIsBeyondTheTenantsLimitsAndLeavesThemInForce(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	a := team{t, n.URL, "a"}
+	writeHosts(t, n, "a", "m", 100, time.Now())
+	a.must("PUT", dashboardPath, `{"title":"kept"}`)
+	const rules = `{name: %s, rules: [{alert: Down, expr: m == 0}, {alert: Up, expr: m == 1}]}`
+	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(rules, "g"))
+	a.must("PUT", "/admin/tenants/a", `{"max_series": 1, "max_new_series_per_second": 0.001, "max_points_per_second": 0.001, "max_labels_per_series": 1,
+		"max_label_bytes": 1, "rejected_metrics": ["m"], "max_rules": 1, "max_rule_bytes": 1, "max_dashboard_bytes": 1}`)
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+
+	for name, target := range map[string]*localcluster.Node{
+		"of the newest version": start(t, 1).Nodes[0], "of version 1": startOnFixture(t, "testdata/releases/0.1.0.zip"),
+	} {
+		shell{node: target}.run(t, "restore "+place, 0, "1 rule group")
+		require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"), name)
+		a.url = target.URL
+		require.Contains(t, a.call("GET", dashboardPath, "").body, "kept", name)
+		require.Contains(t, a.call("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(rules, "another")).body, "max_rules", name)
+	}
+}
+
+// Amazon's S3 refuses a request for a missing object if the caller may not list the bucket.
+func TestARestoreWithoutTheRightToListLoadsTheBackupAndSaysWhatItCouldNotCheck(t *testing.T) {
+	t.Parallel()
+	s3 := startProxiedS3(t, "")
+	n := start(t, 1).Nodes[0]
+	writeHosts(t, n, "a", "m", 10, time.Now())
+	shell{node: n, env: s3.env}.run(t, "backup s3://metrics/backup", 0)
+	s3.set(func(w http.ResponseWriter, _ *http.Request, forward func() *httptest.ResponseRecorder) bool {
+		if forward().Code != http.StatusNotFound {
+			return false
+		}
+		w.WriteHeader(http.StatusForbidden)
+		_, _ = io.WriteString(w, "<Error><Code>AccessDenied</Code></Error>")
+		return true
+	})
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh, env: s3.env}.run(t, "restore s3://metrics/backup", 3, "the right to list")
+	require.Equal(t, 10, pointsIn(t, fresh, "a", "m[1h]"))
 }
 
 func TestARestoreGoesOnPastWhatTheClusterRefuses(t *testing.T) {
@@ -193,6 +234,10 @@ func TestOnlyAnAdministratorWritesVerbatim(t *testing.T) {
 	token := issue(t, n.URL, "a", "write")
 	a := post(n.URL, remoteWrite(), bearer(token.Token, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")...)
 	require.Equal(t, http.StatusForbidden, a.status, a.body)
+
+	asRestore := bearer(issue(t, n.URL, "a", "rules", "dashboards").Token, "X-Tidemark-Backfill", "true", "X-Tidemark-Verbatim", "true")
+	require.Contains(t, call("POST", n.URL+"/prometheus/config/v1/rules/n", `{name: g, rules: [{alert: Down, expr: m == 0}]}`, asRestore...).body, "X-Tidemark-Verbatim")
+	require.Contains(t, call("PUT", n.URL+dashboardPath, `{"title":"large"}`, asRestore...).body, "X-Tidemark-Verbatim")
 }
 
 // One tenant's recording rule gives a histogram that the write path calls invalid.

@@ -129,7 +129,7 @@ func (a *Authorizer) Authorize(r *http.Request, need rest.Scope) (Caller, *Denia
 	case !admin && !slices.Contains(token.Scopes, string(need)):
 		return Caller{}, deny(http.StatusForbidden, "this call needs the %s scope, and the token has %s",
 			need, strings.Join(token.Scopes, ", "))
-	case !admin && need == rest.Write && rest.IsVerbatim(r):
+	case !admin && rest.IsVerbatim(r):
 		return Caller{}, deny(http.StatusForbidden, "X-Tidemark-Verbatim needs the admin scope")
 	case token.Tenant != "" && named != "" && named != token.Tenant:
 		return Caller{}, deny(http.StatusForbidden, "the token is for tenant %s, but X-Scope-OrgID names another; leave the header out",

@@ -179,7 +179,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	if !a.allow(w, tenant, len(d.Document)/bytesPerRequest) {
 		return
 	}
-	if err := a.Dashboards.Save(r.Context(), tenant, d, ifMatch(r)); err != nil {
+	if err := a.Dashboards.Save(r.Context(), tenant, d, ifMatch(r), rest.IsVerbatim(r)); err != nil {
 		fail(w, err)
 		return
 	}

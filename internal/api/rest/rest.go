@@ -102,7 +102,8 @@ func IsBackfill(r *http.Request) bool {
 	return strings.EqualFold(r.Header.Get("X-Tidemark-Backfill"), "true")
 }
 
-// IsVerbatim reports whether a write is a restore's, whose series are to be taken as a cluster once stored them. Only an administrator may send one.
+// IsVerbatim reports whether a request is a restore's. Its series, rules or dashboard are to be taken as a cluster
+// once stored them, whatever the tenant's limits. Only an administrator may send one.
 func IsVerbatim(r *http.Request) bool {
 	return IsBackfill(r) && strings.EqualFold(r.Header.Get("X-Tidemark-Verbatim"), "true")
 }

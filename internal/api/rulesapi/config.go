@@ -172,7 +172,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "reading the rule group: %v", err)
 		return
 	}
-	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text}
+	group := catalog.RuleGroup{Tenant: tenant, Namespace: namespace, YAML: text, Exempt: rest.IsVerbatim(r)}
 	a.admission.withParser(r, tenant, func() { err = a.check(&group) })
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "invalid rule group: %v", err)

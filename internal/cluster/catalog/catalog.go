@@ -124,6 +124,8 @@ type RuleGroup struct {
 	Bytes int `json:"bytes"`
 	// Flow sums up what the group reads and writes, as package rules encodes it. Without it, the YAML has to be parsed for that.
 	Flow []byte `json:"flow,omitempty"`
+	// Exempt asks that the tenant's limits on rules not be checked, as for a restore. It is set only in a Change.
+	Exempt bool `json:"exempt,omitempty"`
 	// Owner is the partition whose leader evaluates the group and whose log keeps its state.
 	Owner model.Partition `json:"owner"`
 	// Created and Revision are the catalog's versions at the group's first and last change.

@@ -375,9 +375,10 @@ func (s *state) putGroup(g RuleGroup) error {
 		g.CreatedAt = g.UpdatedAt
 	}
 	others := slices.Concat(groups[:i], after)
-	if err := checkRuleLimits(t, others, old, &g); err != nil {
+	if err := checkRuleLimits(t, others, old, &g); err != nil && !g.Exempt {
 		return err
 	}
+	g.Exempt = false
 	growth := g.Bytes
 	if exists {
 		growth -= old.Bytes

@@ -205,7 +205,7 @@ func (c *Catalog) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, 
 	return t, nil
 }
 
-// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow and UpdatedAt.
+// PutRuleGroup creates or replaces a group, given its Tenant, Namespace, Name, YAML, Rules, Bytes, Flow, Exempt and UpdatedAt.
 func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
@@ -213,6 +213,7 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if c.Versions().Current < release.RuleFlows {
 		g.Flow = nil
 	}
+	g.Exempt = g.Exempt && c.Versions().Current >= release.ExemptRestores
 	return c.Apply(ctx, Change{PutGroup: &g})
 }
 

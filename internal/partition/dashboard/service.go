@@ -82,13 +82,16 @@ func (s *Service) Read(ctx context.Context, tenantID, id string) (found []*Dashb
 }
 
 // Save stores a dashboard, and creates its tenant if need be. Unless ifMatch is nil, it is the etag that the stored
-// dashboard must have, or empty if there must be none.
-func (s *Service) Save(ctx context.Context, tenantID string, d *Dashboard, ifMatch *string) error {
+// dashboard must have, or empty if there must be none. An exempt one may exceed max_dashboard_bytes.
+func (s *Service) Save(ctx context.Context, tenantID string, d *Dashboard, ifMatch *string, exempt bool) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	t, err := s.cfg.EnsureTenant(ctx, tenantID)
 	if err != nil {
 		return err
+	}
+	if exempt {
+		t = t.WithoutWriteLimits()
 	}
 	return s.change(ctx, t, d, ifMatch)
 }
