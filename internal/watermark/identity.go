@@ -42,10 +42,9 @@ func (id Identity) mayHaveSent(e Evidence) bool {
 	return id.Targets != OneTarget || !e.Sender.SelfReported()
 }
 
-// mayBeQueued reports whether a series could be waiting behind this sender's request. A relay may send each target
-// alone, so only addresses can rule that out.
-func (id Identity) mayBeQueued(e Evidence) bool {
-	return id.Address == 0 || e.Sender.Address() == 0 || id.mayHaveSent(e)
+// pointsTo reports whether the request is known to be of a series' target, or to be from its address and of no other single target.
+func (id Identity) pointsTo(e Evidence) bool {
+	return id.names(e) || (id.Targets != OneTarget && id.Address != 0 && id.Address == e.Sender.Address())
 }
 
 // Common returns the identity that stands for both senders.

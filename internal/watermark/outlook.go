@@ -20,7 +20,7 @@ type Trouble struct {
 	// NoHoles says that only series which have been silent ever since are awaited. No request is known to
 	// have left a hole in the span, but the sender may have stopped there, with all its later points in its queue.
 	NoHoles bool
-	// Stuck says that the sender has been failing for over a horizon, so that its series may have stopped outside the span too.
+	// Stuck says that the sender has been failing for over a horizon, or is that far behind, so that its series may have stopped outside the span too.
 	Stuck bool
 	// Strangers says that the sender may be holding series that have never been seen, even from before Outlook.Unseen.
 	// They could be of any host or instance but another sender's: see Outlook.Vouches.
@@ -168,8 +168,9 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	mark := t.from.watermark(terms)
 	horizonAgo := limit - terms.Horizon
 	awaitsRetry := t.kind == Failed && !t.request.retried
+	waiting := awaitsRetry || t.kind == Backlog
 
-	awaited := Trouble{Span: Span{From: mark + 1, To: t.to}, Identity: t.identity, Stuck: awaitsRetry && mark < horizonAgo}
+	awaited := Trouble{Span: Span{From: mark + 1, To: t.to}, Identity: t.identity, Stuck: waiting && mark < horizonAgo}
 	switch {
 	case len(t.newSeries) > 0: // All the known series of its request were stored.
 		awaited.NoHoles = true
@@ -191,7 +192,7 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 
 	// After that, only the alerts that this sender's new series could change go on waiting.
 	o.Troubles[0].Retried = lasting && t.request.retried
-	o.Troubles[0].Strangers = lasting && o.Unseen > mark && (awaitsRetry || t.kind == Backlog)
+	o.Troubles[0].Strangers = lasting && o.Unseen > mark && waiting
 
 	if t.kind == Refused || awaitsRetry {
 		o.Refusal = t.origin.sender + " (" + t.origin.reason + ")"

@@ -94,7 +94,22 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 		return o.Unseen, false
 	}
 	watermark, awaited = o.firstOpenGap(e, spacing)
+	if named := o.firstNaming(e); named <= watermark {
+		watermark, awaited = max(named-1, o.Tenant), true
+	}
 	return min(watermark, o.siblingsOf(e)), awaited
+}
+
+// firstNaming returns the start of the first request that had points of a series' target and has yet to be stored,
+// or never. It may have any point of the series, however whole that looks.
+func (o *Outlook) firstNaming(e Evidence) int64 {
+	from := int64(never)
+	for _, t := range o.Troubles {
+		if t.Identity.names(e) && !t.NoHoles && !t.Retried {
+			from = min(from, t.From)
+		}
+	}
+	return from
 }
 
 // siblingsOf returns the watermark of the series of the same target that have never been seen, if the reader asks for those.
@@ -103,7 +118,7 @@ func (o *Outlook) siblingsOf(e Evidence) int64 {
 	mark := o.Limit
 	for _, t := range o.Troubles {
 		switch {
-		case !t.Siblings || !t.mayConcern(e) || (e.Sender.SelfReported() && !t.Identity.names(e)):
+		case !t.Siblings || !t.mayConcern(e) || (e.Sender.SelfReported() && !t.Identity.pointsTo(e)):
 		case t.Strangers:
 			mark = min(mark, t.From-1)
 		default:
@@ -137,6 +152,9 @@ func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awai
 		watermark = o.Unseen // The first points of a new series may come last.
 	}
 	for g := range e.gaps(spacing, o.Tenant) {
+		if g.silent() && !g.stale && o.troubleBehind(g, e) != never && !keepsTime(e.Times) {
+			g.From = g.after + 1 // Its intervals may have been alike by chance, and its sender has not been heard from since.
+		}
 		if g.From > watermark {
 			break
 		}
@@ -202,7 +220,7 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	for _, t := range o.Troubles {
 		// A sender that has just been pointed at another node may send its newest points first.
 		justMoved := t.Via != 0 && !g.silent() && g.To >= o.Limit-o.Horizon
-		queued := t.Stuck && g.silent() && t.Identity.mayBeQueued(e)
+		queued := t.Stuck && g.silent()
 		if !(t.mayConcern(e) || justMoved || queued) || (t.NoHoles && !g.silent()) {
 			continue
 		}
@@ -211,7 +229,7 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 			dueBy = g.after + lookBack // It is on the roll, however seldom it is sent.
 		}
 		span := t.Span
-		if t.Stuck && g.silent() && t.mayConcern(e) {
+		if queued {
 			span = t.stoppedIn(e, o.Horizon)
 		}
 		// A trouble at the point itself counts, since that is where a sender which is working off a backlog has got to.
@@ -222,16 +240,19 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	return from
 }
 
-// stoppedIn returns when a series of a stuck sender may have stopped. The sender may have been down just before
-// its trouble began. If it carries several targets it may have several queues, which stop only when the first is full.
+// stoppedIn returns when a series may have stopped, if it waits in a stuck sender. Nothing rules out that it does: a relay
+// may send each target alone, and a sender may get a new address just as it gets stuck.
 func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
 	switch {
 	case t.Identity.names(e):
 		return Span{To: never}
-	case t.Identity.Targets == SeveralTargets && !e.Sender.SelfReported():
-		return Span{From: t.From - horizon, To: t.To + horizon}
+	case e.Sender.SelfReported() && !t.mayConcern(e) && t.Identity.Targets == OneTarget:
+		return t.Span
+	case e.Sender.SelfReported() || !t.mayConcern(e): // The sender may have been down just before its trouble began.
+		return Span{From: t.From - horizon, To: t.To}
 	}
-	return Span{From: t.From - horizon, To: t.To}
+	// A sender of several targets may have several queues, which all stop whenever the first is full.
+	return Span{From: t.From - horizon, To: never}
 }
 
 // recordedSeries is Series for one that a rule writes. Rules write their windows in order, so only its end can be missing.
@@ -275,4 +296,16 @@ func shortestInterval(times []int64) int64 {
 		return 0
 	}
 	return shortest
+}
+
+// keepsTime reports whether a series is written by a timer: most of its intervals are within a fiftieth of the one before.
+func keepsTime(times []int64) bool {
+	alike := 0
+	for i := 2; i < len(times); i++ {
+		earlier, later := times[i-1]-times[i-2], times[i]-times[i-1]
+		if max(earlier-later, later-earlier) <= earlier/50 {
+			alike++
+		}
+	}
+	return 2*alike > len(times)-2
 }

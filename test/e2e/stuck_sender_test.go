@@ -110,17 +110,27 @@ func TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone(t *testing.T) {
 			team := startTeam(t, 5*time.Second, c.part, c.forwardedFor)
 			team.stuck[0].Store(true)
 			team.dead[1].Store(true)
-			if !c.forwardedFor {
-				// The stuck sender could be a relay, with the other host's points in its queue.
-				time.Sleep(4 * teamHorizon)
-				require.Empty(t, team.paged())
-				team.stuck[0].Store(false)
-			}
+			// The stuck sender could be a relay with the other host's points in its queue, or that host at a new address.
+			time.Sleep(4 * teamHorizon)
+			require.Empty(t, team.paged())
+			team.stuck[0].Store(false)
 			await(t, "the dead host's page", func() bool { return len(team.paged()) > 0 })
 			time.Sleep(3 * teamHorizon)
 			require.Equal(t, []string{"team Silent1"}, team.paged())
 		})
 	}
+}
+
+// Host 1 goes on for longer than the stuck request's span, so it is neither behind that request nor its sender.
+func TestAHostThatDiesWhileAnotherIsStuckIsPagedAtOnce(t *testing.T) {
+	t.Parallel()
+	team := startTeam(t, 5*time.Second, func(length int) int { return length / 2 }, true)
+	team.stuck[0].Store(true)
+	time.Sleep(3 * teamHorizon)
+	team.dead[1].Store(true)
+	await(t, "the dead host's page", func() bool { return len(team.paged()) > 0 })
+	time.Sleep(2 * teamHorizon)
+	require.Equal(t, []string{"team Silent1"}, team.paged())
 }
 
 func TestTheOnlyTenantIsNotPagedWhileTheLoadBalancerIsDown(t *testing.T) {
