@@ -253,8 +253,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F12](bug-f12-long-outage-forgot-a-loss.md): an outage of over an hour forgot the loss that came just before it.
 - [F13](bug-f13-short-absence-short-wait.md) **(open)**: after a short absence of a node, senders get less than their retry horizon.
 - [F14](bug-f14-failure-at-every-try.md) **(open)**: a sender that meets a new failure at every try is given up.
-- [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: four kinds of series are not tied to the failing sender that holds them.
-- [F16](bug-f16-direct-writer-after-a-start.md) **(open)**: one direct writer hides an outage of the load balancer after a restart of the cluster.
+- [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
+- [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
 - [H2](bug-h2-ten-thousand-windows.md): nothing paged after 10,000 held windows.
 - [H3](bug-h3-failed-window-silenced-a-rule.md): one failed window silenced a rule for the whole hold.
@@ -268,7 +268,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H11](bug-h11-release-voided-the-next-outage.md): a release also voided the next outage.
 - [H12](bug-h12-old-sign-cut-an-outage-short.md): an old sign cut a later outage of the load balancer short, and made one dead tenant hold all (H13).
 - [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition.
-- [H15](bug-h15-a-sample-of-tenants-that-have-left.md) **(open)**: once all sampled tenants have left, an outage of the load balancer is missed.
+- [H15](bug-h15-a-sample-of-tenants-that-have-left.md): once all sampled tenants had left, an outage of the load balancer was missed.
+- [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that keeps to a node which is cut off pages after one horizon.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
 - [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good.

@@ -29,6 +29,6 @@ Nothing.
 
 ## How it was attacked
 
-We tried an outage of two hours before it, after which every series is older than the look back, and a cluster that has never had a write. One case is left, as [F16](bug-f16-direct-writer-after-a-start.md): a tenant that writes straight to a node ends this sign, since it then looks just like a wrong address.
+We tried an outage of two hours before it, after which every series is older than the look back, and a cluster that has never had a write. One case was left, and has been fixed as [F16](bug-f16-direct-writer-after-a-start.md): a tenant that wrote straight to a node ended this sign, since it then looked just like a wrong address.
 
 A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -37,4 +37,4 @@ The first fix only remembered the later tenants, and left H13. The second judged
 Health checks that are 20 s apart are missed long after the tenant is. The sign must be young at that moment, or no partition takes it for news, so its age runs from when it appears.
 
 A second reader played three outages in a row under the old sign, of 20 s, 12 minutes and one minute, and then let the last tenant's hosts die. In six seeds nothing paged falsely, and the true page came within two minutes.
-But the fix needs a tenant in the sample that still writes. If all 32 have left, a later outage is missed, which is the open bug [H15](bug-h15-a-sample-of-tenants-that-have-left.md).
+But the fix needs a tenant in the sample that still writes. If all 32 have left, a later outage was missed, which is bug [H15](bug-h15-a-sample-of-tenants-that-have-left.md).

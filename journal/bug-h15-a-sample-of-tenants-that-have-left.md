@@ -1,22 +1,31 @@
-# H15: once all sampled tenants have left, an outage of the load balancer is missed
+# H15: once all sampled tenants had left, an outage of the load balancer was missed
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-In the simulation, 32 tenants of 33 stop for good at one moment. Fourteen minutes later the load balancer goes down, and the last tenant's watermark passes its waiting points within seconds, although the probes fail.
-Its alerts about missing data can then page. If the tenant that stays is one of the sample, the same story passes.
+In the simulation, 32 tenants of 33 stopped for good at one moment. Fourteen minutes later the load balancer went down, and the last tenant's watermark passed its waiting points within seconds, although the probes failed.
 
 ## The cause
 
-An observer follows the 32 tenants with the lowest hashes. Since [F2](bug-f2-waits-ended-on-a-timer.md), those that stopped with a sign are never forgotten, so they keep every other tenant out of the sample.
-Their sign lasts for good, and only a sampled tenant's silence [makes it young again](bug-h12-old-sign-cut-an-outage-short.md). So no partition takes the later outage for news.
+An observer follows the 32 tenants with the lowest hashes. Since [F2](bug-f2-waits-ended-on-a-timer.md), those that stopped with a sign are never forgotten, so they kept every other tenant out of the sample.
+Their sign lasts for good, and only a sampled tenant's silence [makes it young again](bug-h12-old-sign-cut-an-outage-short.md). So no partition took the later outage for news.
 
-## The test
+## The fix
 
-`TestAnOutageAfterAllSampledTenantsLeftPagesNobody`, among the slow tests of `test/sim/alerts`.
+A tenant that is overdue is still followed, but leaves its place to a stand-in. In a real outage the stand-ins are the few tenants that write straight to a node, so one that was chosen after a moment does not count as having gone on at that moment.
+Up to 128 absent tenants are kept. Beyond that, those that are part of no sign go first, and then those that left first.
 
-## What was tried
+## The tests
 
-No fix has been built. Simply letting others into the sample would be wrong: in a real outage, the few tenants that write straight to a node would fill those places and end the sign.
-The plan is a second sample, of the tenants that have written since the sign began, which is judged by itself.
+`TestAnOutageAfterAllSampledTenantsLeftPagesNobody`, the first case, failed before and passes now. `TestEachSampleThatLeavesIsANewSign` has five samples leave in turn, and `TestStandInsDoNotEndAnOutage` guards the other side.
+
+## What it cost
+
+An observer follows up to 160 tenants, where it followed 32. No format has changed.
+
+## What failed first
+
+The bound on absent tenants was first applied with each report. At the fifth departure it then dropped the newly absent, before they could become part of a sign.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1,6 +1,6 @@
 # P16: the senders of a lone tenant page if they reach no node
 
-**This bug is open.** Its other half, the waits that ended after ten minutes, is [fixed](bug-f2-waits-ended-on-a-timer.md).
+**This bug is open, and no fix is possible for what is left.** The waits that ended after ten minutes are [fixed](bug-f2-waits-ended-on-a-timer.md), and so are [two cases that leave a sign](bug-h16-health-checks-that-stopped.md).
 
 ## How it shows
 
@@ -9,13 +9,28 @@ The same happens with two tenants, and with health checks or probes that go on w
 
 ## The cause
 
-An outage is noticed when probes fail, when health checks stop, or when three tenants fall silent together. Here the nodes get none of those signs, and see what they would see if the hosts had died.
+An outage is noticed when probes fail, when health checks stop, or when three tenants fall silent together. Here the nodes get none of those signs.
 
 ## The test
 
 `TestALoneTenantWhoseSendersReachNothingPagesNobody`, in the simulation, and the story itself.
 
-## What was tried
+## Why no fix is possible
 
-Nothing was built. Since the two cases look the same, the only way to spare this page is to hold every cluster whose senders all stop at once. A small cluster whose hosts have really died would then get
-`TidemarkAlertsDelayed` after five minutes in place of its own alerts, which the simulation's `both-tenants-die` demands on time.
+Take two histories that are the same up to a time *t*.
+
+- In the first, the hosts lose their power at *t*, for good.
+- In the second, a firewall on their side rejects their packets from *t* until *t* + *d*. They go on measuring, and deliver everything afterwards.
+
+Until *t* + *d*, every node gets the same packets in both: none from the senders, and the same probes, checks and heartbeats. Nor can a node ask, since senders listen on no port that it knows, and a packet sent down an old connection would go unanswered in both.
+A node acts on nothing else, so it does the same in both until then.
+
+In the first, the brief demands the page: heartbeats are there so that "no data arrived" can be told, and a page that never comes is a broken promise. Say that it comes at *t* + *w*. Then it comes in the second too, for any *d* above *w*, and is false there.
+So each wait has an outage that beats it, and only a wait without end is never false.
+
+That wait is what three tenants get when they fall silent together, since separate teams' hosts seldom die at one moment. One team's hosts do: they share a site, a relay or a deploy, and `absent` is written for that day.
+Holding a lone tenant whenever all its senders stop would take that page from every small cluster, for good, on no evidence that any point exists. The simulation's `both-tenants-die` demands it on time. A fixed extra wait would be a timer that moves *w*, and a tenant can already have that.
+
+## What an operator can set
+
+Give the nodes an `--external-url` whose probes take the senders' way, which makes the two histories differ. Otherwise choose *w*, with `lateness_seconds` or a `for` in the alert.

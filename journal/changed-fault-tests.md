@@ -862,5 +862,16 @@ No second reader has checked this yet.
 ## A failed restore is tried at cluster version 1
 
 Since the fix of [D14](bug-d14-killed-restore.md), a restore lifts no limit in a new cluster, so `TestARestoreThatFailsPutsTheLimitsBack` could no longer fail there. It now runs on the data folder of release 0.1.0, where the limits are still lifted. Its steps and its demand are the same.
+## A stuck sender's address, and an observer's past
+
+The first two rows demanded a page that is false if the stuck sender has just got a new address, which is [F15](bug-f15-series-not-tied-to-their-sender.md).
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `TestAStuckSenderHoldsOnlySeriesThatCouldBeItsOwn`, three cases with another address | That a series which stopped at the same moment not wait | That it wait. Three new cases, which stopped earlier or later, must not |
+| `TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone`, with addresses | That the dead host page while the other is stuck | What it demands without addresses: no page until that is mended, and then only the dead host's. The new `TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone` demands the page of a host that dies later, while the other is still stuck |
+| One outlook in the watermark's scenarios | | The same, with a backlog that is "stuck" |
+| `TestEverySeriesThatAFailingSenderMayHoldIsAwaited` | Four cases, marked as failing | Two of them, and four new ones. The other two are unchanged and still marked, in `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` |
+| `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bug-f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
 
 No second reader has checked this yet.

@@ -102,6 +102,8 @@ const (
 	RememberedRewinds Version = 3
 	// LastingWaits has a partition wait for late data for as long as there is a sign of it. A tick tells the partition so.
 	LastingWaits Version = 3
+	// RememberedBalancers has a node keep on its disk that its load balancer has been seen, so that it misses it after a restart.
+	RememberedBalancers Version = 4
 	// Reinstatement lets a disk that was replaced take its place back, while a group still counts on it.
 	Reinstatement Version = 3
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.

@@ -15,21 +15,50 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
 // assembleIngress starts this intake's part in watching the load balancer.
 func (n *node) assembleIngress() *ingress.Monitor {
+	saved, err := n.dir.Balancer()
+	if err != nil {
+		n.cfg.Logger.Warn("the record of the load balancer is unreadable, so --external-url is taken to have answered before", "error", err)
+		saved = datadir.Balancer{URL: n.cfg.ExternalURL}
+	}
 	monitor := ingress.New(ingress.Config{
+		Memory:   ingress.Memory{Answered: saved.URL != "" && saved.URL == n.cfg.ExternalURL, Checkers: saved.Checkers},
 		Intakes:  func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
 		Probe:    probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
 		Deserted: func() { n.sender.Deserted() },
 		Seed:     n.catalog.Cluster().Seed,
 		Network:  n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
-	n.tasks = append(n.tasks, monitor.Run, n.probeRefusingNodes)
+	n.tasks = append(n.tasks, monitor.Run, n.probeRefusingNodes, func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) })
 	n.checked = monitor.Checked
 	return monitor
+}
+
+// keepBalancer saves what the monitor must know after a restart, whenever that has changed.
+func (n *node) keepBalancer(ctx context.Context, monitor *ingress.Monitor, saved datadir.Balancer) error {
+	for clock.Sleep(ctx, time.Second) {
+		memory := monitor.Memory()
+		known := datadir.Balancer{Checkers: memory.Checkers}
+		if memory.Answered {
+			known.URL = n.cfg.ExternalURL
+		}
+		unchanged := known.URL == saved.URL && slices.Equal(known.Checkers, saved.Checkers)
+		if unchanged || n.catalog.Versions().Current < release.RememberedBalancers {
+			continue
+		}
+		if err := n.dir.SaveBalancer(known); err != nil {
+			n.cfg.Logger.Debug("the record of the load balancer could not be saved", "error", err)
+			continue
+		}
+		saved = known
+	}
+	return nil
 }
 
 // probeRefusingNodes asks the intakes that refuse this node's connections whether they are ready for senders all the same,

@@ -97,6 +97,15 @@ func TestANewSeriesInABacklogIsAwaited(t *testing.T) {
 // The power goes at 10 s. The node is back at once, and the load balancer at 45 s. The host is high from 25 s to 30 s.
 func TestABalancerThatReturnsAfterTheNodesIsWaitedFor(t *testing.T) {
 	t.Parallel()
+	for name, directWriter := range map[string]bool{"all write through it": false, "one sender writes straight to the node": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			restartBeforeTheBalancer(t, directWriter)
+		})
+	}
+}
+
+func restartBeforeTheBalancer(t *testing.T, directWriter bool) {
 	var target atomic.Pointer[url.URL]
 	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if to := target.Load(); to != nil {
@@ -117,6 +126,13 @@ func TestABalancerThatReturnsAfterTheNodesIsWaitedFor(t *testing.T) {
 		}
 		return []prompb.TimeSeries{r.point(at, 1, "load", "host", "a")}
 	})
+	if directWriter {
+		r.tasks.Go(func() {
+			for clock.Sleep(t.Context(), time.Second) {
+				call("POST", node.String()+"/api/v2/write", "direct up=1")
+			}
+		})
+	}
 	r.put(`{name: g, interval: 1s, rules: [{alert: High, expr: load > 5}, {alert: NoData, expr: 'absent_over_time(load[5s])'}]}`)
 	r.until(10)
 	target.Store(nil)

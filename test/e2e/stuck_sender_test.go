@@ -122,7 +122,7 @@ func TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone(t *testing.T) {
 }
 
 // Host 1 goes on for longer than the stuck request's span, so it is neither behind that request nor its sender.
-func TestAHostThatDiesWhileAnotherIsStuckIsPagedAtOnce(t *testing.T) {
+func TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone(t *testing.T) {
 	t.Parallel()
 	team := startTeam(t, 5*time.Second, func(length int) int { return length / 2 }, true)
 	team.stuck[0].Store(true)

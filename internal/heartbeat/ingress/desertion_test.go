@@ -17,7 +17,7 @@ func TestAnIntakeNoticesThatTheBalancerHasLostIt(t *testing.T) {
 		"only the writes stop":            {never, start, nil},
 		"the writes had stopped before":   {start, start - time.Minute, nil},
 	} {
-		d := desertion{seen: newEvidence()}
+		d := desertion{seen: newEvidence(Memory{})}
 		var noticed []time.Duration
 		for now := interval; now < time.Hour; now += interval {
 			var r report

@@ -1,6 +1,7 @@
 package ingress
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -24,10 +25,6 @@ const (
 	// longestOutage is how long failed probes are believed while no tenant is missed. It is also how long
 	// a silent tenant is remembered, unless it stopped when a sign began, or is part of one, that still lasts.
 	longestOutage = 10 * time.Minute
-
-	// sampleSize is how many tenants are followed: those with the lowest hashes, so that all intakes choose the same.
-	sampleSize = 32
-	keptGaps   = 24
 )
 
 // A report is what one intake has seen in one interval.
@@ -50,33 +47,25 @@ type evidence struct {
 	// own follows the observer's own probes, if it sends any.
 	own flapping
 	// written says that a write has come.
-	written           bool
+	written bool
+	// answered is as in a Memory. awaitedCheckers are those from before a restart, until they or a write have come.
+	answered          bool
+	awaitedCheckers   []uint64
 	tenants, checkers histories
 	// since is when the sign that is now seen began, or zero.
 	since time.Duration
 }
 
-// histories are kept by hash, for the sampleSize lowest.
-type histories map[uint64]*history
-
-// A history says when one tenant has written, or one program has checked the nodes' health.
-type history struct {
-	first, last time.Duration
-	gaps        []time.Duration // oldest first
-	refused     bool
-	// missedSince is when its silence became part of a sign, or zero if it is not.
-	missedSince time.Duration
-}
-
-func newEvidence() *evidence {
-	return &evidence{now: interval, tenants: histories{}, checkers: histories{}}
+func newEvidence(m Memory) *evidence {
+	return &evidence{now: interval, answered: m.Answered, awaitedCheckers: slices.Clone(m.Checkers), tenants: histories{}, checkers: histories{}}
 }
 
 func (e *evidence) add(r report) {
 	if r.Probed {
-		e.probed = e.now
+		e.probed, e.answered = e.now, true
 	}
 	e.written = e.written || len(r.Served)+len(r.Refused) > 0
+	e.awaitedCheckers = slices.DeleteFunc(e.awaitedCheckers, func(c uint64) bool { return e.written || slices.Contains(r.Checkers, c) })
 	for _, tenant := range r.Refused {
 		e.tenants.note(tenant, e.now).refused = true
 	}
@@ -88,27 +77,6 @@ func (e *evidence) add(r report) {
 	}
 	e.tenants.trim()
 	e.checkers.trim()
-}
-
-func (hs histories) note(hash uint64, now time.Duration) *history {
-	h := hs[hash]
-	if h == nil {
-		h = &history{first: now, last: now}
-		hs[hash] = h
-	}
-	if now > h.last {
-		h.gaps = append(h.gaps[max(0, len(h.gaps)-keptGaps+1):], now-h.last)
-		h.last = now
-	}
-	return h
-}
-
-func (hs histories) trim() {
-	if len(hs) > sampleSize {
-		for _, hash := range slices.Sorted(maps.Keys(hs))[sampleSize:] {
-			delete(hs, hash)
-		}
-	}
 }
 
 // advance ends an interval, and forgets the tenants and checkers that are no longer expected.
@@ -126,6 +94,10 @@ func (e *evidence) advance() {
 		maps.DeleteFunc(left, gone)
 		maps.DeleteFunc(hs, func(hash uint64, _ *history) bool { return left[hash] == nil })
 	}
+	e.tenants.trimAbsent()
+	for _, h := range e.tenants {
+		h.absent = e.overdue(h)
+	}
 }
 
 func (e *evidence) stoppedWithSign(h *history) bool {
@@ -140,15 +112,9 @@ func (e *evidence) hasSignFrom(at time.Duration) bool {
 	return later.sign() != ""
 }
 
-func (hs histories) seenSince(at time.Duration) histories {
-	seen := maps.Clone(hs)
-	maps.DeleteFunc(seen, func(_ uint64, h *history) bool { return h.last < at })
-	return seen
-}
-
 func (e *evidence) regular(h *history) bool {
 	span := leastSpan
-	if len(e.tenants) == sampleSize {
+	if len(e.tenants) >= sampleSize {
 		span /= 2
 	}
 	return len(h.gaps)+1 >= leastWrites && h.last-h.first >= span
@@ -164,14 +130,13 @@ func (h *history) due() time.Duration {
 	return h.last + gaps[len(gaps)-1-len(gaps)/12]
 }
 
-// unvisited reports whether nothing has come through the load balancer since the observer began.
-func (e *evidence) unvisited() bool { return !e.written && e.probed == 0 }
-
 // outage returns the sign that the load balancer is down, or the empty string if there is none. Call it once in each interval.
 func (e *evidence) outage() string {
-	sign := e.sign()
+	sign := cmp.Or(e.sign(), e.suspicion())
 	if sign == "" {
 		e.since = 0
+		// Nobody is missed, although the address has long stopped answering. So it has gone out of use.
+		e.answered = e.answered && e.now-e.probed <= longestOutage
 	} else if e.since == 0 {
 		e.since = e.now
 	}
@@ -208,8 +173,6 @@ func (e *evidence) signAge() time.Duration {
 func (e *evidence) sign() string {
 	answers := e.probed != 0 && e.now-e.probed <= probeOverdue
 	switch {
-	case e.unvisited() && e.own.last != 0 && e.now > probeOverdue:
-		return "the cluster has not answered at --external-url since this node started, and no write has come"
 	case e.probed != 0 && !answers && e.believesProbes(e.probed):
 		return "the cluster does not answer at --external-url"
 	case e.own.flaps(e.now) && e.believesProbes(e.own.first):
@@ -221,31 +184,29 @@ func (e *evidence) sign() string {
 		return ""
 	}
 	if e.checksStopped() {
-		return "health checks and all writes stopped at the same moment"
+		return "health checks and a tenant's writes stopped at the same moment"
 	}
 	return ""
 }
 
 func (e *evidence) checksStopped() bool {
 	for _, checker := range e.checkers {
-		if e.overdue(checker) && e.allStoppedWith(checker) {
+		if e.overdue(checker) && e.tenantStoppedWith(checker) {
 			return true
 		}
 	}
 	return false
 }
 
-// allStoppedWith reports whether some tenant has been missed ever since a checker was, and none has written since.
+// tenantStoppedWith reports whether some tenant has been missed ever since a checker was. Others may write straight to a node.
 // Anyone may check a node's health and then stop, so that alone is no sign.
-func (e *evidence) allStoppedWith(checker *history) bool {
-	missed := false
+func (e *evidence) tenantStoppedWith(checker *history) bool {
 	for _, h := range e.tenants {
-		if h.last > checker.due()+interval {
-			return false
+		if e.overdue(h) && h.due() >= checker.last && h.last <= checker.due()+interval {
+			return true
 		}
-		missed = missed || (e.overdue(h) && h.due() >= checker.last)
 	}
-	return missed
+	return false
 }
 
 // believesProbes reports whether probes that have been failing since a time are a sign. The address may
@@ -310,7 +271,7 @@ func (e *evidence) fellSilent() bool {
 			}
 		}
 		for _, h := range e.tenants {
-			if h.last > moment {
+			if h.wentOnAfter(moment) {
 				writing++
 			}
 		}

@@ -6,8 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const sec = time.Second
@@ -34,8 +32,11 @@ func several(n int, s sender) (senders []sender) {
 }
 
 // outages plays two hours and returns the start and end of each outage that is seen, in seconds from start.
-func outages(probe *sender, groups ...[]sender) (edges []int) {
-	e := newEvidence()
+func outages(probe *sender, groups ...[]sender) []int {
+	return outagesSeenBy(newEvidence(Memory{}), probe, groups...)
+}
+
+func outagesSeenBy(e *evidence, probe *sender, groups ...[]sender) (edges []int) {
 	sends := func(s sender, phase time.Duration) bool {
 		return (e.now+phase)%s.every == 0 && (e.now < s.silentFrom || e.now >= s.silentUntil)
 	}
@@ -99,6 +100,7 @@ func TestSignsOfAnOutage(t *testing.T) {
 		"the only two tenants die":           {outages(nil, several(2, gone)), nil},
 		"checks and the only tenant stop":    {outages(nil, balancer, several(1, minuteAway)), []int{6, 61}},
 		"the same, while other checks go on": {outages(nil, balancer, several(1, minuteAway), checker(steady)), []int{6, 61}},
+		"checks and one of two tenants stop": {outages(nil, balancer, several(1, minuteAway), several(1, steady)), []int{6, 61}},
 		"checks go on, and the tenant dies":  {outages(nil, checker(steady), several(1, gone)), nil},
 		"checks stop, and later the tenant":  {outages(nil, checker(gone), several(1, goneLater)), nil},
 		"the tenant dies, and later checks":  {outages(nil, checker(goneLater), several(1, gone)), nil},
@@ -117,7 +119,7 @@ func TestSignsOfAnOutage(t *testing.T) {
 }
 
 func TestAnOutageDoesNotHideTheNext(t *testing.T) {
-	e := newEvidence()
+	e := newEvidence(Memory{})
 	pass := func(d time.Duration, tenants ...uint64) {
 		for range d / interval {
 			e.add(report{Served: tenants})
@@ -202,12 +204,60 @@ func TestProbesThatFailNowAndThen(t *testing.T) {
 
 // The load balancer is back five minutes after the nodes, and one tenant of four writes straight to a node.
 func TestOneDirectWriterDoesNotHideAnOutageAfterAStart(t *testing.T) {
-	if knownbug.Open(t, "F16", "the outage goes unnoticed") {
-		return
-	}
+	before := newEvidence(Memory{})
+	outagesSeenBy(before, &sender{every: sec}, several(4, sender{every: 5 * sec}))
 	behind := sender{every: 5 * sec, silentUntil: start}
-	edges := outages(&sender{every: sec, silentUntil: start}, several(3, behind), several(1, sender{every: sec}))
-	require.NotEmpty(t, edges, "the outage goes unnoticed")
+	edges := outagesSeenBy(newEvidence(before.memory()), &sender{every: sec, silentUntil: start}, several(3, behind), several(1, sender{every: sec}))
+	require.Equal(t, []int{-295, 0}, edges)
+}
+
+func TestAnAddressThatHasGoneOutOfUseIsForgotten(t *testing.T) {
+	before := newEvidence(Memory{})
+	outagesSeenBy(before, &sender{every: sec, silentFrom: start, silentUntil: never}, several(2, sender{every: sec}))
+	require.Empty(t, outagesSeenBy(newEvidence(before.memory()), &sender{every: sec, silentUntil: never}, several(2, sender{every: sec})))
+}
+
+func TestHealthChecksAreMissedAfterAStart(t *testing.T) {
+	before := newEvidence(Memory{})
+	outagesSeenBy(before, nil, several(1, sender{every: 2 * sec, checks: true}))
+	after := func(checksFrom, writesFrom time.Duration) []int {
+		checks, writes := sender{every: sec, checks: true, silentUntil: checksFrom}, sender{every: sec, silentUntil: writesFrom}
+		return outagesSeenBy(newEvidence(before.memory()), nil, []sender{checks, writes})
+	}
+	assert.Equal(t, []int{-295, 0}, after(start, start), "the load balancer is late")
+	assert.Empty(t, after(0, never), "it is there, and the hosts are dead")
+	assert.Empty(t, after(never, 0), "it checks under another name")
+}
+
+// Of 1,000 tenants, the 100 with the highest hashes write straight to a node. They take the places of the absent ones.
+func TestStandInsDoNotEndAnOutage(t *testing.T) {
+	behind := sender{every: 5 * sec, silentFrom: start, silentUntil: start + 20*time.Minute}
+	edges := outages(nil, several(900, behind), several(100, sender{every: 5 * sec}))
+	require.Len(t, edges, 2)
+	require.GreaterOrEqual(t, edges[1], 20*60)
+}
+
+// Every four minutes, all the tenants that are being followed stop for good.
+func TestEachSampleThatLeavesIsANewSign(t *testing.T) {
+	const every, rounds = 4 * time.Minute, maxAbsent/sampleSize + 2
+	e := newEvidence(Memory{})
+	for round := range uint64(rounds) {
+		for end := e.now + every; e.now < end; e.advance() {
+			var r report
+			for tenant := range uint64(sampleSize) {
+				r.Served = append(r.Served, round*sampleSize+tenant)
+			}
+			e.add(r)
+			if e.now < end-every+30*sec { // Later intervals change nothing, and take long.
+				e.outage()
+			}
+		}
+		if round > 0 {
+			require.NotEmpty(t, e.outage(), "round %d", round)
+			require.Less(t, e.signAge(), every, "round %d", round)
+		}
+		require.LessOrEqual(t, len(e.tenants), sampleSize+maxAbsent)
+	}
 }
 
 // Six tenants have left at one moment, which is a sign for good. Later the way to the few that remain
@@ -224,7 +274,7 @@ func TestAnOldSignDoesNotCutALaterOutageShort(t *testing.T) {
 		"one stops, which is no outage": {later: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			e, youngest := newEvidence(), never
+			e, youngest := newEvidence(Memory{}), never
 			for ; e.now < mended; e.advance() {
 				r := report{Probed: c.probed && e.now < cut}
 				for tenant := range 6 + c.later {

@@ -4,9 +4,10 @@
 // and every alert about missing data would fire. There are three signs of it:
 //
 //   - Probes of the cluster's external URL fail, or keep failing now and then. If none has ever succeeded, the
-//     address may be wrong, so that counts only until the first write.
+//     address may be wrong, so that counts only until the first write. A node remembers across a restart that one has.
 //   - Most tenants stop writing at the same moment.
-//   - A program that has been checking the nodes' health stops, and all writes stop with it. That serves for one or two tenants.
+//   - A program that has been checking the nodes' health stops, and a tenant stops with it. That serves for one or two
+//     tenants. After a restart, it is that neither such a program nor any write has come.
 //
 // One intake may see too little traffic to tell. So all of them report to the first three, the observers,
 // which also send the probes. An observer that sees a sign says so in its heartbeats, and that holds the watermarks.
@@ -54,6 +55,8 @@ type Config struct {
 	Probe func(context.Context) bool
 	// Deserted, if it is set, is called when the load balancer seems unable to reach this one intake.
 	Deserted func()
+	// Memory is what Monitor.Memory returned before the node last stopped, for the same external URL.
+	Memory Memory
 	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
 	Seed    uint64
 	Network rpc.Caller
@@ -76,6 +79,7 @@ type Monitor struct {
 	failed bool
 	// evidence is nil unless this intake is an observer.
 	evidence *evidence
+	memory   Memory
 	sign     string
 	signs    watermark.Ingress
 }
@@ -83,7 +87,7 @@ type Monitor struct {
 // New returns a Monitor that sees no outage until Run.
 func New(cfg Config) *Monitor {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	m := &Monitor{cfg: cfg, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, signs: watermark.Ingress{Unvisited: true}}
+	m := &Monitor{cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, signs: watermark.Ingress{Unvisited: true}}
 	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -108,6 +112,13 @@ func (m *Monitor) Signs() watermark.Ingress {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.signs
+}
+
+// Memory returns what to hand to the Monitor that follows this one after a restart.
+func (m *Monitor) Memory() Memory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.memory
 }
 
 // Checked reports that a program has been told that this intake is ready.
@@ -153,7 +164,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
-	own := desertion{seen: newEvidence()}
+	own := desertion{seen: newEvidence(Memory{})}
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()
 		observers := intakes[:min(len(intakes), observerCount)]
@@ -213,12 +224,14 @@ func (m *Monitor) observe(own report, failed, isObserver bool) {
 		return
 	}
 	if m.evidence == nil {
-		m.evidence = newEvidence()
+		m.evidence = newEvidence(m.memory)
 	}
 	m.evidence.add(own)
 	m.evidence.own.note(m.evidence.now, own.Probed, failed)
 	sign := m.evidence.outage()
-	m.signs = watermark.Ingress{Unreachable: sign != "", Unvisited: m.evidence.unvisited()}
+	m.memory = m.evidence.memory()
+	// With Unvisited, the partitions take a sign for a mere suspicion.
+	m.signs = watermark.Ingress{Unreachable: sign != "", Unvisited: m.evidence.unvisited() && sign == m.evidence.suspicion()}
 	if sign != "" {
 		m.signs.SignAge = m.evidence.signAge().Milliseconds()
 	}

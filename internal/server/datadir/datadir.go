@@ -39,6 +39,7 @@ const (
 	wroteAloneFile = nodeDir + "/wrote-alone"
 	displacedFile  = nodeDir + "/displaced"
 	timeFile       = "time"
+	balancerFile   = "balancer"
 	cacheDir       = "cache"
 	discardedDir   = "discarded"
 )
@@ -194,6 +195,26 @@ func (d Dir) ProvenTime() (at int64, err error) {
 
 // SaveProvenTime sets what ProvenTime returns.
 func (d Dir) SaveProvenTime(at int64) error { return d.save(timeFile, at) }
+
+// A Balancer is what the node knows of the load balancer in front of it.
+type Balancer struct {
+	// URL is the --external-url at which the cluster has answered, if it has.
+	URL string `json:"url,omitempty"`
+	// Checkers are hashes of the programs that check the nodes' health.
+	Checkers []uint64 `json:"checkers,omitempty"`
+}
+
+// Balancer returns what SaveBalancer has saved, or the zero value.
+func (d Dir) Balancer() (saved Balancer, err error) {
+	err = d.load(balancerFile, &saved)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Balancer{}, nil
+	}
+	return saved, err
+}
+
+// SaveBalancer sets what Balancer returns.
+func (d Dir) SaveBalancer(saved Balancer) error { return d.save(balancerFile, saved) }
 
 // Displacement records that this folder must not be served at a peer address, which belongs to a cluster that may lack its data.
 type Displacement struct {

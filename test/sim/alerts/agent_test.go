@@ -22,6 +22,8 @@ type agent struct {
 	host, service string
 	cores         []model.Labels
 	home          *node
+	// direct says that it writes to its home, even if the others use a load balancer.
+	direct bool
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration
@@ -114,7 +116,7 @@ func (a *agent) unsent() []model.Point {
 // address is where the next attempt goes, or nil if the load balancer has nowhere to send it.
 func (a *agent) address() *life {
 	w := a.w
-	if w.pinned {
+	if w.pinned || a.direct {
 		return a.home.life
 	}
 	if w.Now < w.balancerDownUntil {

@@ -58,7 +58,7 @@ func (w *world) addSmallTenants(settings tenant.Settings) {
 }
 
 func (l *life) newMonitor() *ingress.Monitor {
-	cfg := ingress.Config{Network: l, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
+	cfg := ingress.Config{Network: l, Memory: l.remembered, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
 	cfg.Deserted = func() { l.sender.Deserted() }
 	if l.w.sign == byProbe {
 		cfg.Probe = l.probeBalancer

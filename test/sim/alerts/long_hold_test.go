@@ -14,7 +14,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/intake/limits"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -398,9 +397,6 @@ func TestATenantThatDiesLongAfterMostTenantsLeftPages(t *testing.T) {
 // The observers follow the 32 tenants with the lowest hashes. Just those leave, and the load balancer goes down 14 minutes later.
 func TestAnOutageAfterAllSampledTenantsLeftPagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "H15", "early watermark") {
-		return
-	}
 	var highestFirst []string
 	for i := range 33 {
 		highestFirst = append(highestFirst, fmt.Sprint("t", i))

@@ -25,7 +25,9 @@ type node struct {
 	id    rpc.NodeID
 	skew  time.Duration
 	saved [partitions]savedSnapshot
-	life  *life // nil while it is down
+	// remembered is what its disk says of the load balancer.
+	remembered ingress.Memory
+	life       *life // nil while it is down
 
 	// healthy is the load balancer's opinion.
 	healthy, retired bool
@@ -75,7 +77,7 @@ func (w *world) addNode() *node {
 func (n *node) format() {
 	w, old := n.w, n.id
 	w.lastID++
-	n.id, n.saved = w.lastID, [partitions]savedSnapshot{}
+	n.id, n.saved, n.remembered = w.lastID, [partitions]savedSnapshot{}, ingress.Memory{}
 	w.amend(func(v *view) {
 		v.members = append(slices.DeleteFunc(v.members, func(id rpc.NodeID) bool { return id == old }), n.id)
 	})
@@ -210,7 +212,7 @@ func (n *node) kill(power bool) {
 
 func (n *node) halt() {
 	if l := n.life; l != nil {
-		n.life = nil
+		n.life, n.remembered = nil, l.monitor.Memory()
 		l.end()
 		for _, r := range l.replicas {
 			if r != nil {

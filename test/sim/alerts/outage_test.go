@@ -65,6 +65,51 @@ func TestABalancerThatIsBackLaterThanTheNodesPagesNobody(t *testing.T) {
 	})
 }
 
+// The same without --external-url. The nodes miss the health checks that they had before.
+func TestABalancerWhoseChecksAreBackLaterThanTheNodesPagesNobody(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
+		w.balancerDownUntil = w.Now + 4*time.Minute
+		for _, n := range w.nodes {
+			n.kill(true)
+			w.After(30*sec, n.start)
+		}
+		w.Pass(4 * time.Minute)
+	})
+}
+
+// The second tenant writes straight to a node, and must not be held for long. The first is behind the load balancer.
+func TestADirectWriterDoesNotHideAnOutageOfTheBalancer(t *testing.T) {
+	t.Parallel()
+	const outage = 14 * time.Minute
+	for name, c := range map[string]struct {
+		watchedBy sign
+		powerCut  bool
+	}{"it is back later than the nodes": {byProbe, true}, "only its health checks tell": {byChecks, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOutage(t, 3, 2, c.watchedBy, false, likePrometheus, func(w *world) {
+				direct := w.teams[1]
+				for _, a := range direct.agents {
+					a.direct = true
+				}
+				// With several tenants delayed, requests for progress come in a map's order, and a seed does not replay.
+				w.amend(func(v *view) { v.groups = v.groups[len(w.teams[0].groups):] })
+				w.Pass(time.Minute)
+				w.balancerDownUntil = w.Now + outage
+				for _, n := range w.nodes {
+					if c.powerCut {
+						n.kill(true)
+						w.After(30*sec, n.start)
+					}
+				}
+				w.Pass(outage)
+				w.Require(direct.late(direct.fleet) < onTime, "alerts stalled: the direct writer is %v late", direct.late(direct.fleet))
+			})
+		})
+	}
+}
+
 // The senders' way to the load balancer is cut for a minute, while the nodes still reach it. Six tenants fall silent at once.
 func TestACutUplinkPagesNobody(t *testing.T) {
 	t.Parallel()
