@@ -340,6 +340,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D18](bug-d18-blocks-from-before-going-back.md): blocks from before a leader went back stayed in the bucket, deleted points and all.
 - [D19](bug-d19-copy-that-is-restarted-at-once.md): a copy that was restarted at once overwrote the newer dashboards in the bucket.
 - [D20](bug-d20-put-from-before-a-recovery.md): a PUT that was delayed across a recovery hid what was saved after it.
+- [D21](bug-d21-busy-copy-overwrites-the-catalog.md): a busy copy overwrote the newer rules and settings in the bucket.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

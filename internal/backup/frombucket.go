@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"path"
 	"reflect"
 	"slices"
@@ -24,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -44,6 +46,7 @@ const (
 func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot := c.Snapshot()
 	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
+	snapshot.SaveMarks = nil
 	clear(snapshot.Tokens)
 	clear(snapshot.Deleted)
 	return snapshot
@@ -58,24 +61,30 @@ type CatalogSaver struct {
 	Logger *slog.Logger
 }
 
+// A savedCatalog describes the copy in the bucket.
+type savedCatalog struct {
+	// version is that up to which nothing is left to save.
+	version uint64
+	marks   []uint64
+}
+
 // Run works until ctx ends.
 func (s CatalogSaver) Run(ctx context.Context) error {
-	// saved is 0 until this node has saved the catalog since it began to lead.
-	var saved uint64
+	// saved is empty until this node has saved the catalog since it began to lead.
+	var saved savedCatalog
 	var failing bool
 	for clock.Sleep(ctx, saveInterval) {
-		version := s.Catalog.Version()
 		status := s.Status()
 		if !status.Leading {
-			saved = 0
+			saved = savedCatalog{}
 			continue
 		}
-		if version == saved {
+		if s.Catalog.Version() == saved.version {
 			continue
 		}
-		err := s.save(ctx, status.Life(), saved == 0)
+		next, err := s.save(ctx, status.Life(), saved)
 		if err == nil {
-			saved = version
+			saved = next
 		} else if !failing && ctx.Err() == nil {
 			s.Logger.Warn("cannot save the catalog in the bucket, and will try again", "error", err)
 		}
@@ -84,54 +93,74 @@ func (s CatalogSaver) Run(ctx context.Context) error {
 	return nil
 }
 
-func (s CatalogSaver) save(ctx context.Context, life uint64, first bool) error {
+func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) (saved savedCatalog, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
 	next, err := record.prepare(ctx, s.Bucket, s.Catalog.Versions().Current)
 	if err != nil {
-		return err
+		return saved, err
 	}
-	if err := s.Catalog.Sync(ctx); err != nil {
-		return err
+	// A recovery or a start from old disks stops every node, so only a leader's first save can follow one.
+	if last.version == 0 {
+		last.marks, err = s.keepWhatWasLost(ctx, record)
+	} else {
+		err = s.Catalog.Sync(ctx)
+	}
+	if err != nil {
+		return saved, err
 	}
 	snapshot := WithoutSecrets(s.Catalog)
+	saved.version = snapshot.Version
+	if snapshot.Versions.Current >= release.MarkedSaves {
+		mark := catalog.MarkSave{Mark: rand.Uint64(), Replaces: last.marks}
+		if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &mark}); err != nil {
+			return saved, err
+		}
+		// The mark is a change too, but no reason for another save.
+		saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
+	}
+	snapshot.SaveMarks = saved.marks
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: snapshot})
-	// A recovery stops every node, so only a leader's first save can follow one.
-	if err == nil && first {
-		err = s.keepWhatWasLost(ctx, record, data)
-	}
 	if err != nil {
-		return err
+		return saved, err
 	}
-	return next.write(ctx, data, life, snapshot.Version)
+	return saved, next.write(ctx, data, life, snapshot.Version)
 }
 
-// keepWhatWasLost copies the saved catalog to a name of its own, if the cluster has since been recovered and
-// has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
-func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord, replacement []byte) error {
+// keepWhatWasLost brings this node's catalog up to date, and returns the marks of the saved one. It copies that to a name of its
+// own if the cluster has since gone back, and has other settings, rules or pagers. The saved ones may be the newer, and have no other copy.
+func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord) (marks []uint64, _ error) {
 	data, err := record.read(ctx, s.Bucket)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
-		return nil
+		return nil, s.Catalog.Sync(ctx)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	saved, err := decodeManifest(data)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if err := s.Catalog.Sync(ctx); err != nil {
+		return nil, err
+	}
+	// Only after the same round trip do the two compare as equal.
+	replacement, err := json.Marshal(Manifest{Format: formatVersion, Catalog: s.Catalog.Snapshot()})
+	if err != nil {
+		return nil, err
 	}
 	now, err := decodeManifest(replacement)
 	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
-		return err
+		return saved.Catalog.SaveMarks, err
 	}
 	kept := fmt.Sprintf("%s-before-recovery-%d", record.name, saved.Catalog.Version)
 	if err := bucket.WriteRecord(ctx, s.Bucket, kept, data); err != nil {
-		return err
+		return nil, err
 	}
 	s.Logger.Warn("the bucket has settings or rules from before the recovery that the cluster lacks; "+
 		"bring them back with tidemark restore --from-bucket and --cluster-id, or delete the object", "object", kept, "cluster_id", path.Base(kept))
-	return nil
+	return saved.Catalog.SaveMarks, nil
 }
 
 func restoredParts(s catalog.Snapshot) []any {

@@ -114,7 +114,7 @@ const (
 	WitnessedBlocks Version = 4
 	// ListPredecessors has a list of blocks name the IDs that it has taken over from, so that their objects are deleted.
 	ListPredecessors Version = 4
-	// MarkedSaves has a partition's log record each save of its documents in the bucket.
+	// MarkedSaves has the log record each save of the catalog, and of a partition's documents, in the bucket.
 	MarkedSaves Version = 4
 	// RecordEras has the names of the saved catalogs and documents in the bucket say how often their log has gone back.
 	RecordEras Version = 4

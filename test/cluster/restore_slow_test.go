@@ -135,6 +135,40 @@ func testCopyThatIsSecondsOld(t *testing.T, afterWrites func(*localcluster.Node)
 	assert.Contains(t, saved, "added")
 }
 
+// The senders of the copy make new tenants, so that its catalog has passed the saved one's version before its first save.
+func TestABusyCopyOverwritesNoNewerRulesInTheBucket(t *testing.T) {
+	t.Parallel()
+	bucket := t.TempDir()
+	args := func(int) []string { return []string{"--bucket", "file://" + bucket} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: args}).Nodes[0]
+	n.Stop()
+	disk := filepath.Join(t.TempDir(), "disk")
+	require.NoError(t, n.SaveDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	team{t, n.URL, "a"}.must("POST", "/prometheus/config/v1/rules/n", `{name: newer, rules: [{alert: Down, expr: m == 0}]}`)
+	awaitObject(t, bucket+"/catalogs/????????????????", "newer")
+
+	n.Kill()
+	require.NoError(t, n.RestoreDisk(disk))
+	require.NoError(t, n.Restart(patiently(t)))
+	for i := range 10 {
+		writeHosts(t, n, fmt.Sprint("of-the-copy-", i), "m", 1, time.Now())
+	}
+	awaitObject(t, bucket+"/catalogs/????????????????", "of-the-copy-9")
+	kept, _ := filepath.Glob(bucket + "/catalogs/*-before-recovery-*")
+	require.Len(t, kept, 1, "catalogs that were kept")
+	awaitObject(t, kept[0], "newer")
+
+	// A cluster that has lost nothing keeps nothing, whatever it changes before its first save.
+	require.NoError(t, os.Remove(kept[0]))
+	n.Kill()
+	require.NoError(t, n.Restart(patiently(t)))
+	writeHosts(t, n, "after-a-restart", "m", 1, time.Now())
+	awaitObject(t, bucket+"/catalogs/????????????????", "after-a-restart")
+	kept, _ = filepath.Glob(bucket + "/catalogs/*-before-recovery-*")
+	require.Empty(t, kept)
+}
+
 // A copy runs briefly on the original's bucket, as for a rehearsal. The operator stops it and deletes the marker, as
 // the runbook says. The original then merges that day's blocks, and deletes the inputs.
 func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {

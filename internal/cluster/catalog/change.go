@@ -125,6 +125,8 @@ type Change struct {
 	Lost []rpc.NodeID `json:"lost,omitempty"`
 	// Reinstate is a Replaced member that takes its place back, as after a start without its volume. Some placement must still list it.
 	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
+	// MarkSave needs release.MarkedSaves.
+	MarkSave *MarkSave `json:"mark_save,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -229,6 +231,8 @@ func (s *state) apply(c Change) (err error) {
 		s.revoke(c.Revoke)
 	case c.Lost != nil:
 		s.removeLost(c.Lost)
+	case c.MarkSave != nil:
+		s.markSave(*c.MarkSave)
 	case c.Finalize != 0:
 		err = s.finalize(c.Finalize)
 	default:

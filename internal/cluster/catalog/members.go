@@ -104,12 +104,6 @@ func (s *state) storageBesides(id rpc.NodeID) (others int) {
 
 const recoveryLeap = 64 * keptChanges
 
-// MayHaveLost reports whether the versions show a forced recovery since an earlier snapshot of the same
-// catalog, so that s may lack some of that one's changes.
-func (s Snapshot) MayHaveLost(earlier Snapshot) bool {
-	return s.Version < earlier.Version || s.Version-earlier.Version > recoveryLeap/2
-}
-
 // removeLost removes the members that a forced recovery has given up. Some nodes' copies may hold changes that were
 // lost from the log with those members. The version therefore jumps by more than the number of changes that a
 // replica keeps, which makes every copy fetch a whole snapshot.

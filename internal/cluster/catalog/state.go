@@ -42,6 +42,8 @@ type Snapshot struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
+	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
+	SaveMarks []uint64 `json:"save_marks,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }
