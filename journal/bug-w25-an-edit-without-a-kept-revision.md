@@ -1,19 +1,40 @@
 # W25: if the catalog keeps no revision, an edit still reaches back into a hold
 
-**This bug is open.**
+**Part of this bug is open.**
 
 ## How it shows
 
-As [W19](bug-w19-an-edit-reaches-back-into-a-hold.md) did: a threshold is raised in an outage, and an earlier breach never pages. A recorder that is renamed leaves [a hole](bug-w3-a-new-recorder-leaves-a-hole.md). It needs an upgrade that is not finalized, a catalog that has just been recovered, or more edits in one hold than fit in the tenant's share of the catalog.
+As [W19](bug-w19-an-edit-reaches-back-into-a-hold.md) did: a threshold is raised in an outage, and an earlier breach never pages. A recorder that is renamed leaves [a hole](bug-w3-a-new-recorder-leaves-a-hole.md).
+It took more edits in one hold than fit in the tenant's share of the catalog. It can still happen before an upgrade is finalized, or if the catalog is recovered in the same hold.
 
 ## The cause
 
-The last release cannot read superseded revisions. And they must be bounded, or a tenant could fill the nodes by editing, so they are given up when there is no room.
+Superseded revisions must be bounded, or a tenant could fill the nodes by editing, so they were given up when there was no room. Release 0.1.0 cannot read them at all. A recovered catalog drops them, since the partitions may have finished and forgotten them.
 
-## The test
+## The fix
 
-`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept`, in `internal/ruler`.
+At cluster version 4 none is given up. Posting a group gets 503 while the tenant's share has no room for it beside them. A deletion is never refused, so a rule that does harm can always be stopped, with its group.
+A tenant that has no superseded revision may go over its share by one, or a full tenant could never edit. The parsed size of a tenant's deleted groups does not count against the others.
 
-## What was tried
+## What is left
 
-No fix has been built. Such an edit could be refused with 503 while its group is behind. But then a tenant could not delete a rule that does harm for as long as a hold lasts.
+Before an upgrade is finalized, the catalog must stay readable by the last release. An edit could be refused while its group is behind, but that could not cover the lateness, by which every group always is. It was not built, since finalizing ends the fault.
+Nothing was tried for a recovered catalog. `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept`, in `internal/ruler`, is still marked as expected to fail.
+
+## The tests
+
+`TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished` and `TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom`, in `internal/cluster/catalog`, fail if an entry's `keep_all` is ignored.
+The ruler's tests of W19 show what a kept revision is good for. No case with a full catalog and a hold has been run on real nodes.
+
+## What it cost
+
+A new field in the catalog's entries, at cluster version 4. A tenant near its share edits one group in each lateness, and in a hold only one until that ends. Taking one rule out of a group is an edit, and is refused too.
+Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

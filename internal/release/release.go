@@ -75,6 +75,8 @@ const (
 	RecordingAhead Version = 3
 	// SupersededRevisions has the catalog keep a rule group that is edited or deleted, until it has evaluated the windows before that.
 	SupersededRevisions Version = 3
+	// LastingRevisions has the catalog refuse an edit for which it has no room, where it used to give up superseded revisions.
+	LastingRevisions Version = 4
 	// Namesakes lets the leader of a partition ask another for the pages that have the same labels as one which it is about to resolve.
 	Namesakes Version = 4
 	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.

@@ -172,7 +172,7 @@ func TestADeletedGroupThatARecoveredCatalogHasRunsAgain(t *testing.T) {
 	})
 }
 
-// The upgrade has not been finalized, or the tenant's room in the catalog is full. Host b breaches from 100 s to 160 s, in an outage.
+// The upgrade has not been finalized. Host b breaches from 100 s to 160 s, in an outage.
 func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
 	if knownbug.Open(t, "W25", "a missed page") {
 		return

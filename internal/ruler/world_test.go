@@ -266,7 +266,7 @@ func (w *world) delete(name string) {
 	}
 }
 
-// supersede keeps a revision, unless revisions are out of order, as they are before cluster version 3 and in a catalog without room.
+// supersede keeps a revision, unless revisions are out of order, as they are before cluster version 3.
 func (w *world) supersede(g *catalog.RuleGroup) {
 	if !w.failing["revisions"] {
 		ended := *g

@@ -37,6 +37,8 @@ type attempt struct {
 	By *tenant.Caller `json:"by,omitempty"`
 	// Keep has the rule groups that the change replaces or deletes kept as superseded. See revisions.go.
 	Keep bool `json:"keep,omitempty"`
+	// KeepAll says that no superseded revision is given up for lack of room. An edit that has none is refused instead.
+	KeepAll bool `json:"keep_all,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -77,8 +79,14 @@ func (s *state) applyAttempt(a attempt) error {
 		return invalid("%v", err)
 	}
 	id, growth := s.effect(a.Change)
+	if a.KeepAll && a.Room != 0 && (growth > 0 || a.PutGroup != nil) {
+		a.Room += s.parsedByOthers(id)
+	}
 	if err := s.checkRoom(id, growth, a.Room); err != nil {
 		return err
+	}
+	if a.KeepAll && a.PutGroup != nil && !s.hasRoomToKeep(a.PutGroup, growth, a.Room) {
+		return invalid("%v", ErrRevisionsKept)
 	}
 	groups := s.RuleGroups[id]
 	if err := s.apply(a.Change); err != nil {
@@ -88,7 +96,9 @@ func (s *state) applyAttempt(a attempt) error {
 		s.supersede(a.Change, id, groups)
 	}
 	s.measure(id)
-	s.shedSuperseded(id, a.Room)
+	if !a.KeepAll {
+		s.shedSuperseded(id, a.Room)
+	}
 	if a.Fence {
 		s.Fence = s.Version
 	}

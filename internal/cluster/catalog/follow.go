@@ -95,7 +95,7 @@ func longPoll(members int) time.Duration {
 
 func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 
-// Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable or ErrBeingDeleted.
+// Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	by, err := c.condition(ctx)
@@ -105,7 +105,7 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {
 			keep := s.Versions.Current >= release.SupersededRevisions && (change.PutGroup != nil || change.DeleteGroups != nil)
-			return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by, keep}
+			return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by, keep, s.Versions.Current >= release.LastingRevisions}
 		})
 		entry, err := json.Marshal(a)
 		if err != nil {
@@ -253,7 +253,7 @@ func (c *Catalog) askLeader(ctx context.Context, ask func(context.Context, rpc.N
 
 // refusal returns the error for the reason that a replica has given. Some say nothing against the change itself.
 func refusal(reason string) error {
-	for _, err := range []error{ErrBeingDeleted, tenant.ErrDeleted, tenant.ErrRevoked} {
+	for _, err := range []error{ErrBeingDeleted, ErrRevisionsKept, tenant.ErrDeleted, tenant.ErrRevoked} {
 		if reason == err.Error() {
 			return err
 		}

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -10,7 +12,12 @@ import (
 
 // A rule group is behind the present by its tenant's lateness, or by a whole hold. So when it is edited or deleted, it still has
 // windows to evaluate by the revision that it had. The catalog keeps that revision as superseded until the group's leader says that
-// it is finished. Superseded revisions count towards their tenant's room, but never cost it a change: they are given up first.
+// it is finished. Superseded revisions count towards their tenant's room. Once that is full, its groups can be deleted, but not made or
+// edited, until some are finished. Before release.LastingRevisions they were given up instead.
+
+// ErrRevisionsKept refuses an edit for which there will be room later.
+var ErrRevisionsKept = errors.New("the tenant's room in the catalog is full of earlier definitions of groups, which have windows left to evaluate; " +
+	"try again once `tidemark rules list` shows the groups on time. A group can be deleted meanwhile")
 
 // FinishRevisions forgets superseded revisions of a tenant's groups.
 type FinishRevisions struct {
@@ -80,6 +87,36 @@ func (s *state) supersede(c Change, tenant string, before []*RuleGroup) {
 func (s *state) finishRevisions(c FinishRevisions) {
 	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
 	s.setSuperseded(c.Tenant, slices.DeleteFunc(slices.Clone(s.Superseded[c.Tenant]), finished))
+}
+
+// hasRoomToKeep reports whether a tenant has room for a group beside all its superseded revisions, and the one that the group would replace.
+// A tenant that has none may go over its share by that one, or it could never edit once it is full. That comes out of the reserve.
+func (s *state) hasRoomToKeep(g *RuleGroup, growth, room int) bool {
+	parsed := 0
+	groups := s.RuleGroups[g.Tenant]
+	if i, exists := slices.BinarySearchFunc(groups, g, compareGroups); exists {
+		if bytes.Equal(groups[i].YAML, g.YAML) {
+			return true
+		}
+		growth, parsed = growth+groups[i].jsonBytes(), groups[i].Bytes
+	}
+	if !s.overShare(g.Tenant, growth+parsed, room) || len(s.Superseded) == 0 {
+		return true
+	}
+	return len(s.Superseded[g.Tenant]) == 0 && s.roomUsed+growth <= room+room/reserveParts
+}
+
+// parsedByOthers returns how much of the room is taken by the parsed size of other tenants' superseded revisions. A deletion is never
+// refused, so that can be more than the whole room, and must cost no other tenant its own.
+func (s *state) parsedByOthers(tenant string) (bytes int) {
+	for id, revisions := range s.Superseded {
+		for _, g := range revisions {
+			if id != tenant {
+				bytes += g.Bytes
+			}
+		}
+	}
+	return bytes
 }
 
 // shedSuperseded gives up a tenant's newest superseded revisions until it is within its share of the room.

@@ -2,6 +2,8 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -58,4 +60,54 @@ func TestSupersededRevisionsStayWithinTheRoomAndCostNoChange(t *testing.T) {
 	require.Len(t, s.Superseded["a"][0].YAML, 50_000)
 	s.proposeKeeping(t, put("n", "h", strings.Repeat("x", 300_000), 1))
 	require.LessOrEqual(t, s.roomUsed, s.room()/2)
+}
+
+func (s *state) proposeKeepingAll(c Change) error {
+	err := s.applyAttempt(attempt{Change: c, Room: s.room(), Keep: true, KeepAll: true})
+	if refused, ok := errors.AsType[*Invalid](err); ok {
+		return refusal(refused.Reason)
+	}
+	return err
+}
+
+func TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished(t *testing.T) {
+	s := roomyState(t, release.LastingRevisions, 16<<20)
+	require.NoError(t, s.proposeKeepingAll(configure("a", `{}`)))
+	edit := func(i int) Change { return put("n", "g", strings.Repeat("x", 50_000+i), 1) }
+	accepted := 0
+	for ; accepted < 100 && s.proposeKeepingAll(edit(accepted)) == nil; accepted++ {
+		require.Len(t, s.Superseded["a"], accepted, "a revision was given up")
+		require.LessOrEqual(t, s.roomUsed, s.room()/2)
+	}
+	require.ErrorIs(t, s.proposeKeepingAll(edit(accepted)), ErrRevisionsKept)
+	require.NoError(t, s.proposeKeepingAll(edit(accepted-1)), "the same text again")
+
+	require.NoError(t, s.proposeKeepingAll(Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "g", At: 7}}))
+	require.Len(t, s.Superseded["a"], accepted)
+	require.ErrorIs(t, s.proposeKeepingAll(edit(accepted)), ErrRevisionsKept)
+	last := s.Superseded["a"][accepted-1]
+	require.NoError(t, s.proposeKeepingAll(Change{FinishRevisions: &FinishRevisions{Tenant: "a", Through: map[uint64]uint64{last.Created: last.Revision}}}))
+	require.NoError(t, s.proposeKeepingAll(edit(accepted)))
+}
+
+func TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom(t *testing.T) {
+	s := roomyState(t, release.LastingRevisions, 16<<20)
+	require.NoError(t, s.proposeKeepingAll(configure("a", `{}`)))
+	require.NoError(t, s.proposeKeepingAll(configure("b", `{}`)))
+	group := func(tenant string, i int, fill string) Change {
+		c := textGroup(tenant, fmt.Sprint(i), bytes.Repeat([]byte(fill), 20_000))
+		c.PutGroup.Bytes = 100_000
+		return c
+	}
+	groups := 0
+	for s.proposeKeepingAll(group("a", groups, "x")) == nil {
+		groups++
+	}
+	require.NoError(t, s.proposeKeepingAll(group("a", 0, "y")))
+	require.ErrorIs(t, s.proposeKeepingAll(group("a", 1, "y")), ErrRevisionsKept)
+
+	require.NoError(t, s.proposeKeepingAll(Change{DeleteGroups: &DeleteGroups{Tenant: "a", Namespace: "n", At: 7}}))
+	require.Len(t, s.Superseded["a"], groups+1)
+	require.Greater(t, s.roomUsed, s.room())
+	require.NoError(t, s.proposeKeepingAll(group("b", 0, "x")))
 }

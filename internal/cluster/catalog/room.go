@@ -104,7 +104,7 @@ func (s *state) effect(c Change) (tenant string, growth int) {
 	return c.DeleteTenant, 0
 }
 
-// checkRoom refuses to let a tenant grow beyond its share of the room. Its superseded revisions do not count, since they would be given up.
+// checkRoom refuses to let a tenant grow beyond its share of the room. Its superseded revisions do not count, since they will be finished or given up.
 func (s *state) checkRoom(id string, growth, room int) error {
 	net := growth - supersededBytes(s.Superseded[id])
 	if growth > 0 && s.overShare(id, net, room) {
