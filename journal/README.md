@@ -310,7 +310,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W20](bug-w20-a-muted-alert-does-not-page-anew.md): without `send_resolved`, a muted alert did not page anew after the rest of its group had ended.
 - [W21](bug-w21-a-new-group-records-the-past.md): a new group recorded for the time before it was made.
 - [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) **(open)**: a total over series of which one was left out misses a breach.
-- [W23](bug-w23-a-long-group-interval-outside.md) **(open)**: an outside Alertmanager with a long `group_interval` can miss a late alert.
+- [W23](bug-w23-a-long-group-interval-outside.md): an outside Alertmanager with a long `group_interval` could miss a late alert.
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
 - [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: if the catalog keeps no revision, an edit still reaches back into a hold.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.

@@ -28,7 +28,7 @@ They page once the block is back or given up, or the rule is taken out. `TestATo
 ## The tests
 
 `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, a slow test in `test/cluster`, is the first case of [S5](bug-s5-one-lost-block.md) as it was written, and was marked as expected to fail.
-`TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup`, beside it, fails on the program from before the fix. `internal/ruler/lost_block_test.go` has the other cases. All of those fail when the ruler ignores why an answer is incomplete,
+`TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup`, beside it, passes on real nodes. The program from before the fix fails it at its first step, since it does not say that a block is lost. `internal/ruler/lost_block_test.go` has the other cases. All of those fail when the ruler ignores why an answer is incomplete,
 but for the one that a deleted rule still pages after an outage of the bucket.
 
 ## What it cost

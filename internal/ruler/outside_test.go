@@ -187,6 +187,9 @@ type alertmanagers struct {
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil // They do not show their routes.
+	}
 	if w.fails("posts") {
 		w.heardMu.Lock()
 		w.stragglers = append(w.stragglers, r)

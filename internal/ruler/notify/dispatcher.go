@@ -190,6 +190,7 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 // commit: a deposed leader would otherwise send as firing what its successor has
 // already resolved, and so page again.
 func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, repeat bool) error {
+	d.learnRoutes(ctx, r, state)
 	confirmed := d.Clock.Mono()
 	pages, err := d.confirmedPages(ctx, r.tenant)
 	if err != nil {

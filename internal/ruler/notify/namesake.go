@@ -28,7 +28,7 @@ type Namesake struct {
 	External model.Labels `json:"external,omitempty"`
 	// Taken says that the destination has had it as firing.
 	Taken bool `json:"taken,omitempty"`
-	// ShownUntil is when its resolution is due. It is 0 while it fires.
+	// ShownUntil is when its resolution is due, by the default routes. It is 0 while it fires.
 	ShownUntil int64 `json:"shown_until,omitempty"`
 }
 
@@ -55,7 +55,7 @@ func namesakeOf(page *rulestate.Page, to uint64) Namesake {
 	delivery, taken := page.Delivery(to)
 	n := Namesake{Group: page.Rule.Group, Labels: page.Labels, External: page.External, Taken: taken}
 	if taken && page.EndsAt != 0 {
-		n.ShownUntil = delivery.At + leastShown(page).Milliseconds()
+		n.ShownUntil = delivery.At + leastShown(page, maxShown).Milliseconds()
 	}
 	return n
 }

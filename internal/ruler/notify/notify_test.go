@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -124,11 +123,8 @@ func TestNodesAgreeOnAnAlertmanagerThatEachKnowsByItsOwnURL(t *testing.T) {
 
 // An Alertmanager with a group_interval of 15 minutes would have paged for a breach of 20. It got this one late, 14 minutes ago.
 func TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager(t *testing.T) {
-	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
-		return
-	}
 	const told = int64(10 * time.Hour / time.Millisecond)
 	page := &rulestate.Page{ID: 1, StartsAt: 1, EndsAt: 1 + 20*time.Minute.Milliseconds(), Deliveries: []rulestate.Delivery{{To: 7, At: told}}}
-	var w shownTimer
+	w := shownTimer{longestTurn: 15*time.Minute + turnSlack}
 	require.Empty(t, w.planFor([]*rulestate.Page{page}, 7, told+14*time.Minute.Milliseconds(), 0).resolved, "it is resolved before its group's turn")
 }

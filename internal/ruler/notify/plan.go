@@ -49,6 +49,8 @@ type plan struct {
 type shownTimer struct {
 	// seen is when this leader first saw the record of each page's delivery.
 	seen map[uint64]time.Duration
+	// longestTurn takes the place of maxShown if it is longer. It is from the destination's routes, which are read again from learnAt on.
+	longestTurn, learnAt time.Duration
 }
 
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
@@ -58,17 +60,18 @@ type shownTimer struct {
 // The delay is skipped if later pages of the same alert will together be shown for maxShown, so that an alert
 // that flapped for hours is not replayed for hours.
 func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
+	bound := max(maxShown, h.longestTurn)
 	before := h.seen
 	h.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))
 	ahead := make(map[string]time.Duration, len(pages)) // for how long an alert's pages after this one are shown
 	for _, page := range pages {
 		newest[string(page.Labels)] = page.ID
-		ahead[string(page.Labels)] += leastShown(page)
+		ahead[string(page.Labels)] += leastShown(page, bound)
 	}
 	unfinished := map[string]bool{}
 	for _, page := range pages {
-		ahead[string(page.Labels)] -= leastShown(page)
+		ahead[string(page.Labels)] -= leastShown(page, bound)
 		delivery, taken := page.Delivery(to)
 		if delivery.Resolved && newest[string(page.Labels)] == page.ID {
 			p.finished = append(p.finished, page)
@@ -90,10 +93,10 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		}
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
-		switch left := leastShown(page) - shown; {
+		switch left := leastShown(page, bound) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-		case left <= 0 || ahead[string(page.Labels)] >= maxShown:
+		case left <= 0 || ahead[string(page.Labels)] >= bound:
 			p.resolved = append(p.resolved, page)
 		default:
 			p.lingering = append(p.lingering, page)
@@ -104,8 +107,8 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 }
 
 // leastShown is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.
-func leastShown(page *rulestate.Page) time.Duration {
-	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, maxShown)
+func leastShown(page *rulestate.Page, bound time.Duration) time.Duration {
+	return min(time.Duration(max(page.EndsAt-page.StartsAt, 0))*time.Millisecond, bound)
 }
 
 // discardable returns the pages that can be discarded or settled, and how many of them no destination has heard of.

@@ -37,6 +37,9 @@ type notice struct {
 }
 
 func (l *life) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil // It does not show its routes.
+	}
 	body, _ := io.ReadAll(r.Body)
 	return await(r.Context(), l, "post "+string(body), func(answer func(*http.Response, error)) {
 		w, delay := l.w, l.w.latency

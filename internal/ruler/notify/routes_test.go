@@ -1,0 +1,65 @@
+package notify
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A configured Alertmanager shows its configuration, unless that is empty.
+type configured struct {
+	*recorder
+	config string
+}
+
+func (c configured) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		return c.recorder.RoundTrip(r)
+	}
+	answer := httptest.NewRecorder()
+	if c.config == "" || r.URL.Path != "/prefix"+statusPath {
+		answer.WriteHeader(http.StatusNotFound)
+	}
+	err := json.NewEncoder(answer).Encode(map[string]any{"config": map[string]string{"original": c.config}})
+	return answer.Result(), err
+}
+
+// A breach of 20 minutes is over before it is sent.
+func TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed(t *testing.T) {
+	for config, want := range map[string]time.Duration{
+		"":                                     maxShown,
+		"route: {group_interval: 1m}":          maxShown,
+		"route: {group_interval: 15m}":         15*time.Minute + turnSlack,
+		"route: {group_interval: 1d}":          20 * time.Minute,
+		"route: {routes: [{group_wait: 10m}]}": 10*time.Minute + turnSlack,
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			now := func() int64 { return time.Now().UnixMilli() }
+			start, end := now()-time.Hour.Milliseconds(), now()-40*time.Minute.Milliseconds()
+			labels := model.FromStrings("alertname", "A")
+			_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}},
+				rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+			go NewDispatcher(DispatcherConfig{
+				Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a/prefix" + alertsPath} }, Transport: configured{r, config}}),
+				State:  r.state, Log: r, Clock: clock.System(), Now: now, Expr: func(rulestate.RuleID) string { return "" },
+			}).Run(t.Context())
+			time.Sleep(time.Hour)
+
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			require.NotEmpty(t, r.resolved)
+			require.Equal(t, want, r.resolved[0]-r.firing[0], config)
+		})
+	}
+}
