@@ -498,6 +498,16 @@ func TestResignLeavesNoGroupWithoutALeader(t *testing.T) {
 	})
 }
 
+func TestALeaderKnowsWhetherItsTermWasHandedToIt(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.bootstrapped(1, 1, 2, 3)
+		require.Zero(t, c.status(1, 0).HandedBy)
+		require.NoError(t, c.nodes[1].Resign(t.Context()))
+		synctest.Wait()
+		require.ElementsMatch(t, []rpc.NodeID{0, 1}, []rpc.NodeID{c.status(2, 0).HandedBy, c.status(3, 0).HandedBy})
+	})
+}
+
 func TestForceRevivesAGroupThatLostItsMajority(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.bootstrapped(1, 1, 2, 3).write(0, "a")

@@ -14,7 +14,8 @@ import (
 
 // A leadership also moves while its old leader is well, as when a node returns from a restart. The old leader then finishes the
 // notifications that it has under way, and records them. So a new leader asks the other replicas, and starts the pager
-// of a tenant only once none of them says that it is still notifying. One that does not answer is not waited for.
+// of a tenant only once none of them says that it is still notifying. A node that has handed the leadership over, or has answered
+// before, is waited for until it answers or its connection fails. Any other may be down, and is not waited for.
 
 const (
 	methodUnderWay rpc.Method = "pager.under_way"
@@ -31,43 +32,61 @@ func (l *leadership) mayStart(tenant string) bool {
 }
 
 // awaitOldLeader keeps l.awaited up to date until no tenant is left in it. Its first question falls within the handover, and so delays nothing.
-func (l *leadership) awaitOldLeader(ctx context.Context) {
+func (l *leadership) awaitOldLeader(ctx context.Context, handedBy rpc.NodeID) {
 	defer l.awaited.Store(&map[string]bool{})
-	for pause := handover / 2; clock.Sleep(ctx, pause) && l.cfg.Clock.Mono()-l.since < longestHandover; pause = tick {
-		awaited := l.notifyingElsewhere(ctx)
-		if len(awaited) == 0 {
-			return
-		}
-		l.awaited.Store(&awaited)
+	ctx, cancel := context.WithTimeout(ctx, longestHandover)
+	defer cancel()
+	if !clock.Sleep(ctx, handover/2) || (l.cfg.ClusterVersion != nil && l.cfg.ClusterVersion() < release.PagerHandover) {
+		return
+	}
+	if own := l.replica.Pagers().Tenants(); len(own) > 0 {
+		l.followAttempts(ctx, own, l.cfg.Catalog.Replicas(l.replica.ID()), handedBy)
 	}
 }
 
-// notifyingElsewhere returns the partition's tenants for which another replica has a first attempt under way.
-func (l *leadership) notifyingElsewhere(ctx context.Context) map[string]bool {
-	own := l.replica.Pagers().Tenants()
-	if len(own) == 0 || (l.cfg.ClusterVersion != nil && l.cfg.ClusterVersion() < release.PagerHandover) {
-		return nil
+// followAttempts asks some nodes until none has a first attempt under way for any of the tenants, or ctx ends.
+func (l *leadership) followAttempts(ctx context.Context, tenants []string, nodes []rpc.NodeID, handedBy rpc.NodeID) {
+	alive := []rpc.NodeID{handedBy}
+	for {
+		awaited := map[string]bool{}
+		var notifying []rpc.NodeID
+		for i, answer := range l.askUnderWay(ctx, nodes, alive) {
+			for _, tenant := range answer {
+				if slices.Contains(tenants, tenant) {
+					awaited[tenant] = true
+					notifying = append(notifying, nodes[i])
+				}
+			}
+		}
+		l.awaited.Store(&awaited)
+		if len(awaited) == 0 || !clock.Sleep(ctx, tick) {
+			return
+		}
+		nodes = slices.Compact(notifying)
+		alive = nodes
 	}
-	ctx, cancel := context.WithTimeout(ctx, handover/2)
+}
+
+// askUnderWay returns the tenants for which each node has a first attempt under way. The nodes that have just
+// shown that they are alive may take their time.
+func (s *Service) askUnderWay(ctx context.Context, nodes, alive []rpc.NodeID) [][]string {
+	brief, cancel := context.WithTimeout(ctx, handover/2)
 	defer cancel()
-	nodes := l.cfg.Catalog.Replicas(l.replica.ID())
 	answers := make([][]string, len(nodes))
 	var asking sync.WaitGroup
 	for i, node := range nodes {
-		if node != l.cfg.Network.Self() {
+		patience := brief
+		if slices.Contains(alive, node) {
+			patience = ctx
+		}
+		if node != s.cfg.Network.Self() {
 			asking.Go(func() {
-				answers[i], _ = rpc.CallJSON[[]string](ctx, l.cfg.Network, node, rpc.Read, methodUnderWay, struct{}{})
+				answers[i], _ = rpc.CallJSON[[]string](patience, s.cfg.Network, node, rpc.Read, methodUnderWay, struct{}{})
 			})
 		}
 	}
 	asking.Wait()
-	notifying := map[string]bool{}
-	for _, tenant := range slices.Concat(answers...) {
-		if slices.Contains(own, tenant) {
-			notifying[tenant] = true
-		}
-	}
-	return notifying
+	return answers
 }
 
 func (s *Service) serveUnderWay(context.Context, rpc.NodeID, struct{}) ([]string, error) {

@@ -171,7 +171,7 @@ func (s *Service) followLeadership(ctx context.Context) {
 		l := s.led[r.ID()]
 		if l == nil || l.replica != r || l.term != status.Term {
 			l = &leadership{Service: s, replica: r, term: status.Term, since: s.cfg.Clock.Mono()}
-			s.tasks.Go(func() { l.awaitOldLeader(ctx) })
+			s.tasks.Go(func() { l.awaitOldLeader(ctx, status.HandedBy) })
 		}
 		led[r.ID()] = l
 	}

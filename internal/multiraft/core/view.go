@@ -16,6 +16,8 @@ type Status struct {
 	Leading bool
 	// TermStart is the index of the first entry of this node's term as leader, or 0.
 	TermStart uint64
+	// HandedBy is the leader that transferred this term to this node, or 0 if there was none.
+	HandedBy rpc.NodeID
 	// Serving says that the replica's position counts, and that its machine is
 	// open and has replayed its log.
 	Serving               bool
@@ -183,6 +185,9 @@ func (r *replica) publish() {
 	}
 	if r.leading != nil {
 		v.status.TermStart = r.leading.termStart
+	}
+	if r.leading != nil && r.term == r.handedTerm {
+		v.status.HandedBy = r.handedBy
 	}
 	if !v.readable {
 		v.wake()
