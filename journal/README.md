@@ -231,7 +231,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z15](bug-z15-far-caller-shut-out.md): a stream of changes shut out a caller on a slow link.
 - [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
-- [Z18](bug-z18-forgotten-deletion.md) **(open)**: a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
+- [Z18](bug-z18-forgotten-deletion.md): a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 - [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md) **(open)**: a full tenant's rule that is deleted and posted again pages by its old definition.

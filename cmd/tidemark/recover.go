@@ -144,6 +144,8 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 	if r.Catalog {
 		fmt.Fprintf(out, "The catalog has no majority. It goes on from node %s, and the changes to tenants, rules and tokens that it missed are gone.\n",
 			r.CatalogFrom)
+		fmt.Fprintln(out, "A tenant's deletion that it missed is made again. The name then has a tenant with the default settings and no tokens,")
+		fmt.Fprintln(out, "which has the points that were written since.")
 	}
 	if len(r.Reset) > 0 {
 		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n",

@@ -337,15 +337,8 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		r.rules = rulestate.New()
 		return nil, nil
 	}
-	state, err = decompress(state)
+	snapshot, err := decodeSnapshot(state)
 	if err != nil {
-		return nil, err
-	}
-	in := codec.NewReader(state)
-	in.Version(FormatVersion)
-	var snapshot partitionpb.Snapshot
-	err = codec.UnmarshalStrict(in.Rest(), &snapshot)
-	if err := cmp.Or(in.Err(), err); err != nil {
 		return nil, err
 	}
 	if len(snapshot.Shard) == 0 {
@@ -375,6 +368,18 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 		return nil, err
 	}
 	return snapshot.Shard, cmp.Or(r.metadata.Restore(snapshot.Metadata), r.exemplars.Restore(snapshot.Exemplars))
+}
+
+func decodeSnapshot(state []byte) (*partitionpb.Snapshot, error) {
+	state, err := decompress(state)
+	if err != nil {
+		return nil, err
+	}
+	in := codec.NewReader(state)
+	in.Version(FormatVersion)
+	var snapshot partitionpb.Snapshot
+	err = codec.UnmarshalStrict(in.Rest(), &snapshot)
+	return &snapshot, cmp.Or(in.Err(), err)
 }
 
 // Close implements multiraft.StateMachine.

@@ -119,7 +119,23 @@ func (s *survivor) read() error {
 		Members: saved.Members, Placements: saved.Placements, Replicas: replicas, Deletions: recovery.Deletions(s.saved, s.logged),
 		RecentDeletions: slices.Concat(s.saved.RecentDeletions, s.logged.RecentDeletions), Origins: origins,
 	}
-	return nil
+	return s.readTraces()
+}
+
+// readTraces adds to the report the deletions of tenants that the replicas have logged.
+func (s *survivor) readTraces() error {
+	partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(s.report.Replicas)), func(g multiraft.Group) bool { return g == catalog.Group })
+	machines, err := multiraft.ReplayEach(s.report.Node, s.logs, partitions, partition.OpenTraces)
+	s.report.Traces = map[multiraft.Group]map[string]recovery.Trace{}
+	for g, m := range machines {
+		logged := m.(*partition.Traces)
+		s.report.Traces[g] = map[string]recovery.Trace{}
+		for id, version := range logged.DeletedAt {
+			s.report.Traces[g][id] = recovery.Trace{DeletedAt: version, FirstFence: logged.FirstFence[id]}
+		}
+		m.Close()
+	}
+	return err
 }
 
 // ReportForRecovery describes the disk of a stopped node, for Recover on the other survivors.
@@ -191,7 +207,7 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 		case c.Reset:
 			revival.Restart[g] = nil
 		case g == catalog.Group:
-			state, err := s.restartCatalog(c)
+			state, err := s.restartCatalog(c, plan)
 			if err != nil {
 				return err
 			}
@@ -235,10 +251,14 @@ func deletionEntries(recent []catalog.RecentDeletion, tenants []recovery.Deletio
 
 // restartCatalog returns the state with which the catalog's log begins again. That becomes this node's copy first, from which
 // the other nodes learn where the log now is.
-func (s *survivor) restartCatalog(c recovery.Choice) ([]byte, error) {
+func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte, error) {
 	from := s.logged
 	if c.FromCopy {
 		from = s.saved
+	}
+	from, err := from.WithDeletions(plan.Forgotten(from))
+	if err != nil {
+		return nil, err
 	}
 	restarted := from.Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {

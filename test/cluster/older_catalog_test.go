@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
@@ -49,14 +48,13 @@ func recoverWithOlderCatalog(t *testing.T, change func(team, *localcluster.Node)
 
 func TestALaterTenantOutlivesARecoveryThatForgetsTheDeletion(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Z18", "the later tenant's points cannot be read") {
-		return
-	}
 	m, _ := recoverWithOlderCatalog(t, func(m team, _ *localcluster.Node) {
+		m.must("POST", "/api/v2/write", "earlier value=1")
 		m.must("DELETE", "/admin/tenants/"+m.id, "")
 		m.must("POST", "/api/v2/write", "later value=1")
 	})
 	assert.True(t, comesTrue(20*time.Second, func() bool {
 		return strings.Contains(m.call("GET", "/api/v1/query?query=later_value[1h]", "").body, "later_value")
 	}), "the later tenant's points cannot be read")
+	assert.NotContains(t, m.must("GET", "/api/v1/query?query=earlier_value[1h]", "").body, "earlier_value")
 }

@@ -65,6 +65,32 @@ func (s *state) finishDeletion(c FinishDeletion) {
 	}
 }
 
+// WithDeletions returns the catalog after some deletions that it had forgotten. Each that is finished may have been followed
+// by a later tenant, whose points must be found, so its name gets a tenant with the default settings.
+func (s Snapshot) WithDeletions(forgotten map[string]DeletedTenant) (Snapshot, error) {
+	next, err := newState(s)
+	if err != nil {
+		return s, err
+	}
+	for _, id := range slices.Sorted(maps.Keys(forgotten)) {
+		d := forgotten[id]
+		next.Version = max(next.Version, d.Version)
+		if next.generation(id) < d.Version {
+			next.deleteTenant(id)
+			d.AlertmanagerURLs = next.Deleted[id].AlertmanagerURLs
+		}
+		if next.Deleted == nil {
+			next.Deleted = map[string]DeletedTenant{}
+		}
+		next.Deleted[id] = d
+		if !d.Pending {
+			delete(next.Deleted, id)
+			next.Tenants[id] = TenantRecord{Spans: d.Spans, ShardSize: d.ShardSize, Generation: d.Version}
+		}
+	}
+	return next.Snapshot, nil
+}
+
 // PendingDeletions returns the deleted tenants that some partition may still have, by name.
 func (c *Catalog) PendingDeletions() map[string]DeletedTenant {
 	return read(c, func(s *state) map[string]DeletedTenant {

@@ -50,8 +50,12 @@ func note(all map[string]Deletion, id string, d Deletion) {
 // the later tenant. Choice.Missed has those, for as long as the catalog keeps their places in the logs.
 func (p Plan) Missed(own catalog.Snapshot) map[model.Partition][]Deletion {
 	missed, cluster := map[model.Partition][]Deletion{}, own.InitialCluster.Cluster
-	for _, id := range slices.Sorted(maps.Keys(p.deletions)) {
-		d := p.deletions[id]
+	deletions := maps.Clone(p.deletions)
+	for id, d := range p.Forgotten(own) {
+		note(deletions, id, Deletion{Version: d.Version, ShardSize: d.ShardSize})
+	}
+	for _, id := range slices.Sorted(maps.Keys(deletions)) {
+		d := deletions[id]
 		if pending := own.Deleted[id]; own.Version >= d.Version && !(pending.Pending && pending.Version == d.Version) {
 			continue
 		}

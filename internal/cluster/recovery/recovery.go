@@ -15,6 +15,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
@@ -46,6 +47,9 @@ type Plan struct {
 	LastLife uint64
 
 	deletions map[string]Deletion
+	// traces is by name. intact has the partitions that go on as they are, and whose replicas could all be read.
+	traces map[string]traces
+	intact map[model.Partition]bool
 }
 
 // Settled reports whether the plan may be carried out. A partition that no survivor holds may be reset without the others' reports.
@@ -110,6 +114,9 @@ func Decide(reports []Report, lost []rpc.NodeID, reset []multiraft.Group) (Plan,
 		for _, r := range holders {
 			plan.LastLife = max(plan.LastLife, r.Replicas[g].Life)
 		}
+	}
+	if _, revived := plan.Choices[catalog.Group]; revived {
+		p.readTraces(&plan)
 	}
 	return plan, nil
 }

@@ -28,6 +28,8 @@ type Report struct {
 	Origins Origins `json:"origins,omitempty"`
 	// Deletions has the latest finished deletion of each tenant's name, as far as the node knows.
 	Deletions map[string]Deletion `json:"deletions,omitempty"`
+	// Traces has, for each partition whose replica could be read, the names of which it has logged a deletion.
+	Traces map[multiraft.Group]map[string]Trace `json:"traces,omitempty"`
 	// RecentDeletions are those that its copy or its replica of the catalog has.
 	RecentDeletions []catalog.RecentDeletion `json:"recent_deletions,omitempty"`
 }

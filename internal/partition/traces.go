@@ -1,0 +1,64 @@
+package partition
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// Traces is a state machine that keeps only what the catalog's changes have left in a partition, so that a recovery
+// can read that from a stopped node's logs without opening any points.
+type Traces struct {
+	// DeletedAt has the catalog version of each name's latest deletion.
+	DeletedAt map[string]uint64
+	// FirstFence has the shard size to which each name was first widened while it used this partition.
+	FirstFence map[string]int
+}
+
+// OpenTraces is Set.Open for a *Traces.
+func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
+	t := &Traces{DeletedAt: map[string]uint64{}, FirstFence: map[string]int{}}
+	if len(from.State) == 0 {
+		return t, nil
+	}
+	snapshot, err := decodeSnapshot(from.State)
+	if err != nil {
+		return nil, err
+	}
+	for _, d := range snapshot.DeletedTenants {
+		t.DeletedAt[d.Tenant] = d.CatalogVersion
+	}
+	for _, f := range snapshot.Fences {
+		t.FirstFence[f.Tenant] = cmp.Or(t.FirstFence[f.Tenant], int(f.ShardSize))
+	}
+	return t, nil
+}
+
+// Apply implements multiraft.StateMachine.
+func (t *Traces) Apply(_ uint64, entry []byte) (_ any, err error) {
+	in := codec.NewReader(entry)
+	in.Version(FormatVersion)
+	switch in.Byte() {
+	case kindDeleteTenant:
+		var e partitionpb.DeleteTenantEntry
+		err = codec.UnmarshalStrict(in.Rest(), &e)
+		t.DeletedAt[e.Tenant] = max(t.DeletedAt[e.Tenant], e.CatalogVersion)
+	case kindFence:
+		var e partitionpb.FenceEntry
+		err = codec.UnmarshalStrict(in.Rest(), &e)
+		t.FirstFence[e.Tenant] = cmp.Or(t.FirstFence[e.Tenant], int(e.ShardSize))
+	}
+	return nil, cmp.Or(in.Err(), err)
+}
+
+// Capture implements multiraft.StateMachine. It fails, since traces must never take the place of a partition's state.
+func (t *Traces) Capture() (write func() (multiraft.Snapshot, error)) {
+	return func() (multiraft.Snapshot, error) { return multiraft.Snapshot{}, errors.ErrUnsupported }
+}
+
+// Close implements multiraft.StateMachine.
+func (t *Traces) Close() {}
