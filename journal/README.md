@@ -460,7 +460,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
-- [P23](bug-p23-expired-points-in-an-election.md) **(open)**: expired points are returned while the catalog does not answer.
+- [P23](bug-p23-expired-points-in-an-election.md): expired points are returned while the catalog does not answer.
 - [P24](bug-p24-growth-left-the-catalog-for-last.md): three nodes were `up` while the catalog was on one disk.
 - [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md): deleting a tenant that never existed reported success at the end of an outage.
 - [P26](bug-p26-silence-dated-by-a-wrong-clock.md): a silence was dated by a clock that had yet to be compared, and muted nothing.

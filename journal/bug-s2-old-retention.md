@@ -12,7 +12,7 @@ Sealing, merging and every scan took the retention from their own node's copy of
 
 A compaction first chooses its inputs, and then calls `Catalog.Confirm`, which catches up with the catalog's leader. So the retention that it goes by is no older than any point that it may drop. If the catalog does not answer within half a second, it seals and merges as usual, and drops nothing. A replica's merge of its own files does the same.
 
-A scan now hides points by the retention that its coordinator sends. The coordinator confirms that first, if the query reaches to within an hour of it. Without the catalog it hides nothing. Marking such answers would have stopped every rule with a long range, and every list of labels without a start, for as long as the catalog is down.
+A scan now hides points by the retention that its coordinator sends. The coordinator confirms that first, if the query reaches to within an hour of it. Without the catalog it hid nothing, until [P23](bug-p23-expired-points-in-an-election.md) was fixed. Marking such answers would have stopped every rule with a long range, and every list of labels without a start, for as long as the catalog is down.
 
 We did not put the retention into the partitions' logs. Raising it would then need all of them, and a change of `_default` would be an entry for each tenant in each partition. P9's 400s are [Z9](bug-z9-final-refusals.md).
 
@@ -22,7 +22,7 @@ We did not put the retention into the partitions' logs. Raising it would then ne
 
 ## What it cost
 
-A leader makes one call to the catalog for each partition every ten seconds, and a query makes one if it reaches behind the retention. While the catalog has no majority nothing expires, one such query in every two seconds waits half a second, and it may show points that have expired and are not dropped yet. A scan has one more field, which older nodes ignore. We did not measure the speed.
+A leader makes one call to the catalog for each partition every ten seconds, and a query makes one if it reaches behind the retention. While the catalog has no majority nothing expires, one such query in every two seconds waits half a second. A scan has one more field, which older nodes ignore. We did not measure the speed.
 
 ## What failed first
 

@@ -20,7 +20,7 @@ Three things had to change for that to be sound:
 
 ## The tests
 
-`TestALeaderThatMissedALongerLatenessPagesNobody` is the first case, and `TestALeaderThatMissedAReplicaLabelStoresAPairOnce` is new. Each failed without the fix, and passes now. `TestAChangeIsBoundOnlyIfNoLaterLeaderCanMissIt` and `TestRulesRelyOnNoMarkFromAShorterLateness` were written with the fix, for the first and the last of those points. No test restarts a node between its confirmation and an election.
+`TestALeaderThatMissedALongerLatenessPagesNobody` is the first case, and `TestALeaderThatMissedAReplicaLabelStoresAPairOnce` is new. Each failed without the fix, and passes now. `TestAChangeIsBoundOnlyIfNoLaterLeaderCanMissIt` and `TestRulesRelyOnNoMarkFromAShorterLateness` were written with the fix, for the first and the last of those points. `TestANodeConfirmsNoChangeThatItHasNotSaved` and, on a real process that is killed, `TestAChangeThatIsDoneIsOnTheDiskOfItsReplica` came later, for the second. Each fails if the save is taken out.
 
 ## What it cost
 

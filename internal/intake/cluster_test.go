@@ -52,6 +52,7 @@ type cluster struct {
 	write   func(w http.ResponseWriter, r *http.Request, tenant string)
 	used    atomic.Int64
 	version atomic.Uint64 // of the catalog
+	unbound atomic.Bool   // no retention can be bound
 	clock   steppedClock
 	machine watchedMachine
 
@@ -208,6 +209,13 @@ func (c *cluster) Tenant(id string) (*tenant.Tenant, bool) {
 }
 
 func (c *cluster) ConfirmPatiently(context.Context) bool { return true }
+
+func (c *cluster) BindRetentions(context.Context, ...*tenant.Tenant) error {
+	if c.unbound.Load() {
+		return catalog.ErrNotBinding
+	}
+	return nil
+}
 
 func (c *cluster) EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error) {
 	if c.lookUp > 0 {

@@ -275,6 +275,9 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		}
 		return Written{Exemplars: in.storeExemplars(ctx, b, r)}, b.Invalid()
 	}
+	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
+		return Written{}, err
+	}
 	err = in.store(ctx, j, r)
 	if j.created > 0 {
 		j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)

@@ -29,6 +29,7 @@ type Catalog interface {
 	Version() uint64
 	Tenant(id string) (*tenant.Tenant, bool)
 	ConfirmPatiently(ctx context.Context) bool
+	BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error
 	EnsureTenant(ctx context.Context, id string) (*tenant.Tenant, error)
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }

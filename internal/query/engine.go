@@ -43,6 +43,11 @@ type Catalog interface {
 	Sync(ctx context.Context) error
 	// Confirm is a Sync that soon gives up, and reports whether it succeeded.
 	Confirm(ctx context.Context) bool
+	// Version counts the changes that the cache has seen, and RetentionsVersion is one since which no retention has changed.
+	Version() uint64
+	RetentionsVersion() uint64
+	// BoundRetention asks most voters of a tenant's first partition for its retention, which is 0 if it has been deleted.
+	BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool)
 	// Resharded waits for the newer layout of t that a partition has reported.
 	Resharded(ctx context.Context, t *tenant.Tenant) (*tenant.Tenant, error)
 }
@@ -68,6 +73,9 @@ type Config struct {
 	Replica func(model.Partition) (Replica, bool)
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
+	// SureTime, if set, returns a time that has surely come, or 0 if the node has none. Without one, points are hidden
+	// only once their partition's clock says that they have expired, which lags and stands still in an election.
+	SureTime func(context.Context) int64
 	// Exemplars is needed only by the method of that name.
 	Exemplars ExemplarStore
 	// ClusterVersion says which formats the other nodes can read.
@@ -117,7 +125,10 @@ func New(cfg Config) *Engine {
 	e.reserve = scan.NewReserve(cfg.Scheduler, e.memory)
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
-	e.prober = probe.New(probe.Config{Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions})
+	e.prober = probe.New(probe.Config{
+		Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
+		RetentionsVersion: cfg.Catalog.RetentionsVersion, AsksRetentions: func() bool { return cfg.ClusterVersion() >= release.BoundRetentions },
+	})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,

@@ -60,8 +60,9 @@ type read struct {
 	returnPermit   func() // nil without one
 
 	tenant *tenant.Tenant // nil if there is none, or the catalog can't say
-	// retention is 0 until the read reaches back far enough for it to matter. See confirmRetention.
+	// retention and sureTime are 0 until the read reaches back far enough for them to matter. See confirmRetention.
 	retention   time.Duration
+	sureTime    int64
 	readIndexes *probe.Result
 	coverage    Coverage
 	fetched     bool
@@ -401,6 +402,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Tenant: r.id, ShardSize: r.tenant.Layout.ShardSize(), Background: r.options.Background, Tasks: tasks,
 		MaxSeries: r.maxSeries, MaxPoints: r.maxPoints, MaxWork: r.maxWork, Outlook: r.options.Outlook, Raw: r.options.Raw,
 		Retention:     r.retentionInForce(),
+		SureTime:      r.sureTime,
 		Generation:    &r.tenant.Generation,
 		WasQuick:      r.options.wasQuick,
 		ChangesSince:  r.changesSince,

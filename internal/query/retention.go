@@ -5,26 +5,54 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // keepAll is a retention that hides nothing.
 const keepAll = time.Duration(math.MaxInt64)
 
 // confirmRetention must precede a read of the points from minT on. If this node's retention would cut that short, it may
-// be one that has since been raised, so the catalog is asked. Without the catalog the read hides nothing: it may then
-// show points that have expired and are yet to be dropped, but it lacks none.
+// be one that has since been raised, so others are asked. So they are if it may have been lowered.
+// If nobody can say, the read hides nothing.
 func (r *read) confirmRetention(ctx context.Context, minT int64) {
 	own := r.tenant.Settings.Retention()
-	if r.retention != 0 || minT > r.cfg.Clock.Now().Add(expiryMargin-own).UnixMilli() {
+	if r.retention != 0 || (minT > r.cfg.Clock.Now().Add(expiryMargin-own).UnixMilli() && !r.mayHaveOldRetention()) {
 		return
 	}
-	r.retention = keepAll
-	if !r.cfg.Catalog.Confirm(ctx) {
-		return
+	r.retention = cmp.Or(r.currentRetention(ctx), keepAll)
+	if r.cfg.SureTime != nil {
+		r.sureTime = r.cfg.SureTime(ctx)
 	}
-	if t, ok := r.cfg.Catalog.Tenant(r.id); ok {
-		r.retention = t.Settings.Retention()
+}
+
+// mayHaveOldRetention reports whether the nodes that answered the probe know of a change of retention that the read's tenant lacks.
+func (r *read) mayHaveOldRetention() bool {
+	if r.readIndexes != nil && r.readIndexes.RetentionsVersion() > r.cfg.Catalog.Version() {
+		return true
 	}
+	t, ok := r.cfg.Catalog.Tenant(r.id)
+	return ok && t.Settings.RetentionDays != r.tenant.Settings.RetentionDays
+}
+
+// currentRetention asks the catalog, or else the tenant's first partition, which a complete answer needs anyway. It returns 0
+// if neither can say.
+func (r *read) currentRetention(ctx context.Context) time.Duration {
+	if r.cfg.Catalog.Confirm(ctx) {
+		if t, ok := r.cfg.Catalog.Tenant(r.id); ok {
+			return t.Settings.Retention()
+		}
+		return 0
+	}
+	if r.cfg.ClusterVersion() < release.BoundRetentions || r.probe(ctx) != nil {
+		return 0
+	}
+	first := r.tenant.Layout.First()
+	retention, ok := r.cfg.Catalog.BoundRetention(ctx, r.id, r.readIndexes.Voters(first))
+	if !ok {
+		r.markMissing(first)
+	}
+	return retention
 }
 
 // retentionInForce is the retention by which every node hides points from this read.

@@ -36,7 +36,7 @@ func (r *read) cacheKey(p *Prepared, s span) (resultcache.Key, bool) {
 	return resultcache.Key{
 		Tenant: t.ID, Generation: t.Generation, ShardSize: t.Layout.ShardSize(), Revision: t.Revision,
 		Expr: p.text, Step: s.step, Lookback: s.lookback,
-	}, minT > expiring.UnixMilli()
+	}, minT > expiring.UnixMilli() && !r.mayHaveOldRetention()
 }
 
 // evaluateCached is evaluatePlan for a range query that takes what steps it can from an earlier answer. If those

@@ -57,6 +57,10 @@ const (
 	RuleFlows Version = 2
 	// TenantGenerations has writes, calls to a tenant's stores and changes of the catalog say which tenant of the name they are for.
 	TenantGenerations Version = 3
+	// BoundRetentions has a change of retention reach a tenant's first partition, whose replicas tell it to queries that lack the catalog.
+	BoundRetentions Version = 4
+	// ClockLeaps has a partition's snapshot say where its clock has leapt, so that points are dropped only by time that has passed.
+	ClockLeaps Version = 4
 	// PagerFences has a partition remember that a tenant's pager was deleted, so that it refuses changes which are meant for that one.
 	PagerFences Version = 3
 	// BindingSettings lets a node ask others to confirm that they have a change of the catalog.

@@ -65,6 +65,14 @@ func (n *node) doubtForQuery(ctx context.Context) error {
 	return err
 }
 
+// sureTime returns a time that has surely come, or 0 while the node's is in doubt.
+func (n *node) sureTime(ctx context.Context) int64 {
+	if n.doubtForQuery(ctx) != nil {
+		return 0
+	}
+	return n.time.Earliest().UnixMilli()
+}
+
 // dated makes the routes with some methods wait for a time that is not in doubt, since what they store is dated by it.
 func (n *node) dated(routes []rest.Route, methods ...string) []rest.Route {
 	for i, route := range routes {

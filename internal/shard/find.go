@@ -30,6 +30,8 @@ type Selection struct {
 	ReplicaLabel string
 	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
 	Retention time.Duration
+	// SureTime, unless it is 0, has surely come. It hides expired points even if a partition's clock has yet to get there.
+	SureTime int64
 	// Latest makes Read give only a series' newest point in the span, which seldom needs the disk.
 	Latest bool
 	// Downsampled lets Read give downsampled points where they meet this need.
@@ -91,7 +93,7 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 			return nil, notOpen(p)
 		}
 		f.shards = append(f.shards, selectedShard{
-			Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, sh.clock.Load(), wall)),
+			Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, max(sh.clock.Load(), sel.SureTime), wall)),
 			tombstones: sh.tombstones().overlapping(sel.Tenant, math.MinInt64, math.MaxInt64),
 		})
 	}

@@ -365,6 +365,20 @@ func TestASerialNumberNamesOneIncarnationOfOneTenantsSeries(t *testing.T) {
 	require.Empty(t, write("a", serials[0]+1))
 }
 
+func TestASureTimeHidesPointsWhileThePartitionsClockStandsStill(t *testing.T) {
+	clock := &fixedClock{now: start}
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	store := New(Config{Clock: clock, Blocks: blocks, Retention: func(string) time.Duration { return 24 * time.Hour }})
+	sh := openShard(t, store, 0, dir, nil)
+	sh.Advance(start)
+	write(sh, "a", "up", 0, 1, start-day+minute)
+	clock.now += 2 * minute
+	sel := everything("a")
+	require.Equal(t, 1, countPoints(t, store, sel))
+	sel.SureTime = clock.now
+	require.Zero(t, countPoints(t, store, sel))
+}
+
 func TestNothingIsDroppedByARetentionThatIsNotConfirmed(t *testing.T) {
 	clock := &fixedClock{now: start}
 	retention, confirmed := 24*time.Hour, false

@@ -34,6 +34,8 @@ type Tenant struct {
 	Revision uint64
 	// StoredBytes is what the tenant was found to store when it last reached MaxStoredBytes, or 0 if it has since been below that.
 	StoredBytes int64
+	// RaisedFromDays is the shortest retention that it has had, or 0 if its retention was never raised.
+	RaisedFromDays float64
 }
 
 // IsFull reports whether the tenant has reached MaxStoredBytes.

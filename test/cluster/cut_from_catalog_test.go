@@ -143,6 +143,17 @@ func TestALeaderThatMissedALongerLatenessPagesNobody(t *testing.T) {
 	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a false page")
 }
 
+// A node also saves the catalog by itself, but pauses after each save. So it is killed after several changes in a row.
+func TestAChangeThatIsDoneIsOnTheDiskOfItsReplica(t *testing.T) {
+	t.Parallel()
+	node := start(t, 1).Nodes[0]
+	for seconds := 20; seconds <= 25; seconds++ {
+		team{t, node.URL, "a"}.must("PUT", "/admin/tenants/a", fmt.Sprintf(`{"lateness_seconds": %d}`, seconds))
+	}
+	node.Kill()
+	assert.Equal(t, "25", string(savedCatalog(t, node).Tenants["a"].Overrides["lateness_seconds"]))
+}
+
 // The same leader is given a pair's points by its own intake, which has missed the pair's label too.
 func TestALeaderThatMissedAReplicaLabelStoresAPairOnce(t *testing.T) {
 	t.Parallel()
@@ -164,9 +175,6 @@ func TestALeaderThatMissedAReplicaLabelStoresAPairOnce(t *testing.T) {
 // The point expires 20 seconds after it is written, and the retention never changes.
 func TestAnExpiredPointIsNotReturnedWithoutTheCatalog(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P23", "an expired point in a complete answer") {
-		return
-	}
 	node := start(t, 3).Nodes[0]
 	m := team{t, node.URL, "a"}
 	m.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
@@ -176,6 +184,35 @@ func TestAnExpiredPointIsNotReturnedWithoutTheCatalog(t *testing.T) {
 
 	cutFromCatalog(t, node, 600)
 	assert.NotContains(t, m.call("GET", query, "").body, `"values"`, "an expired point in a complete answer")
+}
+
+// The reader is cut off from the catalog before the retention is raised, and keeps its old copy.
+func TestAQueryWithoutTheCatalogGoesByARetentionThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	well, behind := team{t, c.Nodes[0].URL, "a"}, team{t, c.Nodes[1].URL, "a"}
+	behind.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
+	time.Sleep(6 * time.Second) // A node that is cut off as it starts takes the catalog from any other.
+	cutFromCatalog(t, c.Nodes[1], 600)
+	well.must("PUT", "/admin/tenants/a", `{"retention_days": 30}`)
+	well.must("POST", "/api/v2/write", fmt.Sprint("load x=1 ", time.Now().AddDate(0, 0, -20).UnixNano()))
+	const query = "/api/v1/query?query=load_x[40d]&partial_response=false"
+	assert.Contains(t, behind.must("GET", query, "").body, `"values"`)
+
+	well.must("PUT", "/admin/tenants/a", `{"retention_days": 10}`)
+	assert.NotContains(t, behind.must("GET", query, "").body, `"values"`)
+}
+
+// The query stays well within the retention that its node knows.
+func TestAQueryWithoutTheCatalogGoesByARetentionThatWasLowered(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	well, behind := team{t, c.Nodes[0].URL, "a"}, team{t, c.Nodes[1].URL, "a"}
+	behind.must("POST", "/api/v2/write", fmt.Sprint("load x=1 ", time.Now().AddDate(0, 0, -2).UnixNano()))
+	time.Sleep(6 * time.Second) // A node that is cut off as it starts takes the catalog from any other.
+	cutFromCatalog(t, c.Nodes[1], 600)
+	well.must("PUT", "/admin/tenants/a", `{"retention_days": 1}`)
+	assert.NotContains(t, behind.must("GET", "/api/v1/query?query=load_x[3d]&partial_response=false", "").body, `"values"`)
 }
 
 // A group is replaced by deleting it and posting it again, while its leader is split from the catalog. The deletion may

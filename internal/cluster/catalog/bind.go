@@ -32,6 +32,8 @@ var ErrNotBinding = errors.New("the change is made, but the nodes that keep some
 type bindRequest struct {
 	Version    uint64            `json:"version"`
 	Partitions []model.Partition `json:"partitions"`
+	// Fetch has a node that cannot reach the catalog take the caller's copy.
+	Fetch bool `json:"fetch,omitempty"`
 }
 
 type bindReply struct {
@@ -42,12 +44,15 @@ type bindReply struct {
 	Led map[model.Partition][]rpc.NodeID `json:"led,omitempty"`
 }
 
-// ServeBinding answers other nodes' calls of Bind and Inherited. save must put this copy on the disk, unless a given
+// ServeBinding answers other nodes' calls of Bind, Inherited and BoundRetention. save must put this copy on the disk, unless a given
 // version is there already.
 func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, bool), save func(version uint64) error) {
 	var mu sync.Mutex
 	bound := c.Version()
-	rpc.HandleJSON(c.cfg.Network, methodBind, func(ctx context.Context, _ rpc.NodeID, req bindRequest) (bindReply, error) {
+	rpc.HandleJSON(c.cfg.Network, methodBind, func(ctx context.Context, from rpc.NodeID, req bindRequest) (bindReply, error) {
+		if req.Fetch && c.Version() < req.Version && !c.Confirm(ctx) {
+			_ = c.fetchSnapshot(ctx, from, methodCopy, req.Version) // The version shows a failure.
+		}
 		if c.Version() < req.Version {
 			if err := c.Sync(ctx); err != nil {
 				return bindReply{}, err
@@ -73,6 +78,9 @@ func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, b
 		return rep, nil
 	})
 	c.cfg.Network.Handle(methodCopy, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) { return c.JSON(ctx) })
+	rpc.HandleJSON(c.cfg.Network, methodRetention, func(_ context.Context, _ rpc.NodeID, id string) (knownRetention, error) {
+		return c.retentionOf(id), nil
+	})
 }
 
 // Bind returns nil once whoever leads one of some partitions, now or later, goes by every change that this copy has.
@@ -84,22 +92,26 @@ func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error 
 	if c.Versions().Current < release.BindingSettings || len(partitions) == 0 {
 		return nil
 	}
+	return c.bind(ctx, bindRequest{Version: c.Version(), Partitions: partitions}, nil)
+}
+
+// bind asks the replicas of a request's partitions until they are all bound. placements is as in binding.
+func (c *Catalog) bind(ctx context.Context, req bindRequest, placements map[model.Partition]Placement) error {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	b := binding{replicas: map[model.Partition][]rpc.NodeID{}, replies: map[rpc.NodeID]bindReply{}}
+	b := binding{replicas: map[model.Partition][]rpc.NodeID{}, replies: map[rpc.NodeID]bindReply{}, placements: placements}
 	held := map[rpc.NodeID][]model.Partition{}
-	for _, p := range partitions {
+	for _, p := range req.Partitions {
 		b.replicas[p] = c.Replicas(p)
 		for _, node := range b.replicas[p] {
 			held[node] = append(held[node], p)
 		}
 	}
-	version := c.Version()
 	var askers sync.WaitGroup
 	for node, own := range held {
 		askers.Go(func() {
 			for ok := true; ok; ok = clock.Sleep(ctx, bindAgainAfter) {
-				rep, err := rpc.CallJSON[bindReply](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{version, own})
+				rep, err := rpc.CallJSON[bindReply](ctx, c.cfg.Network, node, rpc.Control, methodBind, bindRequest{req.Version, own, req.Fetch})
 				if err == nil && b.confirm(node, rep) {
 					cancel()
 				}
@@ -119,6 +131,8 @@ type binding struct {
 	// replicas has the partitions that are not bound yet, and replies the nodes that have confirmed.
 	replicas map[model.Partition][]rpc.NodeID
 	replies  map[rpc.NodeID]bindReply
+	// placements is set for a change that is read from most voters, and not acted on by the leader.
+	placements map[model.Partition]Placement
 }
 
 // confirm notes an answer, and reports whether all partitions are now bound.
@@ -135,7 +149,14 @@ func (b *binding) confirm(node rpc.NodeID, rep bindReply) bool {
 }
 
 // binds reports whether all of a partition's replicas have confirmed, or else a leader and most voters in its term.
+// With a placement, most of its voters must have confirmed. That is also enough, unless the partition has yet to get those voters.
 func (b *binding) binds(p model.Partition) bool {
+	if placed, ok := b.placements[p]; ok {
+		silent := slices.DeleteFunc(slices.Clone(placed.Voters), func(node rpc.NodeID) bool { return b.replies[node].Terms != nil })
+		if most := 2*len(silent) < len(placed.Voters); !most || !placed.Moving {
+			return most
+		}
+	}
 	if !slices.ContainsFunc(b.replicas[p], func(node rpc.NodeID) bool { return b.replies[node].Terms == nil }) {
 		return true
 	}

@@ -39,6 +39,8 @@ type attempt struct {
 	Keep bool `json:"keep,omitempty"`
 	// KeepAll says that no superseded revision is given up for lack of room. An edit that has none is refused instead.
 	KeepAll bool `json:"keep_all,omitempty"`
+	// NoteRaises has a change of settings record the retentions that it raises. See retention.go.
+	NoteRaises bool `json:"note_raises,omitempty"`
 }
 
 var errVoid = errors.New("the change was sent before the catalog's fence")
@@ -89,8 +91,16 @@ func (s *state) applyAttempt(a attempt) error {
 		return invalid("%v", ErrRevisionsKept)
 	}
 	groups := s.RuleGroups[id]
+	var retentions map[string]float64
+	if a.NoteRaises && a.Configure != nil {
+		retentions = s.retentionDays(a.Configure)
+	}
 	if err := s.apply(a.Change); err != nil {
 		return err
+	}
+	s.noteRaises(retentions)
+	if a.Configure != nil && a.Configure.Overrides["retention_days"] != nil {
+		s.retentionsVersion = s.Version
 	}
 	if a.Keep {
 		s.supersede(a.Change, id, groups)

@@ -40,6 +40,8 @@ type Catalog struct {
 	syncTook atomic.Int64
 	// inheritances has an element for each partition.
 	inheritances []inheritance
+	// retentionsBound has, for each partition, a version that BindRetentions has brought most of its voters up to.
+	retentionsBound []atomic.Uint64
 	// encodings keep many nodes that ask for the whole catalog from each costing a copy of it.
 	encodings coalescer
 	// fetching has an element while the whole catalog is being fetched.
@@ -70,6 +72,7 @@ func New(cfg Config, from Snapshot) (*Catalog, error) {
 	return &Catalog{
 		cfg: cfg, newerLayouts: map[string]tenant.Layout{}, cluster: from.InitialCluster.Cluster, state: s,
 		changed: make(chan struct{}), fetching: make(chan struct{}, 1), inheritances: make([]inheritance, from.InitialCluster.Cluster.Partitions),
+		retentionsBound: make([]atomic.Uint64, from.InitialCluster.Cluster.Partitions),
 	}, nil
 }
 

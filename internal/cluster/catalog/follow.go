@@ -105,7 +105,11 @@ func (c *Catalog) Apply(ctx context.Context, change Change) error {
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {
 			keep := s.Versions.Current >= release.SupersededRevisions && (change.PutGroup != nil || change.DeleteGroups != nil)
-			return attempt{change, s.Version, s.Fence < c.neededFence, s.room(), by, keep, s.Versions.Current >= release.LastingRevisions}
+			return attempt{
+				Change: change, After: s.Version, Fence: s.Fence < c.neededFence, Room: s.room(), By: by, Keep: keep,
+				KeepAll:    s.Versions.Current >= release.LastingRevisions,
+				NoteRaises: s.Versions.Current >= release.BoundRetentions && change.Configure != nil,
+			}
 		})
 		entry, err := json.Marshal(a)
 		if err != nil {

@@ -55,8 +55,9 @@ type TenantRecord struct {
 	// ShardSize is the number of partitions that it should have. The last span catches up with it.
 	ShardSize int `json:"shard_size"`
 	// These are as in tenant.Tenant.
-	Generation  uint64 `json:"generation,omitempty"`
-	StoredBytes int64  `json:"stored_bytes,omitempty"`
+	Generation     uint64  `json:"generation,omitempty"`
+	StoredBytes    int64   `json:"stored_bytes,omitempty"`
+	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
 }
 
 // InitialSnapshot returns the catalog of a new cluster, at version 0.
@@ -119,10 +120,12 @@ type state struct {
 	// topologyVersion is the Version at, or after, the last change that the balancer must act on.
 	topologyVersion uint64
 	// lastDeletion is the Version that last deleted a tenant.
-	lastDeletion  uint64
-	members       []Member
-	tenants       map[string]*tenant.Tenant
-	groupsByOwner map[model.Partition][]*RuleGroup
+	lastDeletion uint64
+	// retentionsVersion is the Version at, or after, the last change of any retention.
+	retentionsVersion uint64
+	members           []Member
+	tenants           map[string]*tenant.Tenant
+	groupsByOwner     map[model.Partition][]*RuleGroup
 	// ruleBytes is the sum of the Bytes of each partition's groups.
 	ruleBytes map[model.Partition]int
 	// pagerBytes is the size of all pagers' configurations.
@@ -153,6 +156,7 @@ func newState(from Snapshot) (*state, error) {
 	s := &state{Snapshot: from.clone(), tenants: map[string]*tenant.Tenant{}, groupsByOwner: map[model.Partition][]*RuleGroup{}}
 	s.ruleBytes = map[model.Partition]int{}
 	s.roomHeld = map[string]int{}
+	s.retentionsVersion = s.Version
 	s.indexMembers()
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		if err := s.setTenant(id, s.Tenants[id]); err != nil {
@@ -225,6 +229,9 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
-	s.tenants[id] = &tenant.Tenant{ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: s.Version, StoredBytes: r.StoredBytes}
+	s.tenants[id] = &tenant.Tenant{
+		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: s.Version,
+		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays,
+	}
 	return nil
 }

@@ -12,6 +12,7 @@ package probe
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/querypb"
@@ -49,6 +51,9 @@ type Config struct {
 	Replicas func(model.Partition) []rpc.NodeID
 	// Positions reports on this node's own replicas. It must not block.
 	Positions func(groups []uint32) []quorum.Position
+	// RetentionsVersion is that of this node's catalog. Others are asked for theirs while AsksRetentions is set and says so.
+	RetentionsVersion func() uint64
+	AsksRetentions    func() bool
 }
 
 // Prober asks other nodes for their positions, and tells them this node's.
@@ -88,7 +93,11 @@ func (p *Prober) serve(_ context.Context, _ rpc.NodeID, body []byte) ([]byte, er
 	if err := proto.Unmarshal(body, &request); err != nil {
 		return nil, err
 	}
-	return quorum.AppendPositions(nil, p.cfg.Positions(request.Groups)), nil
+	var answer []byte
+	if request.WithRetentionsVersion {
+		answer = binary.AppendUvarint(nil, p.cfg.RetentionsVersion())
+	}
+	return quorum.AppendPositions(answer, p.cfg.Positions(request.Groups)), nil
 }
 
 // Silence returns for how long a node has left probes unanswered, and sends it one if none is under way. It tells
@@ -182,7 +191,7 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		l.next = nil
 		p.mu.Unlock()
 
-		positions, err := p.call(node, questions)
+		positions, retentions, err := p.call(node, questions)
 
 		p.mu.Lock()
 		more = len(l.next) > 0
@@ -206,6 +215,7 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 
 		for _, a := range questions {
 			if err == nil {
+				a.result.noteRetentions(retentions)
 				a.result.recordAnswer(node, a.groups, positions)
 			} else {
 				a.result.recordFailure(node)
@@ -214,15 +224,16 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 	}
 }
 
-func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position, error) {
+func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Position, retentions uint64, _ error) {
 	var groups []uint32
 	for _, a := range questions {
 		groups = append(groups, a.groups...)
 	}
 	slices.Sort(groups)
-	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: slices.Compact(groups)})
+	asks := p.cfg.AsksRetentions != nil && p.cfg.AsksRetentions()
+	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: slices.Compact(groups), WithRetentionsVersion: asks})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	timeout := callTimeout
 	if p.isBusy(node) {
@@ -233,10 +244,14 @@ func (p *Prober) call(node rpc.NodeID, questions []question) ([]quorum.Position,
 	// Probes use the Control class of connection, so that a probe never waits behind a large answer.
 	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, request)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	positions, err := quorum.DecodePositions(body)
-	return sorted(positions), err
+	in := codec.NewReader(body)
+	if asks {
+		retentions = in.Uvarint()
+	}
+	positions, err := quorum.DecodePositions(in.Rest())
+	return sorted(positions), retentions, cmp.Or(in.Err(), err)
 }
 
 func (p *Prober) isBusy(node rpc.NodeID) bool {

@@ -42,6 +42,8 @@ type Result struct {
 	answers []answer
 	// askAgainAt is the number of partitions without a majority at which to signal nearlyDecided, or 0.
 	askAgainAt int
+	// retentions is the highest RetentionsVersion that another node has told.
+	retentions uint64
 }
 
 type answer struct {
@@ -192,6 +194,19 @@ func (s *Result) recordAnswer(node rpc.NodeID, groups []uint32, positions []quor
 	}
 }
 
+func (s *Result) noteRetentions(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.retentions = max(s.retentions, version)
+}
+
+// RetentionsVersion returns a version of the catalog that has every retention which the other nodes that answered know of.
+func (s *Result) RetentionsVersion() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.retentions
+}
+
 func (s *Result) recordFailure(node rpc.NodeID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -215,6 +230,16 @@ func (s *Result) ReadIndex(p model.Partition) (quorum.ReadIndex, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.tracker.ReadIndex(uint32(p))
+}
+
+// Voters returns those of a partition, or nil if no majority of them has answered.
+func (s *Result) Voters(p model.Partition) []rpc.NodeID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, ok := s.tracker.ReadIndex(uint32(p)); !ok {
+		return nil
+	}
+	return slices.Clone(s.tracker.Voters(uint32(p)))
 }
 
 // Candidates appends to dst the nodes from which to read p, best first. The

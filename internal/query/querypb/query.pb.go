@@ -23,10 +23,13 @@ const (
 
 // A ProbeRequest asks a node for the positions of its replicas. With no groups it asks only whether the node is alive.
 type ProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Groups        []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Groups []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// Has the answer begin with a uvarint: a version of the node's catalog since which no retention has changed. It may be
+	// set from cluster version 4 on.
+	WithRetentionsVersion bool `protobuf:"varint,10,opt,name=with_retentions_version,json=withRetentionsVersion,proto3" json:"with_retentions_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
@@ -64,6 +67,13 @@ func (x *ProbeRequest) GetGroups() []uint32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ProbeRequest) GetWithRetentionsVersion() bool {
+	if x != nil {
+		return x.WithRetentionsVersion
+	}
+	return false
 }
 
 // A ScanRequest asks a node to run some tasks on some of a tenant's partitions.
@@ -106,7 +116,9 @@ type ScanRequest struct {
 	// The retention by which to hide points. With 0, the node goes by its own copy of the catalog, as release 0.1.0 always does.
 	Retention int64 `protobuf:"varint,40,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Which tenant of the name is meant. Release 0.1.0 neither sends nor reads it.
-	Generation    *uint64 `protobuf:"varint,41,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	Generation *uint64 `protobuf:"varint,41,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
+	// Unless it is 0, a time that has surely come, by which points expire even if a partition's clock is behind it. Earlier releases ignore it.
+	SureTime      int64 `protobuf:"varint,60,opt,name=sure_time,json=sureTime,proto3" json:"sure_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +296,13 @@ func (x *ScanRequest) GetRetention() int64 {
 func (x *ScanRequest) GetGeneration() uint64 {
 	if x != nil && x.Generation != nil {
 		return *x.Generation
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetSureTime() int64 {
+	if x != nil {
+		return x.SureTime
 	}
 	return 0
 }
@@ -495,9 +514,11 @@ var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"&\n" +
+	"\"internal/query/querypb/query.proto\x12\x0etidemark.query\"^\n" +
 	"\fProbeRequest\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\rR\x06groups\"\xad\x05\n" +
+	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
+	"\x17with_retentions_version\x18\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xca\x05\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -530,7 +551,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\tretention\x18( \x01(\x03R\tretention\x12#\n" +
 	"\n" +
 	"generation\x18) \x01(\x04H\x00R\n" +
-	"generation\x88\x01\x01B\r\n" +
+	"generation\x88\x01\x01\x12\x1b\n" +
+	"\tsure_time\x18< \x01(\x03R\bsureTimeB\r\n" +
 	"\v_generation\"\x8f\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +

@@ -203,6 +203,26 @@ func (c cache) Confirm(ctx context.Context) bool {
 	return c.Sync(ctx) == nil
 }
 
+// Version is 1 if the node has the retentions of all the tenants that it knows, and otherwise 0.
+func (c cache) Version() uint64 {
+	c.cluster.mu.Lock()
+	defer c.cluster.mu.Unlock()
+	for id, t := range c.tenants {
+		if now := c.cluster.tenants[id]; now != nil && t != nil && now.Settings.RetentionDays != t.Settings.RetentionDays {
+			return 0
+		}
+	}
+	return 1
+}
+
+func (c cache) RetentionsVersion() uint64 { return c.Version() }
+
+func (c cache) BoundRetention(_ context.Context, id string, voters []rpc.NodeID) (time.Duration, bool) {
+	c.cluster.mu.Lock()
+	defer c.cluster.mu.Unlock()
+	return c.cluster.tenants[id].Settings.Retention(), len(voters) > 0
+}
+
 func (r *replica) DeletedAt(id string) uint64 {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()

@@ -101,6 +101,7 @@ func (x *execution) selection(t *Task) shard.Selection {
 		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
 		Downsampled: need,
 		Retention:   x.Retention,
+		SureTime:    x.SureTime,
 	}
 }
 

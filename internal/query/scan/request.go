@@ -39,7 +39,9 @@ type Request struct {
 	// ShardSize is the number of partitions that the coordinator believes the tenant to have.
 	ShardSize int
 	// Retention hides the tenant's older points. It is the coordinator's, since the node's own may be out of date.
-	Retention  time.Duration
+	Retention time.Duration
+	// SureTime is as in shard.Selection.
+	SureTime   int64
 	Background bool
 	// WasQuick says that the rule's last evaluation took less than FastLaneLimit.
 	WasQuick bool
@@ -125,7 +127,7 @@ func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
-		Retention: int64(q.Retention), Generation: q.Generation,
+		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
@@ -153,7 +155,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
-		Retention: time.Duration(m.Retention), Generation: m.Generation,
+		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

@@ -1,0 +1,124 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A query must hide expired points, and none that a longer retention keeps, also while the catalog does not answer. So most
+// voters of a tenant's first partition have a retention before a client can rely on it: before its change is reported as
+// done, and before a point is acknowledged that only it admits. Any majority of them then includes one that knows it.
+
+const (
+	methodRetention rpc.Method = "catalog.retention"
+
+	// retentionTimeout is as long as a query's probe waits for a node that has stalled.
+	retentionTimeout = 4 * time.Second
+)
+
+// A knownRetention is a tenant's retention at one version of the catalog. It is 0 if there is no such tenant.
+type knownRetention struct {
+	Version   uint64        `json:"version"`
+	Retention time.Duration `json:"retention"`
+}
+
+func (c *Catalog) retentionOf(id string) knownRetention {
+	return read(c, func(s *state) knownRetention {
+		known := knownRetention{Version: s.Version}
+		if t := s.tenants[id]; t != nil {
+			known.Retention = t.Settings.Retention()
+		}
+		return known
+	})
+}
+
+// RetentionsVersion is a Version since which no retention has changed. A node whose copy is older may have missed such a change.
+func (c *Catalog) RetentionsVersion() uint64 {
+	return read(c, func(s *state) uint64 { return s.retentionsVersion })
+}
+
+// BindRetentions returns nil once BoundRetention finds the retentions that this copy has for some tenants, or later ones.
+// It needs no catalog, and makes no call if this node has bound them before.
+func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error {
+	// Every member confirms the target of an upgrade, and so has the changes before that.
+	if c.Versions().Target < release.BoundRetentions {
+		return nil
+	}
+	req, placements := bindRequest{Version: c.Version(), Fetch: true}, map[model.Partition]Placement{}
+	for _, t := range tenants {
+		p := t.Layout.First()
+		if _, listed := placements[p]; !listed && c.retentionsBound[p].Load() < t.Revision {
+			placements[p] = read(c, func(s *state) Placement { return s.Placements[multiraft.Group(p)] })
+			req.Partitions = append(req.Partitions, p)
+		}
+	}
+	if err := c.bind(ctx, req, placements); err != nil {
+		return err
+	}
+	for _, p := range req.Partitions {
+		c.retentionsBound[p].Store(req.Version)
+	}
+	return nil
+}
+
+// BoundRetention asks the voters of a tenant's first partition for its retention, and returns the newest that most of them, or
+// this node, know. That is 0 if the tenant has been deleted. It is false if too few answer.
+func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool) {
+	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
+	defer cancel()
+	type answer struct {
+		knownRetention
+		err error
+	}
+	answers := make(chan answer, len(voters))
+	for _, voter := range voters {
+		go func() {
+			known, err := rpc.CallJSON[knownRetention](ctx, c.cfg.Network, voter, rpc.Control, methodRetention, id)
+			answers <- answer{known, err}
+		}()
+	}
+	newest, heard := c.retentionOf(id), 0
+	for range voters {
+		a := <-answers
+		if a.err != nil {
+			continue
+		}
+		if a.Version > newest.Version {
+			newest = a.knownRetention
+		}
+		if heard++; 2*heard > len(voters) {
+			return newest.Retention, true
+		}
+	}
+	return 0, false
+}
+
+// retentionDays returns the retentions that a change of settings may alter, by tenant.
+func (s *state) retentionDays(c *Configure) map[string]float64 {
+	days := map[string]float64{}
+	if t := s.tenants[c.Tenant]; t != nil {
+		days[t.ID] = t.Settings.RetentionDays
+	} else if c.Tenant == tenant.Template {
+		for id, t := range s.tenants {
+			days[id] = t.Settings.RetentionDays
+		}
+	}
+	return days
+}
+
+// noteRaises records the retentions from before a change, of those tenants whose retention it has raised.
+func (s *state) noteRaises(before map[string]float64) {
+	for id, days := range before {
+		if record := s.Tenants[id]; s.tenants[id].Settings.RetentionDays > days {
+			record.RaisedFromDays = min(days, cmp.Or(record.RaisedFromDays, days))
+			_ = s.setTenant(id, record) // Its settings have just been checked.
+		}
+	}
+}

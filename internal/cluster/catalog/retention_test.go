@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+func TestATenantRemembersTheShortestRetentionThatWasRaised(t *testing.T) {
+	s := testState(t, configure("own", `{"retention_days": 10}`), configure("default", `{}`))
+	for _, step := range []struct {
+		id, days      string
+		own, fallback float64
+	}{{"own", "5", 0, 0}, {"own", "20", 5, 0}, {"own", "30", 5, 0}, {tenant.Template, "40", 5, 15}, {"own", "1", 5, 15}, {"own", "null", 1, 15}} {
+		require.NoError(t, s.applyAttempt(attempt{Change: configure(step.id, `{"retention_days": `+step.days+`}`), NoteRaises: true}))
+		require.Equal(t, []float64{step.own, step.fallback}, []float64{s.tenants["own"].RaisedFromDays, s.tenants["default"].RaisedFromDays}, step)
+		require.Equal(t, s.Version, s.retentionsVersion)
+	}
+}
+
+// Only the node that made the change has heard of it when the catalog loses its majority. No partition has a leader.
+func TestARetentionIsBoundAndReadWithoutTheCatalog(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, log := copies(t)
+		for _, c := range nodes {
+			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{}, false }, func(uint64) error { return nil })
+		}
+		writer := nodes[0]
+		require.NoError(t, writer.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
+		writer.state.Versions.Target = release.BoundRetentions
+		log.down.Store(true)
+		a, _ := writer.Tenant("a")
+		require.NoError(t, writer.BindRetentions(t.Context(), a))
+
+		for _, voter := range writer.Replicas(a.Layout.First()) {
+			require.Equal(t, writer.Version(), nodes[voter-1].Version())
+		}
+		for _, reader := range nodes {
+			retention, ok := reader.BoundRetention(t.Context(), "a", writer.Replicas(a.Layout.First()))
+			require.True(t, ok)
+			require.Equal(t, 30*24*time.Hour, retention)
+		}
+		_, ok := writer.BoundRetention(t.Context(), "a", []rpc.NodeID{1, 8, 9})
+		require.False(t, ok, "a minority was enough")
+		time.Sleep(2 * changeTimeout) // The nodes give up asking the catalog.
+	})
+}
