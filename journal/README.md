@@ -369,7 +369,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K5](bug-k5-step-expires-tokens.md): a step of the clock expired tokens at once.
 - [K6](bug-k6-busy-intake-outvoted.md): after all clocks were corrected, the only busy intake refused writes for nine minutes.
 - [K7](bug-k7-old-date-replays-rules.md): one start with an old date made rules evaluate all the time since.
-- [K10](bug-k10-slow-clock-alone.md) **(open)**: a single node whose clock is slow, but not behind its logs, rejects good points.
+- [K10](bug-k10-slow-clock-alone.md) **(open)**: a node whose clock is slow from its first start rejects the first good points.
 - [K11](bug-k11-group-made-under-an-old-date.md): a rule group that was made under an old date caught up from that date.
 - [K12](bug-k12-lines-without-timestamps.md): lines without timestamps confirmed an old date, and were stored under it.
 - [K13](bug-k13-wrong-date-for-six-hours.md): a wrong date that stayed for six hours deleted data, whatever the senders said.
@@ -378,14 +378,15 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K16](bug-k16-node-without-replicas.md): a node with only the query role went by a wrong clock.
 - [K17](bug-k17-query-by-a-wrong-clock.md): a query that named no time was answered by a wrong clock.
 - [K18](bug-k18-old-date-revives-tokens.md): a start with an old date revived expired tokens.
-- [K19](bug-k19-wrong-date-that-nobody-contradicts.md) **(open)**: a wrong date that no sender contradicts is believed in the end.
+- [K19](bug-k19-wrong-date-that-nobody-contradicts.md) **(open)**: a wrong date that no sender contradicts is believed in the end, though it no longer drops points.
 - [K20](bug-k20-hold-after-a-correction.md): a hold after a correction of the date lost its pages.
 - [K21](bug-k21-pagers-wait-after-a-correction.md): pagers stood still for ten minutes after a wrong date was set right.
 - [K22](bug-k22-one-agent-vouches-for-an-old-date.md): one agent that shared an old date made the node reject all the others.
 - [K23](bug-k23-dated-by-a-time-in-doubt.md): rule groups and tokens were dated by a time that was in doubt.
 - [K24](bug-k24-query-by-a-time-in-doubt.md): a query that named no time was answered by a time that was in doubt.
 - [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md): a deletion of rules was dated by a time that was in doubt.
-- [K26](bug-k26-own-clock-before-finalizing.md) **(open)**: until an upgrade is finalized, a node with only the query role trusts a wrong clock.
+- [K26](bug-k26-own-clock-before-finalizing.md): until an upgrade was finalized, a node with only the query role trusted a wrong clock.
+- [K27](bug-k27-a-follower-never-learns-the-time.md): in a large cluster, a storage node that led nothing stayed in doubt about the time.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

@@ -1,6 +1,6 @@
-# K10: a single node whose clock is slow, but not behind its logs, rejects good points
+# K10: a node whose clock is slow, but not behind its logs, rejects good points
 
-**This bug is open.** It is what [K2's fix](bug-k2-good-points-rejected.md) leaves.
+**This bug is open,** for the first requests after a first start or a suspension. It is what [K2's fix](bug-k2-good-points-rejected.md) left.
 
 ## How it shows
 
@@ -10,12 +10,34 @@ A single node, or a whole cluster, has a clock that is over 10 minutes slow, and
 
 Nothing contradicts the clock except the senders, and the node sees just what a sender with a fast clock would show it.
 
-## The test
+## What is fixed
 
-`TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint`.
+Such points get 503 wherever the node has any evidence against its clock, or any reason to suspect it.
 
-## What was tried
+- **Its date is before 2026,** when there was no Tidemark, as on a machine whose clock has no battery. Lines without a timestamp then get 503 too. The date is fixed in the source, because a build's own is only as right as the machine that made it.
+- **It has been restarted,** and no intake's senders agree with the time. One request that agrees is not enough, since each sender's backlog begins at just the time at which the clock stopped. Those that agree must outnumber those that are ahead.
+- **It has had nothing but such points** for 30 s, in over ten requests. That used to hold only for a node that is alone, so a cluster lost points without end. It now holds in a cluster too, unless some intake's senders agree with the time. So one bad sender at an idle intake still gets its 400.
 
-A node that is alone now answers 503 once it has rejected over ten requests as too new, for 30 s, and has had no other. That bounds the loss (`TestANodeAloneStopsRejectingOnceEverySenderHasBeenAheadForAWhile`). The nodes of a cluster do not do so, since their clocks vouch for each other, and one bad sender at an idle intake would hold its tenant for good.
+## The tests
 
-The first requests cannot be saved. A node whose clock is 11 minutes slow has the same disk, clock and requests as a right one whose first sender is 11 minutes fast, and that sender is promised a 400.
+`TestANodeWhoseDateIsFromBeforeTheReleaseRejectsAndDatesNoPoint` and `TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` are on real processes. `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` and `TestAClusterStopsRejectingOnlyIfNoIntakeHasSendersThatAgree` have a fake clock. Each fails without the fix.
+
+## What it cost
+
+A sender whose clock is really fast gets 503, and holds its tenant's alerts, for as long as it is the only one after a restart of the whole cluster, or the only one that the cluster has had.
+
+## What is left, and why it must be
+
+`TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint` is the marked test.
+
+In one history a new node is 11 minutes slow, and its first sender is right. In the other the node is right, and the sender is 11 minutes fast. The disk is empty in both, the clock shows the same time, which is after the release, and the request is the same. The second history demands 400, and that the point is not stored ([promise S1](../docs/promises.md)). A 503 until some sender agrees would never end there, so whoever tries a new node with a wrong unit of time would see retries for ever, and no error. So the node gives the 400 first, and the 503 once it has lasted. That is a choice between two harms, and it costs the first history 30 s of points.
+
+The same two histories exist for a machine that is resumed with a clock that stood still, which shows no restart. They last for as long as some senders share the slow clock, since the others then look like a minority that is fast. And an intake that holds no replica hears no other intake, so only the first of the three rules protects it.
+
+## What failed first
+
+The rule for a restart first counted only requests that were stored. A sender with one bad point in every request would have had 503 for ever, so the good points beside it now count.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -18,7 +18,7 @@ Posting a group or a token waits until the doubt has ended, and gets 503 if that
 
 ## What it cost
 
-A node whose time stays in doubt takes no groups and issues no tokens. That includes one that leads no partition and has heard no intake since its start.
+A node whose time stays in doubt takes no groups and issues no tokens.
 
 ## What failed first
 
@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond those cases.
 
-A second reader posted a group to a healthy single node as soon as it was ready after its first start, which took 9 ms. A deletion of rules was not covered, which is [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md). By reading, in a cluster of over 100 nodes a storage node that has no intake and leads nothing may hear no intake, and so refuse these requests until it leads.
+A second reader posted a group to a healthy single node as soon as it was ready after its first start, which took 9 ms. A deletion of rules was not covered, which is [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md). By reading, in a cluster of over 100 nodes a storage node that has no intake and leads nothing may hear no intake, and so refuse these requests until it leads. That was [K27](bug-k27-a-follower-never-learns-the-time.md).

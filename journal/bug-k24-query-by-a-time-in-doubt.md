@@ -18,7 +18,7 @@ Such an answer is marked incomplete, and its warning says why. A node that is re
 
 ## What it cost
 
-Such a query can take a second or two longer just after a start. On a storage node without an intake that leads no partition, and has heard no intake since its start, it takes 8 s and is marked. A query that names its time is not affected.
+Such a query can take a second or two longer just after a start. On a storage node without an intake that led no partition it took 8 s and was marked, until [K27](bug-k27-a-follower-never-learns-the-time.md) was fixed. A query that names its time is not affected.
 
 ## What failed first
 
@@ -28,4 +28,4 @@ Nothing.
 
 Not beyond those cases.
 
-A second reader asked a real node with only the query role over and over from its start, two hours ahead, two hours behind and 400 days ahead. Queries that name their time, series and label values were right from the first answer, and a query without a time was right after five seconds. Before an upgrade is finalized that query is still wrong, which is [K26](bug-k26-own-clock-before-finalizing.md).
+A second reader asked a real node with only the query role over and over from its start, two hours ahead, two hours behind and 400 days ahead. Queries that name their time, series and label values were right from the first answer, and a query without a time was right after five seconds. Before an upgrade is finalized that query was still wrong, which is [K26](bug-k26-own-clock-before-finalizing.md).

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// This file gives the cluster's time to a node that holds no replica, and so gets no heartbeats.
+// This file gives the cluster's time to a node that gets no heartbeats. That is one without replicas, and in a large cluster
+// also one that leads none of its own.
 
 // timeTimeout bounds how old an answer about the time can be.
 const timeTimeout = 500 * time.Millisecond
@@ -26,22 +26,17 @@ func (p *Proposer) tellTime(context.Context, rpc.NodeID, struct{}) (toldTime, er
 	return toldTime{Now: t.Now().UnixMilli(), Proven: t.isProven()}, t.Doubt()
 }
 
-// borrowTime asks the intakes and the nodes that hold the first partition for the time, one in each round. An intake
-// learns the time from its acks, so it asks only after a leap, to hear when that has been proven.
-func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool, version release.Version) {
+// borrowTime asks one other node for the time in each round. An intake learns the time from its acks, so it asks only after
+// a leap, to hear when that has been proven. A node of release 0.1.0 refuses the call, so it is made at every cluster version.
+func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	t := p.cfg.Time
 	hasIntake := t.hasIntake.Load()
 	p.toldSure = false
-	if hasReplicas || p.cfg.Placement == nil || version < release.WitnessedClocks {
-		if !hasIntake {
-			t.objection.Store(nil)
-		}
-		if !hasIntake && !hasReplicas && version < release.WitnessedClocks {
-			t.answered.Store(true) // Nobody may be asked yet.
-		}
-		return
+	if !hasIntake && len(p.voices) > 0 {
+		t.objection.Store(nil)
+		p.toldAt = p.mono()
 	}
-	others := slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())
+	others := p.lenders(hasReplicas)
 	if len(others) == 0 || (hasIntake && t.isProven()) {
 		return
 	}
@@ -56,9 +51,26 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool, version rel
 	if err != nil {
 		return // The last answer stands.
 	}
+	p.toldAt = p.mono()
 	p.toldSure = told.Proven && (!hasIntake || abs(told.Now-t.Now().UnixMilli()) <= tolerance)
 	if !hasIntake {
 		t.objection.Store(&objection{offset: told.Now - p.mono(), outvotes: true})
 		t.answered.Store(true)
 	}
+}
+
+// lenders returns the nodes that may be asked for the time. There are none if heartbeats bring it.
+func (p *Proposer) lenders(hasReplicas bool) []rpc.NodeID {
+	switch {
+	case p.cfg.Placement == nil:
+		return nil
+	case !hasReplicas:
+		return slices.Concat(p.cfg.Placement.Replicas(0), p.cfg.Intakes())
+	case p.cfg.Time.hasIntake.Load() || len(p.voices) > 0 || len(p.leaders) > 0:
+		return nil // A leader that hears nobody would be answered by nobody, and its ticks would wait for the call.
+	case p.compared && p.cfg.Time.isProven() && p.mono()-p.toldAt < minute:
+		return nil // Followers are spared heartbeats because they are many, so they ask seldom.
+	}
+	// Such nodes do not ask each other, or two of them could swap their times for ever.
+	return p.cfg.Intakes()
 }

@@ -15,7 +15,7 @@ const (
 	slewDivisor = 100
 	// senderTolerance is how far a request's newest timestamp may be from a time and still agree with it.
 	senderTolerance = 30 * second
-	// A node that is alone doubts its clock once it has rejected manyRejections requests in a row as too new, over a stepTrial.
+	// A node for whose clock no other intake's senders vouch doubts it once it has rejected manyRejections requests in a row as too new, over a stepTrial.
 	manyRejections = 10
 )
 
@@ -42,6 +42,7 @@ type steadyClock struct {
 	forWall, forSteady int   // senders' timestamps that were nearer to each
 
 	agreeing, ahead, farBehind int // senders' timestamps, since the clock was last set or stepped
+	tooNew                     int // those among ahead that could not be stored
 
 	rejections    int   // requests that were too new, since the last that was not
 	rejectedSince int64 // monotonic
@@ -75,12 +76,17 @@ func (s *steadyClock) vote(timestamp, mono int64) {
 // voteTooNew is vote for a request whose points are too far ahead to be stored. It reports whether nothing else has come for a long time.
 func (s *steadyClock) voteTooNew(mono int64) (unanimous bool) {
 	s.ahead++
+	s.tooNew++
 	if s.rejections == 0 {
 		s.rejectedSince = mono
 	}
 	s.rejections++
 	return s.rejections > manyRejections && mono-s.rejectedSince >= stepTrial
 }
+
+// isBorneOut reports whether more of the requests that could be stored have agreed with the time than were ahead of it. One that
+// agrees is not enough: if the clock stood still while the node was off, each sender's backlog begins at just the time that it shows.
+func (s *steadyClock) isBorneOut() bool { return s.agreeing > s.ahead-s.tooNew }
 
 func (s *steadyClock) testimony() testimony {
 	switch {
@@ -114,7 +120,7 @@ func (s *steadyClock) follow(wall, mono int64, outvoted bool) (jumped bool) {
 		s.trialAt = mono
 		s.forWall = 0
 		s.forSteady = 0
-		s.agreeing, s.ahead, s.farBehind = 0, 0, 0
+		s.agreeing, s.ahead, s.farBehind, s.tooNew = 0, 0, 0, 0
 	}
 	s.step = ahead
 	believed, confirmed := outvoted, false

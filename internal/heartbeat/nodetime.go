@@ -20,10 +20,12 @@ const (
 var ErrUncompared = errors.New("this node has yet to compare its clock with the others'")
 
 var (
-	errDisputed = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
-	errSetBack  = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
-	errRanLater = errors.New("this node has run with a later date than its clock now shows; check the clock")
-	errAllAhead = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
+	errDisputed      = errors.New("the nodes' clocks disagree, and too few are up to tell which is right; set the wrong one right")
+	errSetBack       = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
+	errRanLater      = errors.New("this node has run with a later date than its clock now shows; check the clock")
+	errBeforeRelease = errors.New("this node's clock shows a date from before Tidemark was released; set it right")
+	errMayHaveStood  = errors.New("too few senders have agreed with this node's clock since it was started; check the clock, and the senders' timestamps")
+	errAllAhead      = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
 )
 
 // NodeTime is the one time that a node trusts. It is the node's own steady time, which a step of the wall clock does not
@@ -42,6 +44,10 @@ type NodeTime struct {
 	doubt  atomic.Pointer[error]
 	// hasIntake says that a Sender keeps own. Otherwise the Proposer does.
 	hasIntake atomic.Bool
+	// unvouched says that the node hears intakes, and that the senders of none agree with the time.
+	unvouched atomic.Bool
+	// restarted says that the node has run before.
+	restarted bool
 
 	// Only the Proposer uses the rest. leap is how far the time is from the proven one. leapt is since when, and
 	// provedAt when that was last looked at, in monotonic time.
@@ -59,7 +65,7 @@ type objection struct {
 
 // NewNodeTime returns a time that begins at the machine's. proven is what Proven last returned before the node was started, or zero.
 func NewNodeTime(machine clock.Clock, proven int64) *NodeTime {
-	t := &NodeTime{machine: machine, assumed: proven == 0}
+	t := &NodeTime{machine: machine, assumed: proven == 0, restarted: proven != 0}
 	t.provedAt = t.mono()
 	wall := machine.Now().UnixMilli()
 	t.own.Store(wall - t.mono())

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -98,9 +98,6 @@ func TestANodeWithoutReplicasGoesByTheClustersTime(t *testing.T) {
 
 // A query that names no time goes by that node's time, and is marked only if the time is in doubt.
 func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized(t *testing.T) {
-	if knownbug.Open(t, "K26", "it has no doubt of a wrong time") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 4, 4, func(c *cluster) {
 			c.version = func() release.Version { return release.WitnessedClocks - 1 }
@@ -111,10 +108,45 @@ func TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized(t
 			c.nodes[3].skew.Store(int64(2 * time.Hour))
 		})
 		c.run(15 * sec)
-		if reader := c.nodes[3].time; reader.Doubt() == nil {
-			require.WithinDuration(t, time.Now(), reader.Now(), sec, "it has no doubt of a wrong time")
-		}
+		require.NoError(t, c.nodes[3].time.Doubt())
+		require.WithinDuration(t, time.Now(), c.nodes[3].time.Now(), sec)
 	})
+}
+
+func TestANodeWithOnlyTheQueryRoleDoubtsItsClockUntilAnotherCanTellItTheTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2, 1, func(c *cluster) {
+			c.version = func() release.Version { return release.FirstFormats }
+			c.partitions[0].replicas = c.nodes[:1]
+			c.nodes[1].intake = false
+		})
+		delete(c.nodes[0].handlers, "heartbeat.time") // It runs release 0.1.0.
+		c.run(15 * sec)
+		require.ErrorIs(t, c.nodes[1].time.Doubt(), heartbeat.ErrUncompared)
+		c.nodes[0].restart(0)
+		c.run(15 * sec)
+		require.NoError(t, c.nodes[1].time.Doubt())
+	})
+}
+
+// In a cluster of over 100 nodes, an intake sends no heartbeats to a node that only follows.
+func TestAStorageNodeThatLeadsNothingInALargeClusterLearnsTheTime(t *testing.T) {
+	for _, ahead := range []time.Duration{0, -2 * time.Hour, 400 * 24 * time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 120, 118, func(c *cluster) {
+				for _, n := range c.nodes[2:] {
+					n.intake = false
+				}
+			})
+			follower := c.nodes[119]
+			c.run(15 * sec)
+			follower.restart(ahead)
+			c.run(15 * sec)
+			require.NoError(t, follower.time.Doubt(), ahead)
+			require.WithinDuration(t, time.Now(), follower.time.Now(), sec)
+			require.WithinDuration(t, time.Now(), follower.time.Earliest(), 2*sec)
+		})
+	}
 }
 
 // An agent on the node's own machine has vouched for the old date before the other senders are back.
@@ -141,4 +173,51 @@ func TestANodeAloneStopsRejectingOnceEverySenderHasBeenAheadForAWhile(t *testing
 		n.accept(0)
 		require.NoError(t, n.sender.CheckRejection(true))
 	})
+}
+
+func TestAClusterStopsRejectingOnlyIfNoIntakeHasSendersThatAgree(t *testing.T) {
+	for _, vouched := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			c := newCluster(t, 3, 4)
+			c.run(10 * sec)
+			if vouched {
+				c.nodes[1].send(0, 5*sec)
+			}
+			for range 30 {
+				require.NoError(t, c.nodes[0].sender.CheckRejection(true))
+				c.run(sec)
+			}
+			require.Equal(t, vouched, c.nodes[0].sender.CheckRejection(true) == nil)
+		})
+	}
+}
+
+func TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint(t *testing.T) {
+	const off = 20 * time.Minute
+	for _, nodes := range []int{1, 3} {
+		for _, stood := range []time.Duration{0, off} {
+			bubble.Test(t, func(t *testing.T) {
+				c := newCluster(t, nodes, 4)
+				c.sendToAll(c.nodes, 10*sec)
+				for _, n := range c.nodes {
+					n.kill()
+				}
+				c.run(off)
+				for _, n := range c.nodes {
+					n.skew.Store(int64(-stood))
+					n.start()
+				}
+				c.run(10 * sec)
+				n := c.nodes[0]
+				require.ErrorContains(t, n.sender.CheckRejection(true), "too few senders")
+
+				// A sender catches up, as far as its points can be stored.
+				for age := off; age >= max(stood-10*time.Minute, 0); age -= 10 * sec {
+					n.accept(-age)
+				}
+				c.run(2 * sec)
+				require.Equal(t, stood == 0, n.sender.CheckRejection(true) == nil, "%d nodes, stood for %v", nodes, stood)
+			})
+		}
+	}
 }

@@ -70,9 +70,9 @@ func TestALeapThatSendersDoNotShareIsNeverProven(t *testing.T) {
 	}
 }
 
-func TestALeapThatEverySenderSharesDestroysNothing(t *testing.T) {
+func TestALeapThatEverySenderSharesHidesAndRefusesNoPoint(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "K19", "points expire by the wrong date") {
+	if knownbug.Open(t, "K19", "points are hidden and refused by the wrong date") {
 		return
 	}
 	const leap = 31 * 24 * time.Hour
@@ -82,6 +82,6 @@ func TestALeapThatEverySenderSharesDestroysNothing(t *testing.T) {
 		n.restart(leap)
 		n.send(leap, 10*sec)
 		n.run(6*time.Hour + time.Minute)
-		require.WithinDuration(t, time.Now(), n.time.Earliest(), time.Minute, "points expire by the wrong date")
+		require.WithinDuration(t, time.Now(), n.time.Earliest(), time.Minute, "points are hidden and refused by the wrong date")
 	})
 }

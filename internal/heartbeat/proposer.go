@@ -33,7 +33,7 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
-	// Placement says whom the node asks for the time while it holds no replica. If it is nil, the node asks nobody.
+	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	// ClusterVersion says by which rules the partitions may apply their entries. Nil means the newest.
 	ClusterVersion func() release.Version
@@ -65,6 +65,7 @@ type Proposer struct {
 	compared  bool        // another node's clock has had a say in the time, or there is none
 	ledRounds int         // in which it led any partition
 	asked     int         // how often it has asked for the time
+	toldAt    int64       // monotonic, when it was last told the time, by an answer or a heartbeat
 	toldSure  bool        // the node that last told it the time has proven that time
 }
 
@@ -165,7 +166,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	members := p.cfg.Intakes()
 	version := p.cfg.ClusterVersion()
 	replicas := p.cfg.Replicas.All()
-	p.borrowTime(ctx, len(replicas) > 0, version)
+	p.borrowTime(ctx, len(replicas) > 0)
 	var recorded int64
 	for _, replica := range replicas {
 		recorded = max(recorded, replica.Watermark().Clock())
@@ -325,6 +326,7 @@ func (p *Proposer) findTime(mono, recorded int64) verdict {
 	t.seed(recorded, p.compared && !wasCompared)
 	agreeing := near(voices, v.now)
 	confirmed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.senders == sendersAgree })
+	t.unvouched.Store(len(p.voices) > 0 && !confirmed)
 	witnessed := slices.ContainsFunc(agreeing, func(v voice) bool { return v.kept >= probation })
 	t.prove(p.toldSure || (confirmed && !v.disputed), p.toldSure || witnessed)
 	return v

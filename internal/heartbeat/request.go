@@ -106,6 +106,20 @@ func (r Request) Undated() {
 	r.active.undated = true
 }
 
+// Vouches gives the newest timestamp among those points of a request that can be stored, when others cannot. Otherwise a sender
+// that has one bad point in each request would never be a witness to the time.
+func (r Request) Vouches(newest int64) {
+	s := r.sender
+	if s == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !r.active.undated && abs(newest-s.now()) <= senderTolerance {
+		s.time.vote(newest, s.mono())
+	}
+}
+
 // Again watches a request that has been reported as refused once more, for as long as its answer is held back.
 func (r Request) Again() {
 	if r.sender == nil {

@@ -63,6 +63,8 @@ type SenderConfig struct {
 	// ClusterVersion says what heartbeats may carry. Nil means the newest.
 	ClusterVersion func() release.Version
 	Network        rpc.Caller
+	// NotBefore, unless it is zero, is a date that has surely come. A clock that is behind it is wrong.
+	NotBefore time.Time
 	// Clock is the machine's. Time is the node's, which the Sender helps to keep, or nil if nobody else reads it.
 	Clock   clock.Clock
 	Time    *NodeTime

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -20,7 +21,7 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	allAhead := tooNew && s.time.voteTooNew(s.mono())
-	alone := len(s.peers) == 1 && s.peers[s.cfg.Network.Self()] != nil
+	unvouched := s.cfg.Time.unvouched.Load() || (len(s.peers) == 1 && s.peers[s.cfg.Network.Self()] != nil)
 	switch t := s.cfg.Time; {
 	case s.skew != 0:
 		return s.outvoted()
@@ -28,8 +29,12 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 		return ErrUncompared
 	case tooNew && t.proven.Load()-t.offset() > maxLeap:
 		return errRanLater
-	case allAhead && alone:
+	case tooNew && t.Now().Before(s.cfg.NotBefore):
+		return errBeforeRelease
+	case allAhead && unvouched:
 		return errAllAhead
+	case tooNew && unvouched && t.restarted && !s.time.isBorneOut():
+		return cmp.Or(*t.doubt.Load(), errMayHaveStood)
 	}
 	return *s.cfg.Time.doubt.Load()
 }
@@ -39,6 +44,9 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 func (s *Sender) CheckDating() error {
 	if err := s.cfg.Time.Doubt(); errors.Is(err, errSetBack) {
 		return err
+	}
+	if s.cfg.Time.Now().Before(s.cfg.NotBefore) {
+		return errBeforeRelease
 	}
 	return nil
 }

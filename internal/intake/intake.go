@@ -301,6 +301,9 @@ func (in *Intake) checkTime(b *decode.Builder, r *request) error {
 		}
 	}
 	if tooOld, tooNew := b.OutOfBounds(); tooOld || tooNew {
+		if len(b.Series) > 0 {
+			r.watch.Vouches(b.Newest)
+		}
 		return in.heartbeats.CheckRejection(tooNew)
 	}
 	return nil

@@ -62,6 +62,8 @@ type Replica struct {
 	usage     usage.Store
 	exemplars exemplars.Store
 	pagers    pagerstate.State
+	// timeline follows the watermark's clock. Only Apply and Capture use it.
+	timeline shard.Timeline
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
 	knownDeletions knownDeletions
@@ -211,7 +213,7 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		result, err = r.applyWrite(in)
 	case kindWatermark:
 		result = r.watermark.Apply(in.Rest(), r.shard)
-		r.shard.Advance(r.watermark.Clock())
+		r.followClock()
 	case kindRules:
 		result = r.rules.Apply(in.Rest())
 	case kindFence:
@@ -270,6 +272,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
 		SaveMarks:      r.saves.snapshot(),
+		Leaps:          r.snapshotLeaps(),
 	}
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
@@ -325,6 +328,9 @@ func (r *Replica) restore(dir vfs.FS, state []byte) error {
 		return err
 	}
 	r.shard, err = r.set.store.Open(r.id, dir, shardState)
+	if err == nil {
+		r.shard.SetTimeline(r.timeline)
+	}
 	return err
 }
 
@@ -357,6 +363,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	if err != nil {
 		return nil, err
 	}
+	r.restoreTimeline(snapshot.Leaps)
 	if err := r.pagers.Restore(snapshot.Pagers); err != nil {
 		return nil, err
 	}

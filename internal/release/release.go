@@ -15,6 +15,7 @@ package release
 import (
 	"fmt"
 	"runtime/debug"
+	"time"
 )
 
 // number is that of the first heading in CHANGELOG.md.
@@ -31,6 +32,10 @@ func Name() string {
 	}
 	return number
 }
+
+// NotBefore returns a date that had passed before any release was made. It is not the commit's own, since the clock that
+// dated that may have been wrong too.
+func NotBefore() time.Time { return time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC) }
 
 // A Version is a cluster version: a set of formats that all nodes of a cluster can read.
 type Version int

@@ -92,10 +92,9 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	sh.mu.RUnlock()
 	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.
 	confirmed := sh.store.cfg.ConfirmRetention(ctx)
-	wall := sh.store.cfg.Earliest().UnixMilli()
 	for _, t := range c.tenants {
 		retention := sh.store.cfg.Retention(t.name)
-		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: retentionCutoff(retention, sh.clock.Load(), wall)})
+		c.retentions = append(c.retentions, block.Retention{Duration: retention, Cutoff: sh.dropCutoff(retention, sh.clock.Load())})
 	}
 	if !confirmed {
 		for i := range c.retentions {

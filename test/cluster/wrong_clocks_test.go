@@ -469,6 +469,29 @@ func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
 	require.NotEqual(t, 4, a.status/100, a.body)
 }
 
+func TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock(t *testing.T) {
+	t.Parallel()
+	n := startAloneWithClock(t, 0)
+	restartWithClock(t, n, 0)
+	future := fmt.Sprint("up value=1 ", time.Now().Add(time.Hour).UnixNano())
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("POST", n.URL+"/api/v2/write", future).body, "too few senders")
+	})
+	mixed := call("POST", n.URL+"/api/v2/write", fmt.Sprint(future, "\nup value=1 ", time.Now().UnixNano()))
+	assert.Equal(t, http.StatusBadRequest, mixed.status, mixed.body)
+}
+
+// A machine whose clock has no battery starts with such a date.
+func TestANodeWhoseDateIsFromBeforeTheReleaseRejectsAndDatesNoPoint(t *testing.T) {
+	t.Parallel()
+	n := startAloneWithClock(t, -20*365*24*time.Hour)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, 2, post(n.URL, upAt(time.Now().Add(-20*365*24*time.Hour))).status/100)
+	})
+	assert.Equal(t, http.StatusServiceUnavailable, post(n.URL, upAt(time.Now())).status)
+	assert.Equal(t, http.StatusServiceUnavailable, call("POST", n.URL+"/api/v2/write", "undated value=1").status)
+}
+
 func TestAGroupThatWasMadeUnderAnOldDateGoesOnFromThePresent(t *testing.T) {
 	t.Parallel()
 	n := startAloneWithClock(t, -20*365*24*time.Hour)

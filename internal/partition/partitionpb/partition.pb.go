@@ -358,6 +358,59 @@ func (x *Fence) GetFrom() int64 {
 	return 0
 }
 
+// A Leap is a stretch of time through which the partition's clock did not run, in Unix milliseconds.
+type Leap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leap) Reset() {
+	*x = Leap{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leap) ProtoMessage() {}
+
+func (x *Leap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leap.ProtoReflect.Descriptor instead.
+func (*Leap) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Leap) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Leap) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // A Snapshot is a partition's whole state as of one log entry. Each part is encoded by the package that owns it.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -375,14 +428,16 @@ type Snapshot struct {
 	Dashboards     []byte               `protobuf:"bytes,7,opt,name=dashboards,proto3" json:"dashboards,omitempty"`
 	Exemplars      []byte               `protobuf:"bytes,9,opt,name=exemplars,proto3" json:"exemplars,omitempty"`
 	// The marks of the latest saves, the oldest first.
-	SaveMarks     []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
+	SaveMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
+	// Oldest first. They are written from cluster version 4 on.
+	Leaps         []*Leap `protobuf:"bytes,20,rep,name=leaps,proto3" json:"leaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +449,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +462,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -487,6 +542,13 @@ func (x *Snapshot) GetSaveMarks() []uint64 {
 	return nil
 }
 
+func (x *Snapshot) GetLeaps() []*Leap {
+	if x != nil {
+		return x.Leaps
+	}
+	return nil
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -514,7 +576,10 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
 	"shard_size\x18\x02 \x01(\rR\tshardSize\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\x03R\x04from\"\xfe\x02\n" +
+	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
+	"\x04Leap\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xae\x03\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -530,7 +595,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"dashboards\x12\x1c\n" +
 	"\texemplars\x18\t \x01(\fR\texemplars\x12\x1d\n" +
 	"\n" +
-	"save_marks\x18\r \x03(\x06R\tsaveMarksB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"save_marks\x18\r \x03(\x06R\tsaveMarks\x12.\n" +
+	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leapsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once
@@ -544,7 +610,7 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
@@ -552,16 +618,18 @@ var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
 	(*SaveEntry)(nil),         // 4: tidemark.partition.SaveEntry
 	(*Fence)(nil),             // 5: tidemark.partition.Fence
-	(*Snapshot)(nil),          // 6: tidemark.partition.Snapshot
+	(*Leap)(nil),              // 6: tidemark.partition.Leap
+	(*Snapshot)(nil),          // 7: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
 	5, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
 	3, // 1: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	6, // 2: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_partitionpb_partition_proto_init() }
@@ -575,7 +643,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

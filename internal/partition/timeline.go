@@ -1,0 +1,32 @@
+package partition
+
+import (
+	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// followClock passes the watermark's clock on to the shard.
+func (r *Replica) followClock() {
+	r.timeline = r.timeline.Then(r.watermark.Clock())
+	r.shard.SetTimeline(r.timeline)
+	r.shard.Advance(r.timeline.Now)
+}
+
+func (r *Replica) snapshotLeaps() (leaps []*partitionpb.Leap) {
+	if r.set.clusterVersion() < release.ClockLeaps {
+		return nil
+	}
+	for _, leap := range r.timeline.Leaps {
+		leaps = append(leaps, &partitionpb.Leap{From: leap.From, To: leap.To})
+	}
+	return leaps
+}
+
+// restoreTimeline must follow the restoring of the watermark.
+func (r *Replica) restoreTimeline(leaps []*partitionpb.Leap) {
+	r.timeline.Now = r.watermark.Clock()
+	for _, leap := range leaps {
+		r.timeline.Leaps = append(r.timeline.Leaps, shard.Leap{From: leap.From, To: leap.To})
+	}
+}
