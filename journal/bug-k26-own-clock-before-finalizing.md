@@ -16,7 +16,7 @@ It asks at every cluster version. The call changes nothing, and an older node me
 
 ## The tests
 
-`TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized` was the marked test. It now also demands that the doubt ends. `TestANodeWithOnlyTheQueryRoleDoubtsItsClockUntilAnotherCanTellItTheTime` has a peer that refuses the call. Both fail without the fix. REAL
+`TestANodeWithOnlyTheQueryRoleTrustsNoWrongClockBeforeAnUpgradeIsFinalized` was the marked test. It now also demands that the doubt ends. `TestANodeWithOnlyTheQueryRoleDoubtsItsClockUntilAnotherCanTellItTheTime` has a peer that refuses the call. Both fail without the fix. The first case, on two real nodes, gave the right answer with each of its three clocks. While the other node still ran the older program, the answer was marked.
 
 ## What it cost
 

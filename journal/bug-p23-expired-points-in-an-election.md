@@ -25,7 +25,7 @@ The coordinator also sends its own time, if that is not in doubt. It takes the p
 
 ## The tests
 
-`TestAnExpiredPointIsNotReturnedWithoutTheCatalog` is the marked test, and `TestAQueryWithoutTheCatalogGoesByARetentionThatItHasMissed` and `TestAQueryWithoutTheCatalogGoesByARetentionThatWasLowered` are new. All are on real processes. Each fails with the program from before the fix, and passes now. S2's tests pass unchanged. STORY
+`TestAnExpiredPointIsNotReturnedWithoutTheCatalog` is the marked test, and `TestAQueryWithoutTheCatalogGoesByARetentionThatItHasMissed` and `TestAQueryWithoutTheCatalogGoesByARetentionThatWasLowered` are new. All are on real processes. Each fails with the program from before the fix, and passes now. S2's tests pass unchanged. The story `expiry` held in one run with its first seed, 270101.
 
 Written with the fix, for its parts: `TestNoExpiredPointIsReturnedWithoutTheCatalog`, `TestARetentionIsBoundAndReadWithoutTheCatalog`, `TestARetentionIsBoundOnlyIfNoMajorityCanMissIt`, `TestATenantRemembersTheShortestRetentionThatWasRaised`, `TestAPointThatOnlyARaisedRetentionAdmitsWaitsUntilThatIsBound` and `TestASureTimeHidesPointsWhileThePartitionsClockStandsStill`.
 
