@@ -317,6 +317,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W27](bug-w27-a-renamed-group-resolves-its-successor.md): the last page of a renamed group resolved the same alert of its successor.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 - [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
+- [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) **(open)**: a rule that reads left-out series goes on for the others, though promise R12 says that it stops.
 
 ### Storage, backups and imports
 

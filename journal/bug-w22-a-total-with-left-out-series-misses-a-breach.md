@@ -16,4 +16,9 @@ The rule's answer could be wrong, so it is suspended, and its group's windows go
 
 ## What was tried
 
-No fix has been built. The window could wait for room, as it does for memory. But that stops every other rule of the group and its readers, perhaps for days, and promise R12 says that they go on. The better way is never to leave out a series that a rule reads, and to refuse senders earlier, which needs another bound on what rules can make.
+A window was made to wait for room whenever a series that a rule reads was left out, with early passes meanwhile, as for [a lost block](bug-d15-lost-block-stops-a-group.md). That took four lines, and passed this test and both of W9's.
+But it failed the scenario `short-inputs`: the group and its readers stood still, and no rule showed an error. Their other recording rules, and their alerts that cannot be evaluated early, would wait for as long as the tenant stays over its limit.
+Promise R12 says that the rest of the group goes on, so it was not kept.
+
+While the series is left out, R12 also says that the total's alerts neither fire nor resolve. So the page can only come afterwards, from evaluating the suspended windows again for that rule and those that feed it. That needs a committed window for each rule, and has not been built.
+Never leaving out such a series would do too, but then nothing would bound what a tenant's rules can make.

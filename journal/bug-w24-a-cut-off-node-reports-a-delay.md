@@ -16,4 +16,11 @@ The node sees exactly what it would see if all the others were down, and then it
 
 ## What was tried
 
-No choice that the node makes by itself can be right in both cases, since it cannot tell them apart. Undoing N14's fix would trade this page for a missed one. A fix needs a witness that both sides reach. The Alertmanager could be one, if the majority posted a short-lived alert that inhibits this one, but that needs a rule in its configuration. It has not been built.
+A node was made to keep quiet unless a majority of some late group's partition had answered it. That passes this test, and fails that of N14, whose page promise G13 demands.
+
+With a receiver that only takes alerts, no fix is possible. Take two histories. In one, the other machines lose their power. In the other, this node's link to them drops every packet. The node gets the same from its peers in both, which is nothing,
+and the same 200 from the receiver. G13 demands the page in the first, and nobody else is left to send it. So it is sent in the second too. The others could resolve it there, but only after it has arrived, and each repeat would raise it again.
+A refused connection does show that a process is down. But paging only on that would keep quiet about machines that are lost.
+
+A real Alertmanager can also be read, so it could be a witness: the majority would keep a silence there that matches nothing, and a node that finds a fresh one would keep quiet. That has not been built.
+It would have Tidemark write into the silences of an Alertmanager that it does not own, and would not help a tenant that has only its own pager.

@@ -20,7 +20,7 @@ We did not raise the priority of `$value` alerts that some rule reads. They woul
 
 ## What it cost
 
-The catalog keeps more matchers for a selector without a name, in the same format. A group that is not sent again keeps the old, wider reading. A rule that is suspended still shows that only as its error, which the known limits say.
+The catalog keeps more matchers for a selector without a name, in the same format. A group that is not sent again keeps the old, wider reading. A rule that is suspended still shows that only as its error, which the known limits say. A rule that goes on departs from the words of promise R12, which is [W30](bug-w30-a-rule-with-left-out-series-goes-on.md).
 
 ## What failed first
 

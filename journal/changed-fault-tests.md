@@ -875,3 +875,11 @@ The first two rows demanded a page that is false if the stuck sender has just go
 | `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bug-f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
 
 No second reader has checked this yet.
+
+## Late pages and lost blocks
+
+- `TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager` gave the plan no way to know the Alertmanager's `group_interval`. It is now given it, and `TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed` checks that the dispatcher finds it out.
+- The Alertmanagers of the alert simulation and of the ruler's world answer 404 to a `GET`, which they never got before.
+- `TestADamagedReplicaCostsOnlyItsPartitionAndNoTime` compares a whole `Coverage`, and now also expects its new field `Lost`.
+
+No second reader has checked this yet.

@@ -30,6 +30,21 @@ func TestASeriesThatIsLeftOutSuspendsNoAlertOfAnother(t *testing.T) {
 	})
 }
 
+// These are the words of promise R12. The history is that of the test above.
+func TestARuleThatReadsLeftOutSeriesFiresNoAlertMeanwhile(t *testing.T) {
+	if knownbug.Open(t, "W30", "the rule has gone on") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-100=1 100-300=9` + "\n" + `load{host="y"} 50-300=1`)
+		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'max by (host) (load)'}, {alert: High, expr: each > 5}]}`, 0)
+		w.runTo(40)
+		w.fail("headroom", true)
+		assert.Empty(t, w.runTo(200), "the rule has gone on")
+	})
+}
+
 // halfFull is a tenant that has 60% of its max_series.
 type halfFull struct{ *world }
 

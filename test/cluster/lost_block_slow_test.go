@@ -135,13 +135,14 @@ func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup(t *testing.T) {
 	writeHosts(t, c.Nodes[0], "a", "old", 3, lostAt)
 	a := team{t, c.Nodes[0].URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
-	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one)"}]}`
+	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one)"}, {alert: Always, expr: "vector(1)"}]}`
 	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(group, `{alert: Weekly, expr: "count_over_time(old[7d])"},`))
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, a.call("GET", "/api/v1/rules", "").body, "a block that is lost")
 	})
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, a.call("GET", "/api/v1/alerts", "").body, "Always") })
 	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(group, ""))
-	eventually(t, func(t *assert.CollectT) { require.Contains(t, a.call("GET", "/api/v1/alerts", "").body, "firing") })
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, a.call("GET", "/api/v1/alerts", "").body, "Total") })
 }
 
 // The operator adds nodes, so that the data has more copies.
