@@ -342,6 +342,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D19](bug-d19-copy-that-is-restarted-at-once.md): a copy that was restarted at once overwrote the newer dashboards in the bucket.
 - [D20](bug-d20-put-from-before-a-recovery.md): a PUT that was delayed across a recovery hid what was saved after it.
 - [D21](bug-d21-busy-copy-overwrites-the-catalog.md): a busy copy overwrote the newer rules and settings in the bucket.
+- [D22](bug-d22-follower-that-never-saw-a-lost-block.md) **(open)**: a replica that never saw a lost block adopts no later list.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

@@ -30,4 +30,4 @@ Nothing.
 
 The simulation of three replicas with a faulty bucket passes. We then found that a replica which is refilled from the node with the wrong bucket takes that node's list with its snapshot, and would drop the blocks that came with it. It now keeps them until it has seen them in its own bucket, which `TestABlockThatCameWithASnapshotIsKeptUntilItIsSeenInTheBucket` checks. Older blocks do not travel with a snapshot, so such a replica still lacked those.
 
-A second reader ran the first cases again as they were written, and they passed. Changing leaders while one went back found [D7](bug-d7-sealing-stops-after-going-back.md). The refilled replica is [D8](bug-d8-refilled-from-a-wrong-bucket.md) and [D13](bug-d13-a-copy-of-the-bucket.md). The blocks that stay in the bucket are [D18](bug-d18-blocks-from-before-going-back.md). All three have since been fixed. By reading, a follower that has not seen a block before the bucket loses it adopts no later list until the block is given up, and should it lead meanwhile, it may seal nothing.
+A second reader ran the first cases again as they were written, and they passed. Changing leaders while one went back found [D7](bug-d7-sealing-stops-after-going-back.md). The refilled replica is [D8](bug-d8-refilled-from-a-wrong-bucket.md) and [D13](bug-d13-a-copy-of-the-bucket.md). The blocks that stay in the bucket are [D18](bug-d18-blocks-from-before-going-back.md). All three have since been fixed. By reading, a follower that has not seen a block before the bucket loses it adopts no later list until the block is given up, and should it lead meanwhile, it may seal nothing. That is [D22](bug-d22-follower-that-never-saw-a-lost-block.md).

@@ -185,7 +185,9 @@ func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error 
 	for _, m := range earlier.Blocks {
 		confirmed[m.Name] = earlier.InBucket
 	}
-	unseen := slices.DeleteFunc(slices.Clone(h.blocks), func(b *sealedBlock) bool { return confirmed[b.Name] })
+	unseen := slices.DeleteFunc(slices.Clone(h.blocks), func(b *sealedBlock) bool {
+		return confirmed[b.Name] || sh.rescued.excuses(h.List, b.Name)
+	})
 	if !h.InBucket || len(unseen) == 0 {
 		return nil
 	}

@@ -65,7 +65,7 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 	case behind && logged.InBucket && err != nil && !errors.Is(err, blockstore.ErrNotInBucket):
 		return false, err
 	case behind && logged.InBucket:
-		err = c.sealAgain(c.lineage(logged))
+		err = c.sealAgain(logged)
 	case behind:
 		// Nobody can send a block of the logged list, as when its builder has died. The served list is complete too.
 		err = c.publish(nil)
@@ -203,18 +203,19 @@ func (c *compaction) fork(predecessors []block.Predecessor) error {
 // sealAgain goes back to the served list, when the logged one names a block that this node's bucket lacks. An
 // earlier leader may have had another bucket. This replica has kept its own files of those periods for that reason.
 // The list gets a new ID, as in fork, since it may be this node that has the wrong bucket.
-func (c *compaction) sealAgain(predecessors []block.Predecessor) error {
+func (c *compaction) sealAgain(logged *block.List) error {
 	c.next.ID = rand.Uint64()
-	c.next.Predecessors = predecessors
+	c.next.Predecessors = c.lineage(logged)
 	c.next.InBucket = true
 	if !c.served.InBucket {
 		return c.publish(c.served)
 	}
-	if err := c.checkBucket(); err != nil {
+	// Every block of the served list may have been replaced.
+	if err := c.checkBucket(); err != nil && !errors.Is(err, errWrongBucket) {
 		return err
 	}
 	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
-		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
+		return c.rescue(logged)
 	}
 	return c.publish(nil)
 }

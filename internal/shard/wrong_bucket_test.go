@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"path"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -48,12 +50,16 @@ func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
 
 // lead has the first of some replicas take one step, and all of them apply the list that it proposes.
 func lead(t *testing.T, replicas ...bucketUser) (progress bool, _ error) {
-	return replicas[0].Compact(t.Context(), start, func(_ context.Context, list []byte) error {
+	return replicas[0].Compact(t.Context(), start, publishTo(t, replicas))
+}
+
+func publishTo(t *testing.T, replicas []bucketUser) Proposer {
+	return func(_ context.Context, list []byte) error {
 		for _, r := range replicas {
 			r.Publish(decodeList(t, list))
 		}
 		return nil
-	})
+	}
 }
 
 func endPeriod(period uint64, at int64, replicas ...bucketUser) {
@@ -152,11 +158,7 @@ func TestGarbageIsSparedIfALeaderHasGoneBackToAListThatNamesIt(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, r[1].Adopt(t.Context()))
-	_, err := r[0].Compact(t.Context(), start+100*24*hour, func(_ context.Context, list []byte) error {
-		r[0].Publish(decodeList(t, list))
-		r[1].Publish(decodeList(t, list))
-		return nil
-	})
+	_, err := r[0].Compact(t.Context(), start+100*24*hour, publishTo(t, r))
 	require.NoError(t, err)
 	garbage, err := r[0].Garbage(t.Context())
 	require.NoError(t, err)
@@ -186,6 +188,83 @@ func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
 	got, err := query(t, first.store, everything("a"))
 	require.NoError(t, err)
 	require.Len(t, got[`{__name__="m"}`], 3)
+}
+
+// missALostBlock has the second of two replicas miss a merge, whose inputs are then deleted, and a later block, which the bucket then loses.
+// Its own files have the only copy of the third of four points.
+func missALostBlock(t *testing.T) (r []bucketUser, lost string) {
+	shared := emptyBucket()
+	r = replicasOn(t, shared, shared)
+	const old = start - 100*24*hour
+	backfill := func(period uint64, at int64) {
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 1, "__name__", "m")})
+			each.Cut(period)
+		}
+	}
+	seal := func(period uint64, at int64) {
+		backfill(period, at)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	seal(1, old)
+	seal(2, old+1)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	_, err := lead(t, r...)
+	require.NoError(t, err)
+	garbage, err := r[0].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Len(t, garbage, 2, "the inputs of the merge")
+	for _, name := range garbage {
+		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
+	}
+	seal(3, old+30*24*hour)
+	lost = r[0].served.Blocks[1].Name
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost))
+	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
+	backfill(4, old+60*24*hour)
+	return r, lost
+}
+
+// giveUp has the first replica give a block up, and returns the points that each replica then has.
+func giveUp(t *testing.T, name string, replicas ...bucketUser) (points []int) {
+	require.NoError(t, replicas[0].GiveUp(t.Context(), name, publishTo(t, replicas)))
+	for _, r := range replicas {
+		require.NoError(t, r.Adopt(t.Context()))
+		got, err := query(t, r.store, everything("a"))
+		require.NoError(t, err)
+		points = append(points, len(got[`{__name__="m"}`]))
+	}
+	return points
+}
+
+func TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints(t *testing.T) {
+	r, lost := missALostBlock(t)
+	for range 2 {
+		_, err := lead(t, r[1], r[0])
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 4, r[1].served.Sealed)
+	_, err := query(t, r[1].store, everything("a"))
+	require.ErrorIs(t, err, blockstore.ErrUnavailable, "nothing shows that the lost block had no other points")
+	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
+}
+
+func TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted(t *testing.T) {
+	r, _ := missALostBlock(t)
+	_, err := r[1].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	require.Error(t, err)
+	_, err = lead(t, r...)
+	require.NoError(t, err)
+	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
+}
+
+func TestGivingUpABlockLosesNoPointThatAFollowerStillHas(t *testing.T) {
+	if knownbug.Open(t, "D22", "the points after the block was given up") {
+		return
+	}
+	r, lost := missALostBlock(t)
+	require.Equal(t, []int{4, 4}, giveUp(t, lost, r...), "the points after the block was given up")
 }
 
 // refillFromWrongNode lets the first replica seal a point of a day ago, and then refills the last from its snapshot.
