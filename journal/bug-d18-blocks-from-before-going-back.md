@@ -22,7 +22,7 @@ Garbage is deleted a minute after it is listed, and a leader may go back to it i
 
 ## The tests
 
-`TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted` in `shard` is the first case. It failed without the fix, and passes. The four tests after it check what must stay, and that the list does not grow.
+`TestABlockFromBeforeALeaderWentBackLeavesTheBucketOnceItsPointsAreDeleted` in `shard` is the first case. It failed without the fix, and passes. The four tests after it check what must stay, and that the list does not grow. The three about what must stay fail when their guards are taken out.
 
 ## What it cost
 
