@@ -431,8 +431,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
-- [Q7](bug-q7-pair-looks-like-a-reset.md): a rolling restart of a pair could look like a counter's reset.
-- [Q8](bug-q8-pair-depends-on-the-range.md) **(partly open)**: a pair's answer depended on the range that was read, and on resharding.
+- [Q7](bug-q7-pair-looks-like-a-reset.md) **(partly open)**: a rolling restart of a pair could look like a counter's reset.
+- [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
 - [Q9](bug-q9-slow-pair-counts-twice.md) **(partly open)**: a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(partly open)**: one sender was taken for a pair if its own series had the replica label.
 - [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
@@ -440,7 +440,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q14](bug-q14-four-senders.md): with four senders of a series, a graph disagreed with its steps.
 - [Q15](bug-q15-restore-drops-a-half.md): a restore lost the points of a pair's other half.
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
-- [Q17](bug-q17-flaky-half-counts-extra.md) **(open)**: a preferred half that often misses a scrape makes a pair count too many.
+- [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.

@@ -12,7 +12,7 @@ The list of halves was divided in the middle, and each part merged first. A rang
 
 Up to eight halves are merged one by one, each with the result of those that are less preferred. A half without points nearby then changes nothing. For two or three halves that is what was done before.
 
-Longer lists are still divided, or a tenant could make the work quadratic. That [remains open](bug-q8-pair-depends-on-the-range.md#what-is-still-open).
+Longer lists were still divided, or a tenant could have made the work quadratic. The [later merge](bug-q8-pair-depends-on-the-range.md#the-fix) has replaced both ways.
 
 ## The tests
 

@@ -1,19 +1,43 @@
-# Q17: a preferred half that often misses a scrape makes a pair count too many
+# Q17: a preferred half that often missed a scrape made a pair count too many
 
-**This bug is open.**
+**Part of this bug is [open](#what-is-still-open).**
 
-## How it shows
+## How it showed
 
-The preferred half misses every third scrape, and the other misses none. `count_over_time` and `sum_over_time` are a third too high.
+The preferred half missed every third scrape, and the other missed none. `count_over_time` and `sum_over_time` were a third too high.
 
 ## The cause
 
-Since the fix of [Q6](bug-q6-pair-has-no-rate.md), each outage of the preferred half adds a point, however short it is.
+Since the fix of [Q6](bug-q6-pair-has-no-rate.md), a change to the other half and back adds a point, however short the outage is. The merge went back to the preferred half at every chance.
 
-## The test
+## The fix
 
-`TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape` in `internal/query`.
+The merge no longer goes back for a *short run*: points of a half between two of its outages, while a less preferred half misses nothing, if all that lies within a quarter of an hour. For `up`, a 0 is an outage too. So a half that misses a scrape every few minutes is not shown at all, and the answer is that of the healthy server. Gaps stay as short as they were, so Q6 stays fixed.
 
-## What was tried, and what is planned
+Short runs are found among the stored points, so they do not depend on the range. A reader that sees a sign of one in its narrow margin reads the series again with the widest.
 
-The earlier merge kept the count, and lost `rate` over two intervals, so that firing alerts resolved. That was worse. Where both halves miss scrapes, no choice among their points keeps both, as the page of Q6 shows. Where one half is whole, showing only that one would, but the choice must not depend on the range that is read. That has not been tried.
+We did not make the merge wait some time after each outage, because that would change the answer for every restart, and add nothing for a flaky half.
+
+## The tests
+
+`TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape` in `internal/query` is the first case. It was marked as failing, and now passes. `TestAPairIsNoWorseThanItsHalfThatMissesNothing` has random misses and failures, at intervals from 1 s to 2 minutes and across a resharding. It requires the count of one server, within one, and a `rate` over two intervals at every moment. One assertion of a fuzz test [had to change](changed-fault-tests.md#short-runs-of-the-preferred-half-are-left-out).
+
+## What it cost
+
+A pair is read twice, the second time with 31 minutes on either side, if the preferred half has had an outage near the range. So is a short range that is not at the present, or whose interval is over 40 s. `BenchmarkPairs` has neither, and was within the noise in three alternating runs: 13 to 15 ms for a graph and 7 to 8 for a rule, before and after.
+
+The newest run is shown until it has ended, so a later graph can have the other half's points where a rule saw the preferred one's.
+
+## What failed first
+
+Nothing.
+
+## What is still open
+
+An outage still adds one point if the run before it was longer than that quarter of an hour, or if the other half missed a scrape too. With a healthy other half that is at most one in about 60 at an interval of 15 s, and one in 12 at a minute. Above five minutes no run is short. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` shows it.
+
+No choice among the points that were sent can mend all of it. Let each half miss one scrape in turn, for ever. A merge that leaves no gap of over an interval must change halves each time. A change there and back takes two steps which add up to one interval, so it adds a point. Leaving that point out brings back Q6, which resolved firing alerts. Where one half is whole, a longer short run would make the error smaller, but only a margin without bound would make it 0.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -25,7 +25,7 @@ We wrote the merge again for this bug and for [Q4](bug-q4-pair-pages-for-one-hal
 
 ## What it cost
 
-One more point for each outage of the preferred half. A half that misses every third scrape therefore adds a third to `sum_over_time`.
+One more point for each outage of the preferred half. A half that missed every third scrape therefore added a third to `sum_over_time`, until [Q17](bug-q17-flaky-half-counts-extra.md) was fixed for such halves.
 
 Reading a pair is about a sixth slower (`BenchmarkPairs`, three alternating runs on a busy machine). An hour's graph took 54 to 58 ms against 45 to 50, and a rule's window 19 to 24 ms against 16 to 19. A single sender's were within the noise.
 

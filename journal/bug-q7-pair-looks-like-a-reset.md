@@ -1,5 +1,7 @@
 # Q7: a rolling restart of a pair could look like a counter's reset
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 One half stopped just as the other returned, and their clocks were 1.5 s apart. A rate of 1 read 3,499, for good.
@@ -25,6 +27,12 @@ Where a point is left out, a gap of up to one and a half intervals stays, and `r
 ## What failed first
 
 Nothing.
+
+## What is still open
+
+That hole is a wrong answer, which one healthy server would not give. `TestAPairHasARateInARollingRestartThoughItsClocksDiffer` in `internal/query` shows it in the first case's history.
+
+No choice among the points that were sent can close it. There the interval is 15 s. One half's last points are at 344 and 359 s, and the other's first at 360 and 375, and the value at 360 is lower than that at 359. With both of those the counter is reset. Without the one at 359 the gap is from 344 to 360, and without the one at 360 it is from 359 to 375. Either is 16 s, so some window of 30 s has a single point. Changing a time or a value would close it, by returning a point that nobody sent. And it cannot be left to `rate` to overlook a fall between two halves, since its input is one series, as is that of Prometheus's engine and of a remote reader.
 
 ## How it was attacked
 

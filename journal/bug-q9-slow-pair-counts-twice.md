@@ -12,17 +12,17 @@ The halves were read three minutes beyond the range, so no interval could be tak
 
 ## The fix
 
-If three minutes around a point show no short interval, the merge looks fifteen and a half, and tells the reader, which reads that series again with the wider margin. That serves intervals of up to ten minutes, which is now documented.
+If three minutes around a point show no short interval, the merge looks fifteen and a half, and tells the reader, which reads that series again with the wider margin. That serves intervals of up to ten minutes. If it finds none of those either, it looks at the stored points within 31 minutes, which the reader has by then. That serves intervals of up to half an hour.
 
 Reading the wide margin always would have made a rule's window read about three times the points. It is one of six bugs in the merge of a pair, which [the page of Q6](bug-q6-pair-has-no-rate.md) describes as a whole.
 
 ## The tests
 
-`TestAPairThatScrapesEveryFiveMinutesCountsOnce` in `internal/query` is the first case. It failed without the fix.
+`TestAPairThatScrapesEveryFiveMinutesCountsOnce` in `internal/query` is the first case. It failed without the fix. `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` was marked as failing, and now passes. `TestManyHalvesThatRunAtOnceCountOnce` in `internal/shard/pair` has half an hour.
 
 ## What it cost
 
-Pairs with intervals of over 72 s, and series that have just begun or ended, are read twice. A pair that scrapes less often than every ten minutes still counts twice.
+Pairs with intervals of over 72 s, and series that have just begun or ended, are read twice.
 
 ## What failed first
 
@@ -30,10 +30,10 @@ Nothing.
 
 ## What is still open
 
-A pair with an interval of over ten minutes counts twice, as `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` in `internal/query` shows. Any fixed margin has such a bound. A margin that follows from the series has not been tried.
+A pair with an interval of over half an hour counts twice, as `TestAPairThatScrapesEveryHourCountsOnce` in `internal/query` shows. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
 
 ## How it was attacked
 
 The random histories include intervals of 2, 5 and 10 minutes.
 
-A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes count as 32, which is still open.
+A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. No second reader has attacked it yet.

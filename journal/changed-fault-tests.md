@@ -704,6 +704,12 @@ The first case of [Q10](bug-q10-one-sender-taken-for-a-pair.md) passed on any of
 A second reader agrees, by reading. N points in the time of N scrapes, with no gap of over an interval, must all lie on one schedule, so the old figures ruled out a `rate` over two intervals. The new counts are as exact as the old, the limit on gaps is tighter, and the new first test requires that `rate` at every second. What the least gap guarded against did not show in their own histories with skewed clocks. The test of Q10 is stricter than its first case.
 But the old counts did state something that users rely on, and it is lost. It now has a marked test, as [Q17](bug-q17-flaky-half-counts-extra.md).
 
+## Short runs of the preferred half are left out
+
+`FuzzMergedPointsAreInOrderAndAreTheHalvesOwn` required that the merge show every point of the preferred half. That was never promised, and it rules out any fix of [Q17](bug-q17-flaky-half-counts-extra.md). It now requires that each is shown, or has shown points within `Far` on both sides. The tests that bound each gap by one interval are unchanged, and `TestMerge` has a run that must be left out and one that must not.
+
+No second reader has checked this yet.
+
 ## Old copies of the catalog, and late calls
 
 | Test | Change | Why |

@@ -125,24 +125,40 @@ func TestAPairThatScrapesEveryFiveMinutesCountsOnce(t *testing.T) {
 }
 
 func TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce(t *testing.T) {
-	if knownbug.Open(t, "Q9", "the points of four hours") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(900, 0, 36000)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(900, 200, 36000)...)
 	assert.InDelta(t, 16, p.at(`count_over_time(n[4h])`, 30000)[0], 1, "the points of four hours")
 }
 
-func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {
-	if knownbug.Open(t, "Q17", "the scrapes of a quarter of an hour") {
+func TestAPairThatScrapesEveryHourCountsOnce(t *testing.T) {
+	if knownbug.Open(t, "Q9", "the points of a day") {
 		return
 	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(3600, 0, 108_000)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(3600, 200, 108_000)...)
+	assert.InDelta(t, 24, p.at(`count_over_time(n[1d])`, 100_000)[0], 1, "the points of a day")
+}
+
+func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(45, 0, 1800)...)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(45, 15, 1800)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 1800)...)
 	assert.InDelta(t, 60, p.at(`count_over_time(n[15m])`, 1500)[0], 1, "the scrapes of a quarter of an hour")
+}
+
+func TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour(t *testing.T) {
+	if knownbug.Open(t, "Q17", "the scrapes of four hours") {
+		return
+	}
+	p := newPairedNode(t)
+	for from := 0.0; from < 18_000; from += 1800 {
+		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, from, from+1770)...)
+	}
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 18_000)...)
+	assert.InDelta(t, 960, p.at(`count_over_time(n[4h])`, 17_000)[0], 1, "the scrapes of four hours")
 }
 
 // Both halves are healthy. The target is away for an hour, as a pod of a StatefulSet or a host that reboots may be.
@@ -190,6 +206,17 @@ func TestAPairsCounterDoesNotResetInARollingRestart(t *testing.T) {
 	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 285), scrapeTimes(15, 360, 900)...)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, append(scrapeTimes(15, 14, 359), scrapeTimes(15, 479, 900)...)...)
 	assert.InDelta(t, 1, p.at(`rate(n[5m])`, 600)[0], 0.1)
+}
+
+// The history is that of the test above. One server would have a rate over two intervals at every moment.
+func TestAPairHasARateInARollingRestartThoughItsClocksDiffer(t *testing.T) {
+	if knownbug.Open(t, "Q7", "the moments without a rate") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 285), scrapeTimes(15, 360, 900)...)...)
+	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, append(scrapeTimes(15, 14, 359), scrapeTimes(15, 479, 900)...)...)
+	assert.Empty(t, p.graph(`absent(rate(n[30s]))`, 60, 600, 0.5), "the moments without a rate")
 }
 
 func TestAPairPagesForATargetThatNeitherHalfCanReach(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -84,6 +83,38 @@ func TestAPairIsNoWorseThanOneHealthyServer(t *testing.T) {
 			if interval < 200 {
 				never(fmt.Sprintf("(count(n) or vector(0)) != %d", hosts))
 			}
+		}
+	}
+}
+
+// The preferred half misses scrapes at random, and fails at others, but is never whole for ten minutes.
+func TestAPairIsNoWorseThanItsHalfThatMissesNothing(t *testing.T) {
+	const hosts = 10
+	r := rand.New(rand.NewPCG(11, 12))
+	for _, interval := range []float64{1, 15, 30, 60, 120} {
+		p := newPairedNode(t)
+		p.Reshard("t", tenant.Span{From: afterEpoch(70 * interval), ShardSize: 16})
+		for host := range hosts {
+			var reached, failed []float64
+			run := 0.0
+			for _, at := range scrapeTimes(interval, r.Float64()*interval, scrapesOfAHistory*interval) {
+				if run += interval; run <= 480 && r.IntN(2+host) > 0 {
+					reached = append(reached, at)
+				} else if run = 0; r.IntN(2) == 0 {
+					failed = append(failed, at)
+				}
+			}
+			whole := scrapeTimes(interval, r.Float64()*interval, scrapesOfAHistory*interval)
+			p.send("n", fmt.Sprint(host), p.preferred, risingCounter, reached...)
+			p.send("n", fmt.Sprint(host), p.preferred, staleMarker, failed...)
+			p.send("n", fmt.Sprint(host), p.other, risingCounter, whole...)
+			p.send("up", fmt.Sprint(host), p.preferred, func(float64) float64 { return 1 }, reached...)
+			p.send("up", fmt.Sprint(host), p.preferred, func(float64) float64 { return 0 }, failed...)
+			p.send("up", fmt.Sprint(host), p.other, func(float64) float64 { return 1 }, whole...)
+		}
+		for _, expr := range []string{"abs(count_over_time(n[%[1]vs]) - 50) > 1", "abs(sum_over_time(up[%[1]vs]) - 50) > 1", "n unless rate(n[%[2]vs])"} {
+			expr = fmt.Sprintf(expr, 50*interval, 2*interval)
+			require.Empty(t, p.graph(expr, 52*interval, 115*interval, interval/4), expr)
 		}
 	}
 }
@@ -172,8 +203,5 @@ func TestAnAnswerAboutSeveralSendersDoesNotDependOnTheRange(t *testing.T) {
 }
 
 func TestAnAnswerAboutADozenSendersDoesNotDependOnTheRange(t *testing.T) {
-	if knownbug.Open(t, "Q8", "is not its steps, with 12 senders") {
-		return
-	}
 	requireSameInAnyRange(t, 12)
 }

@@ -20,8 +20,8 @@ import (
 // Nothing that stores them knows of pairs. Only a Set does: it lists the halves as one series, and package pair
 // merges their points as they are read.
 
-// margins are what pair.Merger.Margin may return.
-var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Far, pair.Reach}
+// margins are those with which a pair.Merger may ask for the halves.
+var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach}
 
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
@@ -198,20 +198,19 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 	minT = max(minT, sh.minT)
 	pr.labels = set.Labels(i, pr.labels)
 	_, from, to := set.Halves(i)
-	for _, horizon := range [...]int64{pair.Near, pair.Far} {
-		pr.Begin(pr.labels, sh.clock.Load())
-		margin := pr.merger.Margin(to-from, horizon)
+	pr.Begin(pr.labels, sh.clock.Load())
+	for margin := pr.merger.Margin(); ; margin = pair.Reach {
 		readFrom, readTo := pair.Widen(minT, set.f.sel.MaxT, margin)
 		if err := pr.readHalves(ctx, &set.pairs.halves[slices.Index(margins[:], margin)], from, to, readFrom, into.Room); err != nil {
 			into.take(&chunk.Points{T: into.T[:0], V: into.V[:0]})
 			return err
 		}
 		pr.merge(minT, set.f.sel.MaxT, set.f.sel.Latest, into)
-		if !pr.merger.LookedFar(readFrom, readTo) {
-			break
+		if margin == pair.Reach || !pr.merger.NeedsMore(readFrom, readTo) {
+			return nil
 		}
+		pr.Begin(pr.labels, sh.clock.Load())
 	}
-	return nil
 }
 
 func (pr *pairReader) readHalves(ctx context.Context, halves *Set, from, to int, minT int64, room func(bytes int) error) error {

@@ -58,13 +58,21 @@ func (c candidate) view(horizon int64) (_ candidate, interval int64) {
 	return c, min(intervalAt(preferred, c.next-1), intervalAt(preferred, c.next), intervalAt(other, c.at))
 }
 
-// standsIn reports whether a candidate is a measurement that the preferred half lacks. half is the candidate's own.
-func (m *Merger) standsIn(whole candidate, half Series) bool {
+// standsIn reports whether a candidate is a measurement that the preferred half lacks. It is also given that half and its
+// own, as they are stored.
+func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
+	t := whole.point().T
 	horizon := int64(Near)
 	c, interval := whole.view(horizon)
 	if interval > shortInterval {
-		m.far = append(m.far, c.point().T)
+		m.far = append(m.far, t)
 		horizon = Far
+		c, interval = whole.view(horizon)
+	}
+	if interval > longestInterval && len(c.preferred) > 0 {
+		// Whether points that far away are left out may depend on some beyond Reach, so this takes them all.
+		horizon = Reach
+		whole = candidate{preferred: preferred.Points, next: countUntil(preferred.Points, t), other: half.Points, at: countUntil(half.Points, t) - 1}
 		c, interval = whole.view(horizon)
 	}
 	before, after := c.distances()

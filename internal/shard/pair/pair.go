@@ -2,7 +2,8 @@
 //
 // The halves scrape the same targets at the same interval, but not at the same moments. Taking the points of both
 // would double every count, and two that are close together could be out of order, which looks like a counter's
-// reset. So one half is preferred, and the other's points are used only where that has missed some.
+// reset. So one half is preferred, and the other's points are used only where that has missed some. Each change
+// to the other half and back adds a point, so the merge does not go back for a short run between two outages.
 //
 // Some targets stamp their own points, at uneven times. Both halves then give a measurement the same time, so every
 // time that either has sent is used.
@@ -10,9 +11,9 @@
 // Invariants:
 //   - The result follows from the points, and not from the order or the time of their arrival. Only at the newest end
 //     does the clock matter, to tell a half that has stopped from one whose point is on its way.
-//   - Whether a point is used depends only on those within [Near] of it, or within [Far] if they show no short interval.
-//     So a reader that takes a [Merger.Margin] more on either side gets the same points whatever range it reads. With many
-//     halves that does not always hold, which is known bug Q8.
+//   - Whether a point is used depends only on the stored points within [Reach] of it, and never on what the merge has
+//     made of a third half. So a reader gets the same points whatever range it reads, if it takes [Merger.Margin] more on
+//     either side, or Reach when [Merger.NeedsMore] says so.
 //   - A change of half leaves no gap of over an interval, unless the point that would fill it contradicts its neighbour.
 //   - A stale marker ends the series only when the other half has ended too.
 package pair
@@ -27,21 +28,20 @@ const (
 	// Near is how far the merge looks around a point of a series whose interval is shortInterval at most.
 	Near          = 3 * 60_000
 	shortInterval = Near * 2 / 5
-	// Far is how far it looks around any other. A time between points that is over longestInterval is a gap.
+	// Far is how far it looks around any other. A time between points that is over longestInterval is a gap,
+	// unless there is no shorter one.
 	Far             = longestInterval*3/2 + deliveryTime
 	longestInterval = 10*60_000 + 10_000
-	// Reach is the most that Merger.Margin returns.
+	// Reach is how far a point can have an effect. Which points of a half are failures or short runs depends on those
+	// within Far, and the merge looks at what is left. It is also the longest interval that the merge can see.
 	Reach = 2 * Far
 
 	// unknown is the interval of points that are too few to show one. Where one is needed, usualInterval is assumed.
-	unknown       = longestInterval + 1
+	unknown       = Reach + 1
 	usualInterval = 60_000
 	// deliveryTime is how long a point that is due may take to arrive, before its half counts as ended.
 	deliveryTime = 15_000
 )
-
-// mostCompared is how many halves are compared each with each. That work is quadratic, and a tenant may send thousands.
-const mostCompared = 8
 
 // UpMetric is the one by which Prometheus says whether a scrape succeeded. Its 0 tells of the half as much as of the target.
 const UpMetric = "up"
@@ -70,6 +70,9 @@ type Merger struct {
 	markers []int64
 	// far has the times around which the last merge looked further than Near.
 	far []int64
+	// stored has the halves of the last merge, and spells says in which order they have sent.
+	stored []Series
+	spells spells
 }
 
 // Merge returns one series for any number of halves, of which earlier ones are preferred. It is valid until the next
@@ -78,19 +81,32 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
 	m.far = m.far[:0]
+	m.stored = halves
+	m.spells.reset(halves)
 	if m.Up {
 		halves = m.withoutFailures(halves)
 	}
-	return m.mergeAll(halves)
+	if shown := m.withoutShortRuns(halves); len(shown) == 2 {
+		m.fillGaps(shown)
+	} else {
+		m.fillGapsOfMany(shown)
+	}
+	for n, half := range halves {
+		for _, at := range half.Markers {
+			m.addEnd(halves, n, at)
+		}
+	}
+	slices.Sort(m.markers)
+	return Series{Points: m.points, Markers: slices.Compact(m.markers)}
 }
 
-// Margin is how far beyond a range so many halves must be read. Near will do for the horizon, unless LookedFar then says
-// otherwise. It is taken twice if the merge has a second step, which builds on what the first has decided.
-func (m *Merger) Margin(halves int, horizon int64) int64 {
-	if m.Up || halves > 2 {
-		return 2 * horizon
+// Margin is how far beyond a range the halves must be read at first. It is twice as much if the merge begins by leaving
+// out failures.
+func (m *Merger) Margin() int64 {
+	if m.Up {
+		return 2 * Near
 	}
-	return horizon
+	return Near
 }
 
 // Widen returns a range with a margin on either side, as far as there are such times.
@@ -98,52 +114,36 @@ func Widen(minT, maxT, margin int64) (from, to int64) {
 	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-margin) + margin
 }
 
-// LookedFar reports whether the last merge, of halves that were read between two times, would have needed more of them.
-func (m *Merger) LookedFar(minT, maxT int64) bool {
-	return slices.ContainsFunc(m.far, func(t int64) bool { return minT <= t-Near && t+Near <= maxT })
+// NeedsMore reports whether the last merge, of halves that were read between two times, must be done again with a margin
+// of Reach.
+func (m *Merger) NeedsMore(minT, maxT int64) bool {
+	return slices.ContainsFunc(m.far, func(t int64) bool { return minT <= t-Near && t+Near <= maxT }) || m.mayHaveShortRuns(maxT)
 }
 
-// mergeAll merges each half with what those after it give. A half that has no points nearby then changes nothing, so it
-// does not matter whether the range has found it. A list of over mostCompared is divided in the middle.
-func (m *Merger) mergeAll(halves []Series) Series {
-	if len(halves) == 1 {
-		return halves[0]
-	}
-	first := 1
-	if len(halves) > mostCompared {
-		first = len(halves) / 2
-	}
-	preferred := m.mergeAll(halves[:first])
-	other := m.mergeAll(halves[first:])
-
-	points := len(m.points)
-	m.fillGaps(preferred.Points, other)
-	markers := len(m.markers)
-	m.addEnds(preferred, other)
-	m.addEnds(other, preferred)
-	slices.Sort(m.markers[markers:])
-	return Series{Points: m.points[points:], Markers: slices.Compact(m.markers[markers:])}
-}
-
-// fillGaps adds all the preferred points, and those of the other half that stand in for missing ones.
-func (m *Merger) fillGaps(preferred []Point, other Series) {
+// fillGaps adds all the points of the first of two halves, and those of the second that stand in for missing ones.
+func (m *Merger) fillGaps(halves []Series) {
+	preferred, other := halves[0].Points, halves[1].Points
 	next := 0
-	for j, p := range other.Points {
+	for j, p := range other {
 		for ; next < len(preferred) && preferred[next].T <= p.T; next++ {
 			m.points = append(m.points, preferred[next])
 		}
-		c := candidate{preferred: preferred, next: next, other: other.Points, at: j}
-		if !c.isRepeated() && !c.isInStep() && (c.isAlone() || m.standsIn(c, other)) {
+		c := candidate{preferred: preferred, next: next, other: other, at: j}
+		if m.admits(&c, 0, 1) {
 			m.points = append(m.points, p)
 		}
 	}
 	m.points = append(m.points, preferred[next:]...)
 }
 
+// admits reports whether one half, given by its number, leaves room for a candidate of another.
+func (m *Merger) admits(c *candidate, preferred, own int) bool {
+	return !c.isRepeated() && !c.isInStep() && (c.isAlone() || m.standsIn(*c, m.stored[preferred], m.stored[own]))
+}
+
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
 // then stand in, as they do for the target's other series.
 func (m *Merger) withoutFailures(halves []Series) []Series {
-	isFailure := func(p Point) bool { return p.V == 0 }
 	kept := slices.Clone(halves)
 	for n, half := range halves {
 		if !slices.ContainsFunc(half.Points, isFailure) {
@@ -151,17 +151,22 @@ func (m *Merger) withoutFailures(halves []Series) []Series {
 		}
 		kept[n].Points = make([]Point, 0, len(half.Points))
 		for i, p := range half.Points {
-			excused := false
-			for o := 0; o < min(len(halves), mostCompared) && isFailure(p) && !excused; o++ {
-				excused = o != n && reaches(halves[o].Points, p.T, m.intervalAround(half.Points, i, p.T))
-			}
-			if !excused {
+			if !isFailure(p) || !m.isExcused(n, i) {
 				kept[n].Points = append(kept[n].Points, p)
 			}
 		}
 	}
 	return kept
 }
+
+// isExcused reports whether another half was reaching the target at point i of half n.
+func (m *Merger) isExcused(n, i int) bool {
+	own := m.stored[n].Points
+	interval := m.intervalAround(own, i, own[i].T)
+	return slices.ContainsFunc(m.spells.before(own[i].T), func(o int) bool { return o != n && reaches(m.stored[o].Points, own[i].T, interval) })
+}
+
+func isFailure(up Point) bool { return up.V == 0 }
 
 // reaches reports whether a half's last scrape before t succeeded, and its next has not failed.
 func reaches(up []Point, t, interval int64) bool {
@@ -170,20 +175,31 @@ func reaches(up []Point, t, interval int64) bool {
 	return n > 0 && up[n-1].V != 0 && t-up[n-1].T <= recent && (n == len(up) || up[n].V != 0 || up[n].T-t > recent)
 }
 
-// addEnds adds the times at which one half's stale markers end the whole series. If the other half is running at
-// a marker, the series ends only when that half's next point is overdue, and not at all if either half goes on by then.
-func (m *Merger) addEnds(marked, other Series) {
-	for _, at := range marked.Markers {
-		last := countUntil(other.Points, at) - 1
-		interval := m.intervalAround(other.Points, last, at)
-		if last < 0 || hasMarker(other, other.Points[last].T, at) {
-			m.markers = append(m.markers, at)
+// addEnd adds the time at which a stale marker of one half ends the whole series. If others are running at the marker,
+// the series ends only when their next points are overdue, and not at all if a half goes on by then.
+func (m *Merger) addEnd(halves []Series, marked int, at int64) {
+	if len(halves) > 2 {
+		m.far = append(m.far, at) // A slow half may be running, of which nothing has been read.
+	}
+	end := at
+	for _, n := range m.spells.before(at) {
+		if n == marked {
 			continue
 		}
-		end := max(at, other.Points[last].T+interval*3/2+deliveryTime)
-		if !hasPoint(other, at, end) && !hasMarker(other, at, end) && !hasPoint(marked, at, end) {
-			m.markers = append(m.markers, end)
+		other := halves[n]
+		last := countUntil(other.Points, at) - 1
+		interval := m.intervalAround(m.stored[n].Points, countUntil(m.stored[n].Points, at)-1, at)
+		if last < 0 || hasMarker(other, other.Points[last].T, at) {
+			continue
 		}
+		overdue := other.Points[last].T + interval*3/2 + deliveryTime
+		if hasPoint(other, at, overdue) || hasMarker(other, at, overdue) {
+			return
+		}
+		end = max(end, overdue)
+	}
+	if !slices.ContainsFunc(m.spells.after(at), func(n int) bool { return hasPoint(halves[n], at, end) }) {
+		m.markers = append(m.markers, end)
 	}
 }
 
@@ -195,7 +211,7 @@ func (m *Merger) intervalAround(points []Point, i int, t int64) int64 {
 	}
 	m.far = append(m.far, t)
 	far, before := within(points, t, Far)
-	if interval := intervalAt(far, i-before); interval != unknown {
+	if interval := intervalAt(far, i-before); interval <= longestInterval {
 		return interval
 	}
 	return usualInterval

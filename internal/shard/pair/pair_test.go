@@ -69,6 +69,8 @@ func TestMerge(t *testing.T) {
 		"it goes long after the other died":   {"50 60 x70 | 3 13", "b3 b13 a50 a60 x70"},
 		"it goes just as the other dies":      {"0 10 x20 | 3 13", "a0 a10 x43"},
 		"it is back before the other is due":  {"0 10 x20 30 | 3 13", "a0 a10 a30"},
+		"it is back for a short run":          {"0 10 30 40 60 70 | 3 13 23 33 43 53 63 73", "a0 a10 b13 b23 b33 b43 b53 a60 a70"},
+		"the other misses a scrape in it":     {"0 10 30 40 60 70 | 3 13 23 43 53 63 73", "a0 a10 b13 b23 a30 a40 b43 b53 a60 a70"},
 		"a third takes over from both":        {"0 10 | 3 13 23 | 6 16 26 36 46", "a0 a10 b13 b23 c26 c36 c46"},
 	} {
 		var halves []Series
@@ -170,6 +172,70 @@ func TestHalvesThatScrapeUnevenlyCountOnce(t *testing.T) {
 	}
 }
 
+// disorder returns halves that come and go at random. Some are steady, and some miss many scrapes.
+func disorder(r *rand.Rand, count int, interval int64) []Series {
+	halves := make([]Series, count)
+	for i := range halves {
+		longestRun, longestGap := []int{3, 12, 80}[r.IntN(3)], []int64{1, 12, 100}[r.IntN(3)]
+		for at := r.Int64N(40 * interval); at < 200*interval; at += interval * (1 + r.Int64N(longestGap)) {
+			for range r.IntN(longestRun) {
+				halves[i].Points = append(halves[i].Points, Point{T: at, V: float64(min(1, r.IntN(8)) * int(at)), Index: i})
+				at += interval
+			}
+			if r.IntN(2) == 0 {
+				halves[i].Markers = append(halves[i].Markers, at)
+			}
+		}
+	}
+	return halves
+}
+
+// mergeBetween merges as a reader does, who finds only the halves that have something within Reach of the range.
+func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
+	for margin := m.Margin(); ; margin = Reach {
+		var read []Series
+		for _, half := range halves {
+			if hasPoint(half, from-Reach, to+Reach) || hasMarker(half, from-Reach, to+Reach) {
+				markers := slices.DeleteFunc(slices.Clone(half.Markers), func(at int64) bool { return at <= from-margin || at > to+margin })
+				read = append(read, Series{Points: between(half.Points, from-margin, to+margin), Markers: markers})
+			}
+		}
+		if merged := m.Merge(read); margin == Reach || !m.NeedsMore(from+1-margin, to+margin) {
+			return between(merged.Points, from, to)
+		}
+	}
+}
+
+func TestThePointsOfAnyNumberOfHalvesDoNotDependOnTheRange(t *testing.T) {
+	r := rand.New(rand.NewPCG(7, 8))
+	for range 600 {
+		interval := []int64{1, 15, 30, 60, 70, 120, 300, 600, 900, 1800}[r.IntN(10)] * second
+		halves := disorder(r, []int{2, 2, 3, 5, 12, 40}[r.IntN(6)], interval)
+		m := Merger{Up: r.IntN(3) == 0}
+		whole := slices.Clone(m.Merge(halves).Points)
+		for range 20 {
+			from := r.Int64N(200 * interval)
+			to := from + r.Int64N(3*interval)
+			if want, got := between(whole, from, to), mergeBetween(&m, halves, from, to); !slices.Equal(want, got) {
+				require.Equal(t, want, got, "%d halves, every %d ms, up: %t", len(halves), interval, m.Up)
+			}
+		}
+	}
+}
+
+func TestManyHalvesThatRunAtOnceCountOnce(t *testing.T) {
+	r := rand.New(rand.NewPCG(9, 10))
+	for _, interval := range []int64{15 * second, 900 * second, 1800 * second} {
+		halves := make([]Series, 200)
+		for i := range halves {
+			for at := r.Int64N(interval); at < 100*interval; at += interval {
+				halves[i].Points = append(halves[i].Points, Point{T: at, Index: i})
+			}
+		}
+		require.Len(t, between(new(Merger).Merge(halves).Points, 10*interval, 90*interval), 80)
+	}
+}
+
 func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
 	f.Add([]byte{1, 40, 2, 80, 3, 7, 130, 9})
 	f.Fuzz(func(t *testing.T, steps []byte) {
@@ -186,7 +252,9 @@ func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
 		merged := new(Merger).Merge(halves)
 		require.True(t, slices.IsSorted(merged.Markers))
 		require.True(t, slices.IsSortedFunc(merged.Points, func(a, b Point) int { return cmp.Compare(a.T, b.T) }))
-		require.Subset(t, merged.Points, halves[0].Points)
+		for _, p := range halves[0].Points {
+			require.True(t, slices.Contains(merged.Points, p) || (hasPoint(merged, p.T-Far, p.T) && hasPoint(merged, p.T, p.T+Far)), "nothing stands in for %v", p)
+		}
 		require.Subset(t, slices.Concat(halves[0].Points, halves[1].Points, halves[2].Points), merged.Points)
 	})
 }
