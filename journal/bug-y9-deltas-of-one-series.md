@@ -16,15 +16,23 @@ The decoder adds up one request's deltas that have the same labels and milliseco
 
 Refusing all such requests would have been honest, but senders do not retry a 400, so the deltas would have been lost all the same.
 
+Streams that come in different requests cannot be added up, since a retry would then count twice. But the second is no longer acknowledged. Once a leader has applied a batch with deltas, it reads them back from its shard, and names each series that has another value at one of those times. The request gets 400 with `conflicting_deltas`, and its other points are stored. A retry has the same value, and gets 2xx as before. Reading after the entry is applied settles a race between two requests, since the log has by then decided which was first.
+
+Applying the entry cannot do this itself, because the first value may be on disk or in the bucket. Storing the second delta a millisecond earlier would have made it count, at a time that nobody sent, and against the rule that the first value stays.
+
 ## The tests
 
 `TestDeltasOfStreamsThatBecomeOneSeriesAllCount` in `test/cluster` is the first case, sent twice. A case in `testdata/formats/otlp` in `internal/intake/decode` has the other kinds. Both failed without the fix.
+
+`TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` has two requests, and failed with the program of 16d2cac. `TestADeltaThatDoesNotCountIsRefusedAndARetryIsNot` and `TestOnlyOneOfSomeDeltasThatRaceIsAcknowledged` are in `internal/intake`. `TestADeltaConflictsWithAnotherValueWhereverThatIsStored` in `internal/shard` has the first value in memory, in a file, in a block, in a series that was forgotten, and deleted.
 
 ## What it cost
 
 A request with deltas takes a hash table of its series. Other requests pay nothing.
 
-Streams that come in different requests, with the same labels and millisecond, still count once. Nothing tells the second from a retry. [Sending data](../docs/sending.md#opentelemetry) says so.
+Reading back needs cluster version 4, for a new outcome of a batch. It took 0.3 ms for 1,000 deltas, in one run on a shard with 50,000 series of deltas. Deltas that are over ten minutes old, or of a tenant with a deletion under way, need a search of all its series of deltas in that shard, which made it 5 ms. If the leader cannot read those times, as when the bucket is down, the request gets 503 although it is stored.
+
+A delta that gets 400 is not counted, and its sender does not retry it. An import that has other deltas for stored times is refused in the same way.
 
 ## What failed first
 
@@ -32,10 +40,16 @@ Nothing.
 
 ## What is still open
 
-Deltas of one series and millisecond in different requests are all acknowledged, and count once. `TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that. If their values are equal, nothing tells the second from a retry. If they differ, a shard could refuse the second, which has not been tried. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once.
+Two deltas of one series and millisecond in different requests still count once if their values are equal. `TestEqualDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` shows that.
+
+No fix is possible for that test. In one history, a Collector has dropped the attribute that told two streams apart, and sends each in a request of its own. In the other, it has missed the answer to the first request and sends it again. The same bytes come from the same address. The first history must count 2 or be refused, and the second must count 1 and be acknowledged, or a stored retry would be reported as lost.
+
+Equal deltas whose start times or nanoseconds differ could be told apart, if those were stored with each point. They are not, and we have not tried that change of every format of points. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once.
 
 ## How it was attacked
 
 We tried times that differ only below a millisecond, stale markers before and after a value, histograms of different scales, and cumulative sums, which must not be added.
 
-A second reader ran the first case again, and it passed. The fix made a retry in the same request count twice, which was [Q13](bug-q13-retry-in-one-batch.md). Deltas in different requests are still open.
+A second reader ran the first case again, and it passed. The fix made a retry in the same request count twice, which was [Q13](bug-q13-retry-in-one-batch.md).
+
+Reading back is newer. No second reader has attacked it yet.

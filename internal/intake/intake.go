@@ -19,9 +19,6 @@ import (
 )
 
 const (
-	// maxAhead is how far in the future a point's timestamp may be.
-	maxAhead = 10 * time.Minute
-
 	// answerWithin bounds all of a request's waits together, from when its body reached the machine, so that a sender with
 	// the common timeout of 10 s hears why it failed.
 	answerWithin = 9 * time.Second
@@ -457,7 +454,7 @@ func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
 	earliest := min(in.heartbeats.Earliest().UnixMilli(), wall)
 	latest := max(now.UnixMilli(), wall)
 	return decode.Rules{
-		MinT: earliest - s.Retention().Milliseconds(), MaxT: latest + maxAhead.Milliseconds(), Now: now.UnixMilli(),
+		MinT: earliest - s.Retention().Milliseconds(), MaxT: latest + limits.MaxAhead.Milliseconds(), Now: now.UnixMilli(),
 		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel, Reserve: reserve,
 		Verbatim: r.Verbatim,
 	}

@@ -198,6 +198,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail))
 			case forward.Outdated:
 				return limits.Refuse(limits.Unavailable, time.Second, "%s", ack.Detail)
+			case forward.Conflict:
+				job.noteConflicts(item)
 			case forward.Throttled:
 				throttled = ack.Detail
 				job.outgoing = append(job.outgoing, item)
@@ -298,6 +300,9 @@ func (job *write) send(item *forward.Item, series []model.Series, encode encoder
 func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, limiter seriesLimiter) {
 	job.unknown = job.unknown[:0]
 	for _, item := range returned {
+		if item.Ack.Outcome == forward.Conflict {
+			continue
+		}
 		first := len(job.unknown)
 		job.unknown = job.locate(job.unknown, item)
 		if item.Ack.Outcome == forward.NoMemory {
@@ -327,6 +332,15 @@ func (job *write) resolveUnknown(ctx context.Context, returned []*forward.Item, 
 		if job.states[i] == withLabels {
 			job.created++
 		}
+	}
+}
+
+// noteConflicts refuses the series whose deltas a leader has found not to count. Sending them again would not help.
+func (job *write) noteConflicts(item *forward.Item) {
+	if positions := job.locate(nil, item); len(positions) > 0 {
+		job.omit(positions, &limits.Refusal{Reason: limits.Conflict, Final: true, Detail: fmt.Sprintf(
+			"series %.300s already has another delta for the same millisecond, so this one does not count; keep the attributes that tell streams apart, "+
+				"or send streams that become one series in one request", job.sorted[positions[0]].Labels.WithoutHalf().String())})
 	}
 }
 

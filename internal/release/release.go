@@ -76,6 +76,8 @@ const (
 	SeriesSlices Version = 3
 	// UnmergedHalves lets a scan ask for the halves of pairs as they are stored.
 	UnmergedHalves Version = 3
+	// ConflictingDeltas lets a leader answer that a delta does not count, because its series has another for that time.
+	ConflictingDeltas Version = 4
 	// JointGrowth takes a group from one voter to three in a single, joint change of members.
 	JointGrowth Version = 3
 	// TermHistory has a snapshot's manifest say where the terms of its log began.

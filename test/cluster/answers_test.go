@@ -208,12 +208,22 @@ func TestOneSenderIsNotTakenForAPairWhateverItsRequests(t *testing.T) {
 // A Collector drops an attribute, and then divides the export between two requests.
 func TestDeltasOfOneSeriesAllCountWhateverTheirRequests(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Y9", "deltas of 101 were acknowledged, and 1 counted") {
+	requireEveryAcknowledgedDeltaToCount(t, 1, 100)
+}
+
+// The second request is the first to the byte, as a retry is.
+func TestEqualDeltasOfOneSeriesAllCountWhateverTheirRequests(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "Y9", "deltas of 2 were acknowledged, and 1 counted") {
 		return
 	}
+	requireEveryAcknowledgedDeltaToCount(t, 1, 1)
+}
+
+func requireEveryAcknowledgedDeltaToCount(t *testing.T, counts ...float64) {
 	base := start(t, 1).Nodes[0].URL
 	at, acknowledged := time.Now().Add(-time.Minute).UnixNano(), 0.0
-	for _, count := range []float64{1, 100} {
+	for _, count := range counts {
 		body := fmt.Sprintf(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "requests",
 			"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [{"timeUnixNano": "%d", "asInt": %v}]}}]}]}]}`, at, count)
 		eventually(t, func(t *assert.CollectT) {

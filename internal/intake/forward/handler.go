@@ -58,10 +58,12 @@ type AppendHandler struct {
 	cfg AppendHandlerConfig
 	// creation counts the series that proposed entries are about to create.
 	creation *scheduler.Queue
-	scratch  sync.Pool
-	entries  prometheus.Counter
-	bytes    prometheus.Counter
-	late     prometheus.Counter
+	// readingBack counts the batches whose deltas are being read back.
+	readingBack *scheduler.Queue
+	scratch     sync.Pool
+	entries     prometheus.Counter
+	bytes       prometheus.Counter
+	late        prometheus.Counter
 }
 
 // NewAppendHandler returns an AppendHandler that serves on cfg.Network.
@@ -70,12 +72,13 @@ func NewAppendHandler(cfg AppendHandlerConfig) *AppendHandler {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	h := &AppendHandler{
-		cfg:      cfg,
-		creation: cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
-		scratch:  sync.Pool{New: func() any { return new(scratch) }},
-		entries:  counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
-		bytes:    counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
-		late:     counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
+		cfg:         cfg,
+		creation:    cfg.Scheduler.NewQueue(scheduler.QueueConfig{Room: func() int64 { return maxSeriesInCreation }}),
+		readingBack: cfg.Scheduler.NewQueue(scheduler.QueueConfig{}),
+		scratch:     sync.Pool{New: func() any { return new(scratch) }},
+		entries:     counter("tidemark_forward_entries_total", "Log entries of points proposed by this node."),
+		bytes:       counter("tidemark_forward_entry_bytes_total", "Bytes of the batches in those entries."),
+		late:        counter("tidemark_late_points_total", "Live points that reached their partition at or behind the watermark. They are stored."),
 	}
 	cfg.Network.Handle(methodAppend, h.serve)
 	return h
@@ -177,6 +180,8 @@ type admittedBatch struct {
 	reserved int64
 	// creation is held only if newSeries is not zero.
 	creation scheduler.Permit
+	// deltas is a copy of the batch, if it must be read back.
+	deltas []byte
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -271,7 +276,7 @@ func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Rep
 // propose has admitted batches appended, unless their message may be a late copy from before one of the partition's
 // deletions. It then first asks whether the sender still waits, which holds up no other partition.
 func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
-	if replica.Deletions().TryFollow(ctx, func() { h.appendEntry(replica, batches, accepted, r) }) {
+	if replica.Deletions().TryFollow(ctx, func() { h.appendEntry(ctx, replica, batches, accepted, r) }) {
 		return
 	}
 	kept := make([][]byte, len(batches))
@@ -279,7 +284,7 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 		kept[i] = slices.Clone(data) // It may lie in the message's scratch.
 	}
 	go func() {
-		if err := replica.Deletions().Follow(ctx, func() { h.appendEntry(replica, kept, accepted, r) }); err != nil {
+		if err := replica.Deletions().Follow(ctx, func() { h.appendEntry(ctx, replica, kept, accepted, r) }); err != nil {
 			h.release(accepted)
 			r.complete(accepted, ackFor(err), nil)
 		}
@@ -288,7 +293,7 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 
 // appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
 // fails.
-func (h *AppendHandler) appendEntry(replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
+func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
 	size := 0
 	for _, data := range batches {
 		size += len(data)
@@ -297,8 +302,16 @@ func (h *AppendHandler) appendEntry(replica *partition.Replica, batches [][]byte
 	h.bytes.Add(float64(size))
 	replica.ProposeWrite(r.via, batches, func(short []partition.BatchError, err error) {
 		// This is the loop that drives all of the node's Raft groups. It must not queue for a lock behind a rush of writes.
+		unread := r.complete(accepted, ackFor(err), short)
+		for _, t := range unread {
+			go h.completeByReadingBack(ctx, replica, t, r)
+		}
+		if len(unread) > 0 {
+			accepted = slices.DeleteFunc(accepted, func(t admittedBatch) bool {
+				return slices.ContainsFunc(unread, func(u admittedBatch) bool { return u.position == t.position })
+			})
+		}
 		go h.release(accepted)
-		r.complete(accepted, ackFor(err), short)
 	})
 }
 
@@ -348,6 +361,9 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	}
 	if class == Live {
 		h.countLate(replica, p)
+	}
+	if h.mustReadBack(class, p) {
+		t.deltas = slices.Clone(data)
 	}
 	return t, nil
 }
@@ -422,8 +438,8 @@ func (r *reply) expect() {
 
 // complete ends a proposal, and gives each of its batches the usual ack. The exceptions are the batches in short,
 // which were committed but could not be applied in full: a series was forgotten, or the tenant resharded or deleted, after they
-// were checked.
-func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.BatchError) {
+// were checked. It returns the stored batches that have no ack until they are read back, each of which is expected.
+func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.BatchError) (unread []admittedBatch) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	first := r.sentAhead == len(r.response)
@@ -439,12 +455,17 @@ func (r *reply) complete(accepted []admittedBatch, usual Ack, short []partition.
 			}
 			short = short[1:]
 		}
+		if ack.Outcome == Stored && t.deltas != nil {
+			unread = append(unread, t)
+			continue
+		}
 		r.response = appendAck(r.response, t.position, ack)
 	}
-	r.waiting--
+	r.waiting += len(unread) - 1
 	if first || r.waiting == 0 {
 		r.changed.Send()
 	}
+	return unread
 }
 
 // ackFor gives the ack for all the batches of an entry. They are of many tenants, so it never tells a sender to give up.

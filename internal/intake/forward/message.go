@@ -44,7 +44,7 @@ func (c Class) connClass() rpc.Class {
 // An Outcome says what became of a batch.
 type Outcome byte
 
-// The numOutcomes. Only after Stored is all of a batch in the log.
+// The numOutcomes. Only after Stored or Conflict is all of a batch in the log.
 const (
 	// Stored says that a majority of the partition's replicas has the batch.
 	Stored Outcome = iota
@@ -67,6 +67,9 @@ const (
 	// Outdated says that the batch's tenant has been deleted, or that its labels were read by settings which have changed.
 	// It must not be sent again. Only a batch with a stamp gets this answer.
 	Outdated
+	// Conflict says that the batch is stored, but that some series have a delta which does not count, because they had
+	// another value for its time.
+	Conflict
 
 	numOutcomes
 )
@@ -74,7 +77,7 @@ const (
 // An Ack is a leader's answer about one batch.
 type Ack struct {
 	Outcome Outcome
-	// Series are the positions, rising, of the series that Unknown or NoMemory is about.
+	// Series are the positions, rising, of the series that UnknownSeries, NoMemory or Conflict is about.
 	Series []int
 	// Detail explains NoMemory, Throttled, Malformed and Outdated.
 	Detail string

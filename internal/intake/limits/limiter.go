@@ -26,6 +26,8 @@ const (
 
 	// SeriesIdle is how long a series stays active without a point, at least.
 	SeriesIdle = 20 * time.Minute
+	// MaxAhead is how far in the future a point's timestamp may be.
+	MaxAhead = 10 * time.Minute
 	// After a resharding each series is in two partitions until it is settled and the old one has forgotten it.
 	reshardOverlap = 2 * SeriesIdle
 	reshardBurst   = 5 * time.Minute

@@ -22,6 +22,7 @@ const (
 	MaxStoredBytes = "max_stored_bytes"
 	MaxPoints      = "max_points_per_second"
 	Rejected       = "rejected_metrics"
+	Conflict       = "conflicting_deltas"
 	Overload       = "overload"
 	Memory         = "memory"
 	Unavailable    = "unavailable"

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+func delta(metric string, at int64, v float64) model.Series {
+	return point("t", at, v, "__name__", metric, model.TemporalityLabel, model.Delta)
+}
+
+func deltaHistogram(metric string, at int64, count float64) model.Series {
+	s := delta(metric, at, 0)
+	h := &histogram.FloatHistogram{CounterResetHint: histogram.GaugeType, Count: count, ZeroCount: count}
+	s.Points, s.Histograms = nil, []model.Histogram{{T: at, Data: model.AppendHistogram(nil, h)}}
+	return s
+}
+
+func TestADeltaConflictsWithAnotherValueWhereverThatIsStored(t *testing.T) {
+	const day, at = 24 * 60 * 60_000, 20_000 * 24 * 60 * 60_000
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	now, forgottenMaxT := int64(at), int64(0)
+	conflicts := func(batch ...model.Series) []int {
+		sh.Append("t", Origin{At: now}, batch)
+		positions, err := sh.ConflictingDeltas(t.Context(), "t", batch, forgottenMaxT)
+		require.NoError(t, err)
+		return positions
+	}
+	gauge := func(v float64) model.Series { return point("t", at, v, "__name__", "gauge") }
+	first := []model.Series{gauge(1), delta("n", at, 1), deltaHistogram("h", at, 1)}
+	check := func(where string) {
+		require.Empty(t, conflicts(first...), "a retry, %s", where)
+		require.Equal(t, []int{1, 2}, conflicts(gauge(2), delta("n", at, 2), deltaHistogram("h", at, 2)), where)
+		require.Equal(t, []int{0, 1}, conflicts(delta("h", at, 1), deltaHistogram("n", at, 1)), "the other kind, %s", where)
+		require.Empty(t, conflicts(delta("n", at, math.Float64frombits(value.StaleNaN)), deltaHistogram("h", at+1, 2)), where)
+	}
+	check("in memory")
+	snapshotNow(t, sh)
+	check("in a file")
+	now, forgottenMaxT = at+day, at+1
+	sh.Forget(now)
+	check("of a series that was forgotten")
+	now += day
+	sh.Forget(now)
+	for later := int64(3); later < 12; later += 4 {
+		snapshotNow(t, sh)
+		compactNow(t, sh, at+later*day)
+	}
+	snapshotNow(t, sh)
+	check("in a block")
+
+	d := &Deletion{Tenant: "t", MinT: math.MinInt64, MaxT: math.MaxInt64}
+	d.Selectors = append(d.Selectors, everything("t", "__name__", "n").Matchers)
+	require.NoError(t, sh.Prepare(t.Context(), d))
+	sh.Delete(d)
+	require.Equal(t, []int{1}, conflicts(delta("n", at, 3), deltaHistogram("h", at, 3)), "a deleted point makes room")
+}
+
+func TestTheDeltasOfADenseSeriesAreReadBack(t *testing.T) {
+	const points = 1 << 20
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	sh := openShard(t, New(Config{Blocks: blocks}), 0, dir, nil)
+	dense := delta("n", 0, 1)
+	for at := int64(1); at <= points; at++ {
+		dense.Points = append(dense.Points, model.Point{T: at, V: 1})
+	}
+	sh.Append("t", Origin{}, []model.Series{dense})
+	snapshotNow(t, sh)
+	for last, want := range map[float64][]int{1: nil, 2: {0}} {
+		dense.Points = []model.Point{{T: 0, V: 1}, {T: points, V: last}}
+		positions, err := sh.ConflictingDeltas(t.Context(), "t", []model.Series{dense}, math.MinInt64)
+		require.NoError(t, err)
+		require.Equal(t, want, positions)
+	}
+}
