@@ -427,7 +427,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 ### Queries, the UI and the commands
 
 - [P4](bug-p4-resharding-locks-series-out.md): resharding a full tenant locked its healthy series out.
-- [Q3](bug-q3-rules-fail-after-resharding.md) **(partly open)**: after a resharding, rules that had worked failed for as long as their windows.
+- [Q3](bug-q3-rules-fail-after-resharding.md): after a resharding, rules that had worked failed for as long as their windows.
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.

@@ -1,7 +1,5 @@
 # Q3: after a resharding, rules that had worked failed for as long as their windows
 
-**Part of this bug is [open](#what-is-still-open).**
-
 ## How it showed
 
 With `--memory 1GiB`, a rule with `sum(increase(x[1d]))` over 3,000 series paged. After a resharding it was set aside for `memory` and missed its page, and would have failed for a day. A rule over 300 series failed a `max_query_series` of 1,000.
@@ -16,6 +14,10 @@ The coordinator fetches these points in slices of the series, by a hash of their
 
 The slices are not counted against the limits, since the first scan has been. For that scan, the nodes say how many series they found outside the partition that has them at the end of the range. The limit applies to the others, which are all distinct.
 
+The slices do not count towards `max_query_seconds` either. The first scan reads every point once, as it would without a resharding, and its time is held to the limit. The timer is stopped for the rest. All of a query may then take 16 times the limit, and a client's own `timeout` applies to all of it.
+
+Dashboards of pairs were still refused for memory, for three reasons. The first guess left out the halves that are fetched around the resharding, which are an hour or more however short the window is. Any number of queries took their slices at once. And the first scan finds each series in two partitions, which doubles its memory. Now the guess includes the halves, two of a tenant's queries take large slices at a time on a node, and a query that is refused near a resharding tries again with fewer partitions at once, as rules already did.
+
 Multiplying the limit by the number of spans would have been shorter, but would have doubled it for good. Joining partial results of each function, such as the two halves of an `increase`, would avoid moving raw points. It needs a rule for every function, and has none for quantiles.
 
 ## The tests
@@ -24,22 +26,24 @@ Multiplying the limit by the number of spans would have been shorter, but would 
 
 `TestARuleWithALongWindowStillPagesAfterAResharding` in `test/cluster` is the first case, on a real node. It now pages.
 
+`TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding` in `internal/query` was marked as failing, and now passes. `TestAReshardingLeavesAQueryItsLimitsOnTime` checks the bounds that remain. `TestADashboardOfPairsIsAnsweredAfterAResharding` asks 16 queries at once. It failed in every run without the fix, and passed 40 times with it.
+
 ## What it cost
 
 Two fields in a scan's request, used from cluster version 3 on, and one in its reply. A query with such a window takes one more round trip for each slice, and each slice searches the index again. Series that ended before the resharding can exceed `max_query_series`, by up to the limit for each span.
 
-The points of these windows still all travel to one node, raw. That is slower than before the resharding, so a query that was close to `max_query_seconds` can still exceed it.
+The points of these windows still all travel to one node, raw, so such a query is several times slower than before the resharding, and may wait for the tenant's others. It fails if all that takes over 16 times `max_query_seconds`. The slowest that we have seen was eight times as long as without a resharding.
 
 ## What failed first
 
 The check for lagging series sets the count of series aside while it runs. Our first version forgot to do the same with the count of moved ones, which we saw on rereading it.
 
-## What is still open
-
-A query that needed most of `max_query_seconds` can exceed it while its window holds the resharding. `TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding` in `internal/query` shows that. Leaving the slices out of the limit would let a query run without bound, and joining partial results on the nodes has not been tried.
+With only the better guess and the queue, the dashboard of pairs still failed in six runs of six. We had blamed the slices, but the refusals were all in the first scan.
 
 ## How it was attacked
 
 We set both limits to exactly what the rule needs without a resharding, checked that one more series is still refused, and tried functions that Prometheus's engine evaluates. The random comparisons with that engine, which include reshardings, still pass.
 
-A second reader ran the first case again, and it passed. Sixteen rules at once, on nodes with 16 MiB for queries, all gave the same value as without a resharding, in about eight times as long. Of sixteen such dashboard queries over pairs, six were refused for memory, with an error, where none was without a resharding. The limit on time is still open.
+A second reader ran the first case again, and it passed. Sixteen rules at once, on nodes with 16 MiB for queries, all gave the same value as without a resharding, in about eight times as long. Of sixteen such dashboard queries over pairs, six were refused for memory, with an error, where none was without a resharding.
+
+The fixes for time and for those refusals are newer. No second reader has attacked it yet.

@@ -22,8 +22,9 @@ const (
 	// largeQuery is the processor time from which a query waits for its tenant's others of about its size, and is
 	// spread over all replicas that are keeping up.
 	largeQuery = 8 * time.Millisecond
-	// These are the Groups of the claims for a sandbox, and for a lookup of exemplars. The Group of a large query is its size class.
-	sandboxGroup, exemplarGroup = -1, -2
+	// These are the Groups of the claims for a sandbox, for a lookup of exemplars, and for reading across a resharding.
+	// The Group of a large query is its size class.
+	sandboxGroup, exemplarGroup, slicesGroup = -1, -2, -3
 )
 
 // queues are where a query waits besides its turns on the processors.
@@ -145,8 +146,7 @@ func (r *read) wait(ctx context.Context, queue *scheduler.Queue, claim scheduler
 	return sync.OnceFunc(permit.Release), nil
 }
 
-// admitLarge makes large tasks wait behind the tenant's others of about their size. While it waits, the read gives
-// up its permit, so that a small query can use it.
+// admitLarge makes large tasks wait behind the tenant's others of about their size.
 func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(), err error) {
 	cost := r.costs.get(shapeOf(r.id, tasks))
 	if r.options.Background || (cost > 0 && cost < largeQuery) {
@@ -155,9 +155,16 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 	r.leaveAdmission()
 	// The class is 0 if the cost is not known, and then one more for each factor of eight.
 	class := (bits.Len64(uint64(cost/largeQuery)) + 2) / 3
-	leave, err = r.wait(ctx, r.queues.perTenant, scheduler.Claim{
-		Flow: scheduler.Flow{Group: class}, Limit: max(2, int64(8)>>class), MaxWait: scheduler.MaxQueryWait, Interactive: true, BeforeWaiting: r.releasePermit,
+	return r.waitWithoutPermit(ctx, scheduler.Claim{
+		Flow: scheduler.Flow{Group: class}, Limit: max(2, int64(8)>>class), MaxWait: scheduler.MaxQueryWait, Interactive: true,
 	})
+}
+
+// waitWithoutPermit makes a claim among the tenant's queries. While it waits, the read gives up its permit, so that a
+// small query can use it.
+func (r *read) waitWithoutPermit(ctx context.Context, claim scheduler.Claim) (leave func(), err error) {
+	claim.BeforeWaiting = r.releasePermit
+	leave, err = r.wait(ctx, r.queues.perTenant, claim)
 	if err != nil {
 		return nil, err
 	}
@@ -166,6 +173,18 @@ func (r *read) admitLarge(ctx context.Context, tasks []scan.Task) (leave func(),
 		return nil, err
 	}
 	return leave, nil
+}
+
+// admitSlices makes a dashboard's query wait behind the tenant's others, if it is about to fetch many bytes across a
+// resharding. Together they would take the memory that queries need which have not come so far. The wait is bounded by
+// the query's time. A rule does not wait here, since it can fall back on the reserve.
+func (r *read) admitSlices(ctx context.Context, bytes float64) (leave func(), err error) {
+	const atOnce, negligiblePart = 2, 256
+	if r.options.Background || bytes < float64(r.memory.Most()/negligiblePart) {
+		return func() {}, nil
+	}
+	r.leaveAdmission()
+	return r.waitWithoutPermit(ctx, scheduler.Claim{Flow: scheduler.Flow{Group: slicesGroup}, Limit: atOnce})
 }
 
 // awaitSandbox waits until the tenant has few enough children. The holder of the reserve does not wait, since

@@ -200,7 +200,7 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 
 // retry returns the read that follows a failed one, or else the final error. Any query starts again if its tenant
 // has been resharded, and a dashboard's does if it has been deleted. A rule also does so if it lacked memory that it could get by waiting for the reserve, or by
-// reading fewer partitions at a time.
+// reading fewer partitions at a time. Any query tries the second where a resharding has left its series in two partitions.
 func (r *read) retry(ctx context.Context, err error) (*read, error) {
 	r.lease.Release()
 	next := &read{Engine: r.Engine, id: r.id, options: r.options, began: r.began, lease: r.memory.Lease(r.id), partitionsPerRead: r.partitionsPerRead}
@@ -213,9 +213,9 @@ func (r *read) retry(ctx context.Context, err error) (*read, error) {
 			return nil, failure{ErrUnavailable, tenant.ErrDeleted}
 		}
 		next.options.View = nil
-	case !r.options.Background:
+	case !r.options.Background && !(r.straddles && errors.Is(err, errTooMuchForANode)):
 		return nil, err
-	case r.lease.Contended():
+	case r.options.Background && r.lease.Contended():
 		return next, next.awaitReserve(ctx, scan.FastLane)
 	case errors.Is(err, scan.ErrTooSlow):
 		return next, next.awaitReserve(ctx, scan.SlowLane)

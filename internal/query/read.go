@@ -67,6 +67,8 @@ type read struct {
 	coverage    Coverage
 	fetched     bool
 	split       bool // whether points were fetched for steps that span a resharding
+	// straddles says that a task has reached across a resharding, or nearly, so that the nodes find its series twice.
+	straddles bool
 	// slice is set while points are being fetched again, to be joined here.
 	slice *scan.Slice
 	// hasPairs says that the nodes have met pairs, and can give their halves unmerged.
@@ -84,6 +86,7 @@ type read struct {
 	maxSeries, maxPoints int64 // 0 is no limit
 	maxConcurrent        int
 	maxWork              time.Duration // for background work, in place of a limit on all its time
+	timer                *workTimer    // nil unless the limit on its time may be put off
 
 	mu    sync.Mutex // calls that were given up may outlive the query
 	stats Stats
@@ -147,32 +150,6 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	r.coverage.Missing = nil
 	r.coverage.Unreadable, r.coverage.Lost = nil, false
 	return err
-}
-
-type timeLimit struct {
-	name  string
-	limit time.Duration
-}
-
-func (t timeLimit) Unwrap() error { return ErrLimit }
-
-func (t timeLimit) Error() string {
-	return budget.Exceeded(t.name, "it ran for more than %v; select fewer series, or use a shorter range", t.limit).Error()
-}
-
-func (r *read) limitTime(ctx context.Context, s tenant.Settings) (context.Context, context.CancelFunc) {
-	t := timeLimit{"max_query_seconds", s.QueryTimeout()}
-	if r.options.Background {
-		r.maxWork = t.limit
-		return context.WithTimeoutCause(ctx, t.limit+backgroundWaitLimit, failure{ErrUnavailable, errors.New("the query waited too long for busy nodes")})
-	}
-	if requested := r.options.Timeout; requested > 0 && (t.limit == 0 || requested < t.limit) {
-		t = timeLimit{"timeout", requested}
-	}
-	if t.limit == 0 {
-		return context.WithCancel(ctx)
-	}
-	return context.WithTimeoutCause(ctx, t.limit-r.elapsed()-r.options.spent, t)
 }
 
 // probe finds the read indexes of the tenant's partitions, unless the read has them already.
@@ -511,6 +488,12 @@ func (r *read) memoryRefusal() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.outOfMemory
+}
+
+func (r *read) forgetMemoryRefusal() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.outOfMemory = nil
 }
 
 // exchange sends a request to a node, and returns its reply and the size of that.

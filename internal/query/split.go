@@ -26,19 +26,22 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	}
 	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
 	split := r.splitAtResharding(tasks)
+	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool { return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, pair.Reach)) })
 	results, err := r.scan(ctx, tasks)
 	if err != nil {
 		return nil, err
 	}
+	defer r.timer.pause()()
 	if r.hasPairs && !hadPairs && slices.ContainsFunc(tasks, r.isPipelineWithSeam) {
 		// The nodes must leave out more steps. Calls that lost a race may still be reading the tasks.
 		r.stats.Series, r.stats.Points, r.moved = series, points, moved
 		return r.scanAcrossReshardings(ctx, slices.Clone(tasks))
 	}
-	if err := r.mendSeams(ctx, tasks, results); err != nil {
+	found := r.stats.Series - series
+	if err := r.mendSeams(ctx, tasks, found, results); err != nil {
 		return nil, err
 	}
-	return results, r.evaluateSplit(ctx, split, r.stats.Points-points, results)
+	return results, r.evaluateSplit(ctx, split, found, r.stats.Points-points, results)
 }
 
 func (r *read) isPipelineWithSeam(t scan.Task) bool {
@@ -59,8 +62,8 @@ func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
 	return split
 }
 
-// evaluateSplit adds the results of the split steps to those of the nodes, which have read so many points.
-func (r *read) evaluateSplit(ctx context.Context, split []splitTask, points int64, results [][][]byte) error {
+// evaluateSplit adds the results of the split steps to those of the nodes, which have read so many series and points.
+func (r *read) evaluateSplit(ctx context.Context, split []splitTask, series, points int64, results [][][]byte) error {
 	if len(split) == 0 {
 		return nil
 	}
@@ -71,7 +74,7 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, points int6
 		tasks[n] = t.points
 		share = max(share, float64(t.points.MaxT-t.points.MinT+1)/float64(t.MaxT-t.MinT+1))
 	}
-	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share, func(n int, points [][]byte) ([]byte, error) {
+	evaluated, err := r.inSlices(ctx, tasks, float64(points)*share+r.pointsInSeams(tasks, series), func(n int, points [][]byte) ([]byte, error) {
 		return r.server.EvaluateSplit(ctx, r.request(nil), r.lease, split[n].Task, points)
 	})
 	for n := range evaluated {
@@ -80,8 +83,21 @@ func (r *read) evaluateSplit(ctx context.Context, split []splitTask, points int6
 	return err
 }
 
-// mendSeams merges pairs again where the tasks have read their points near a resharding. See scan.Seam.
-func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, results [][][]byte) error {
+// pointsInSeams guesses how many points mendSeams will fetch for so many series. A seam is an hour or more, however short the window.
+func (r *read) pointsInSeams(tasks []scan.Task, series int64) float64 {
+	const halves, usualInterval = 2, 15_000
+	var longest int64
+	for i := range tasks {
+		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs {
+			longest = max(longest, seam.Halves.MaxT-seam.Halves.MinT)
+		}
+	}
+	return float64(series) * halves * float64(longest) / usualInterval
+}
+
+// mendSeams merges pairs again where the tasks have read their points near a resharding. See scan.Seam. They have found
+// so many series, or 0 if those are a slice already.
+func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, series int64, results [][][]byte) error {
 	var seams []scan.Seam
 	var halves []scan.Task
 	var places []int
@@ -93,7 +109,7 @@ func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, results [][][]b
 	if len(seams) == 0 {
 		return nil
 	}
-	merged, err := r.inSlices(ctx, halves, 0, func(n int, halves [][]byte) ([]byte, error) {
+	merged, err := r.inSlices(ctx, halves, r.pointsInSeams(tasks, series), func(n int, halves [][]byte) ([]byte, error) {
 		return r.server.MergeSeam(ctx, r.request(nil), r.lease, seams[n], halves)
 	})
 	for n := 0; n < len(seams) && err == nil; n++ {
@@ -107,6 +123,11 @@ func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, results [][][]b
 // The nodes need memory for only one series at a time, whatever the window. So that a resharding does not change what
 // fits, the points come here in slices of the series, which are halved until they fit.
 func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, reduce func(task int, points [][]byte) ([]byte, error)) ([][][]byte, error) {
+	leave, err := r.admitSlices(ctx, points*raw.BytesPerPoint)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
 	outer := r.slice
 	defer func() { r.slice = outer }()
 	whole := scan.Slice{To: scan.Places}
@@ -116,7 +137,7 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 	sliced := r.cfg.ClusterVersion() >= release.SeriesSlices
 	width := whole.To - whole.From
 	// The first guess is what takes a small part of the memory that a query may hold.
-	const smallPart = 8
+	const smallPart = 16
 	for bytes := points * raw.BytesPerPoint; sliced && bytes > float64(r.memory.Most()/smallPart) && width > 1; bytes /= 2 {
 		width /= 2
 	}
@@ -129,8 +150,9 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 		giveBack := r.lease.Checkpoint()
 		reduced, err := r.reduceSlice(ctx, tasks, reduce)
 		giveBack()
-		if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.QueryMemory && sliced && width > 1 {
+		if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.QueryMemory || excess.Limit == budget.NodeMemory) && sliced && width > 1 {
 			width /= 2
+			r.forgetMemoryRefusal()
 			continue
 		}
 		for n := 0; n < len(reduced) && err == nil; n++ {
@@ -149,7 +171,7 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 func (r *read) reduceSlice(ctx context.Context, tasks []scan.Task, reduce func(task int, points [][]byte) ([]byte, error)) ([][]byte, error) {
 	points, err := r.scan(ctx, tasks)
 	if err == nil {
-		err = r.mendSeams(ctx, tasks, points)
+		err = r.mendSeams(ctx, tasks, 0, points)
 	}
 	results := make([][]byte, len(tasks))
 	for n := 0; n < len(tasks) && err == nil; n++ {

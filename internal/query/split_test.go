@@ -2,15 +2,16 @@ package query_test
 
 import (
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -81,9 +82,6 @@ func TestARuleOverNativeHistogramsIsEvaluatedAfterAResharding(t *testing.T) {
 }
 
 func TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding(t *testing.T) {
-	if knownbug.Open(t, "Q3", "after the resharding: .*max_query_seconds") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		for _, when := range []string{"before", "after"} {
 			c := querytest.New(t, querytest.Config{Nodes: 1, Partitions: 32, ReadTime: 7 * time.Second})
@@ -97,4 +95,57 @@ func TestAQueryThatTakesMostOfItsTimeIsAnsweredAfterAResharding(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAReshardingLeavesAQueryItsLimitsOnTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		read, timeout time.Duration
+		memory        int64
+		want          string
+	}{
+		"it was too slow before":    {read: 11 * time.Second, want: "max_query_seconds.*more than 10s"},
+		"the client has a timeout":  {read: 7 * time.Second, timeout: 12 * time.Second, want: "timeout.*more than 12s"},
+		"the slices take very long": {read: 9 * time.Second, memory: 1 << 20, want: "max_query_seconds.*more than 2m40s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				p := pairedNode{Cluster: querytest.New(t, querytest.Config{Nodes: 1, Partitions: 32, ReadTime: c.read, Memory: c.memory}), t: t}
+				p.AddTenant("t", func(s *tenant.Settings) { s.MaxQuerySeconds = 10 })
+				p.Reshard("t", tenant.Span{From: epoch, ShardSize: 32})
+				for host := range 400 {
+					p.send("n", fmt.Sprint(host), "", risingCounter, scrapeTimes(15, -7200, 60)...)
+				}
+				_, err := p.Nodes[0].Instant(t.Context(), "t", `sum(rate(n[2h]))`, time.UnixMilli(epoch), query.Options{Timeout: c.timeout})
+				require.ErrorIs(t, err, query.ErrLimit)
+				require.Regexp(t, c.want, err.Error())
+			})
+		})
+	}
+}
+
+func TestADashboardOfPairsIsAnsweredAfterAResharding(t *testing.T) {
+	const panels, hosts = 16, 200
+	for _, resharded := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			p := pairedNode{Cluster: querytest.New(t, querytest.Config{Nodes: 1, Partitions: 32, Memory: 4 << 20, ReadTime: time.Millisecond}), t: t}
+			p.AddTenant("t", func(*tenant.Settings) {})
+			if resharded {
+				p.Reshard("t", tenant.Span{From: epoch, ShardSize: 32})
+			}
+			for host := range hosts {
+				p.send("n", fmt.Sprint(host), "a", risingCounter, scrapeTimes(15, -3600, 60)...)
+				p.send("n", fmt.Sprint(host), "b", risingCounter, scrapeTimes(15, -3596, 60)...)
+			}
+			var all sync.WaitGroup
+			for range panels {
+				all.Go(func() {
+					a, err := p.Nodes[0].Instant(t.Context(), "t", `sum(rate(n[1h]))`, time.UnixMilli(epoch+60_000), query.Options{})
+					if assert.NoError(t, err, "resharded: %t", resharded) {
+						assert.InDelta(t, hosts, a.Value.(promql.Vector)[0].F, 1e-6)
+					}
+				})
+			}
+			all.Wait()
+		})
+	}
 }
