@@ -107,6 +107,9 @@ type Coverage struct {
 	Downsampled bool
 	// Estimated says that this was for windows that do not lie on whole hours, whose values are estimates.
 	Estimated bool
+	// DisputedLabel is the tenant's replica label, if series that differ only in it had different values for one time, and
+	// targets may use that name too. They have been read as one, but may not be the halves of a pair.
+	DisputedLabel string
 }
 
 // A LaggingSeries is a series and its watermark.

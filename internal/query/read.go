@@ -8,6 +8,7 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -230,9 +231,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	resharded := false
 	cost := time.Duration(0)
 	for _, reply := range replies {
-		r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
-		r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
-		r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && request.Estimates())
+		r.cover(&request, reply)
 		r.hasPairs = r.hasPairs || (reply.Work.Pairs && r.cfg.ClusterVersion() >= release.UnmergedHalves)
 		r.changes = r.changes.Union(reply.Changes)
 		if r.slice == nil {
@@ -261,6 +260,17 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 		r.coverage.Complete = false
 	}
 	return results, nil
+}
+
+// cover adds to the coverage what a reply says of its results.
+func (r *read) cover(q *scan.Request, reply *scan.Reply) {
+	r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
+	r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
+	r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && q.Estimates())
+	// No target gives its own series a reserved name.
+	if label := r.tenant.Settings.HAReplicaLabel; reply.Work.Disputed && !strings.HasPrefix(label, "__") {
+		r.coverage.DisputedLabel = label
+	}
 }
 
 // gather returns replies that cover each partition at most once, and marks as missing every partition that they do

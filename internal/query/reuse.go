@@ -116,10 +116,10 @@ func (r *read) splice(ctx context.Context, old *resultcache.Entry, g kernel.Grid
 	return old.Splice(ctx, g, reused, newest)
 }
 
-// keep makes an answer the key's entry if it is complete and exact, and otherwise leaves the key with none. A subquery
-// can be estimated whatever the query's own step.
+// keep makes an answer the key's entry if it is complete, exact and undisputed, and otherwise leaves the key with none.
+// A subquery can be estimated whatever the query's own step.
 func (r *read) keep(ctx context.Context, key resultcache.Key, g kernel.Grid, out plan.Output) error {
-	if !r.coverage.Complete || r.coverage.Downsampled || r.changes.Until <= 0 {
+	if !r.coverage.Complete || r.coverage.Downsampled || r.coverage.DisputedLabel != "" || r.changes.Until <= 0 {
 		r.cache.Put(key, nil)
 		return nil
 	}

@@ -322,4 +322,5 @@ func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {
 	}
 	into.Skipped = into.Skipped[:0]
 	into.take(&points)
+	into.Disputed = m.merger.Disputed(minT, maxT)
 }

@@ -20,6 +20,8 @@ type Samples struct {
 	Histograms []model.Histogram
 	// Skipped is empty unless some floats were downsampled. It then counts, for each of T, all that were left out before it.
 	Skipped []int64
+	// Disputed says that the series is merged from halves which have different values for one time.
+	Disputed bool
 	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
 	Room func(bytes int) error
 }
@@ -142,6 +144,7 @@ func (s *Samples) Trim() {
 }
 
 func (s *Samples) take(p *chunk.Points) {
+	s.Disputed = false
 	s.T = p.T
 	s.V = p.V
 	s.Histograms = s.Histograms[:0]

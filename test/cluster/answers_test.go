@@ -183,10 +183,35 @@ func TestOneSenderIsNotTakenForAPairInSilence(t *testing.T) {
 	require.Equal(t, 903.0, instantValue(t, base, `sum(db_lag{replica=~".+"})`))
 }
 
+// The halves of a real pair write their recorded series in just this way, so only the reader can be told.
+func TestAnAnswerSaysWhenItMayHaveTakenOneSenderForAPair(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusOK, call("PUT", n.URL+"/admin/tenants/_default", `{"ha_replica_label": "replica"}`).status)
+	})
+	now := time.Now().UnixMilli()
+	for replica, lag := range []int{1, 2, 900} {
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", n.URL+"/api/v2/write?precision=ms", fmt.Sprintf("db,replica=db-%d lag=%d,size=7 %d", replica, lag, now))
+			require.Equal(t, http.StatusNoContent, a.status, a.body)
+		})
+	}
+	ask := func(expr string) string {
+		return call("GET", n.URL+"/api/v1/query?query="+url.QueryEscape(expr), "").body
+	}
+	for _, expr := range []string{"sum(db_lag)", "db_lag[5m]", "mad_over_time(db_lag[5m])"} {
+		require.Contains(t, ask(expr), `"infos":["merged: `, expr)
+	}
+	shell{node: n}.run(t, "query sum(db_lag)", 0, "ha_replica_label")
+	require.NotContains(t, ask("sum(db_size)"), "merged: ", "these agree")
+	require.NotContains(t, ask(`sum(db_lag{replica=~".+"})`), "merged: ")
+}
+
 // A sender with several queues, as Prometheus has, puts the series of one scrape into different requests.
 func TestOneSenderIsNotTakenForAPairWhateverItsRequests(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "Q10", "nobody was told, and the lags add up to") {
+	if knownbug.Open(t, "Q10", "the sender was not told, and the lags add up to") {
 		return
 	}
 	base := start(t, 1).Nodes[0].URL
@@ -202,7 +227,7 @@ func TestOneSenderIsNotTakenForAPairWhateverItsRequests(t *testing.T) {
 		})
 	}
 	sum := instantValue(t, base, "sum(db_lag)")
-	require.True(t, told || sum == 903, "nobody was told, and the lags add up to %v", sum)
+	require.True(t, told || sum == 903, "the sender was not told, and the lags add up to %v", sum)
 }
 
 // A Collector drops an attribute, and then divides the export between two requests.

@@ -17,6 +17,11 @@ import (
 const estimated = "estimate: a range this long is read from a few points of each hour, so short events may be missing; " +
 	"for exact values, ask with resolution=raw, or for under seven days"
 
+func disputed(label string) string {
+	return "merged: some series that differ only in " + label + " have different values at one time, and count as one because that is the tenant's ha_replica_label; " +
+		"unless they come from a pair of senders, set it to a label that only those add, and read these series with {" + label + `=~".+"}`
+}
+
 // encoder writes JSON by hand, because for an answer of many series that is most of a query's time.
 type encoder struct {
 	buf, packed []byte
@@ -42,6 +47,9 @@ func write(out *stream, r *response) {
 		e.raw("}")
 		if c.Estimated {
 			r.infos = append([]string{estimated}, r.infos...)
+		}
+		if c.DisputedLabel != "" {
+			r.infos = append([]string{disputed(c.DisputedLabel)}, r.infos...)
 		}
 		if !c.Complete {
 			r.warnings = append([]string{r.whyIncomplete()}, r.warnings...)

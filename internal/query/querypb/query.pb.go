@@ -342,7 +342,9 @@ type ScanReply struct {
 	// How many of the series were found in another partition than the one that has them at the end of their task's range.
 	Moved int64 `protobuf:"varint,30,opt,name=moved,proto3" json:"moved,omitempty"`
 	// Whether some of the series were written by a pair of senders.
-	Pairs         bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	Pairs bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
+	// Whether the halves of some pair had different values for one time.
+	Disputed      bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +512,13 @@ func (x *ScanReply) GetPairs() bool {
 	return false
 }
 
+func (x *ScanReply) GetDisputed() bool {
+	if x != nil {
+		return x.Disputed
+	}
+	return false
+}
+
 var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
@@ -553,7 +562,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"generation\x18) \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\tsure_time\x18< \x01(\x03R\bsureTimeB\r\n" +
-	"\v_generation\"\x8f\x04\n" +
+	"\v_generation\"\xab\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -574,7 +583,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\vdownsampled\x18\x0f \x01(\bR\vdownsampled\x12\x18\n" +
 	"\adeleted\x18( \x01(\bR\adeleted\x12\x14\n" +
 	"\x05moved\x18\x1e \x01(\x03R\x05moved\x12\x14\n" +
-	"\x05pairs\x18\x1f \x01(\bR\x05pairsB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\x05pairs\x18\x1f \x01(\bR\x05pairs\x12\x1a\n" +
+	"\bdisputed\x18  \x01(\bR\bdisputedB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once

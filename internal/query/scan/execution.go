@@ -38,11 +38,11 @@ type execution struct {
 	lease      *budget.Lease
 	stop       context.CancelCauseFunc
 
-	regexSize       int // of the matchers compiled so far, until it is over regex.Small
-	series, moved   int64
-	pairs           bool
-	points, results atomic.Int64
-	downsampled     atomic.Bool
+	regexSize             int // of the matchers compiled so far, until it is over regex.Small
+	series, moved         int64
+	pairs                 bool
+	points, results       atomic.Int64
+	downsampled, disputed atomic.Bool
 	// buffers are what each worker has paid for reading large series. Each task uses them again.
 	buffers []*seriesBuffer
 }
@@ -59,7 +59,7 @@ func (s *Server) begin(ctx context.Context, q *Request, partitions []model.Parti
 func (x *execution) end() Work {
 	x.stop(nil)
 	busy, queued := x.job.Times()
-	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Queued: queued, Busy: busy}
+	return Work{Series: x.series, Moved: x.moved, Pairs: x.pairs, Points: x.points.Load(), Downsampled: x.downsampled.Load(), Disputed: x.disputed.Load(), Queued: queued, Busy: busy}
 }
 
 // Grow accounts for working memory.
@@ -276,6 +276,10 @@ func (w *worker) work(ctx context.Context, allowed int) error {
 			w.prefetched = w.at + shard.PrefetchBatch
 		}
 		more, err := w.visitor.visit(ctx, c)
+		if c.samples.Disputed {
+			c.samples.Disputed = false
+			w.disputed.Store(true)
+		}
 		effort += seriesEffort + more
 		if err == nil && effort+c.read >= checkAt {
 			checkAt = effort + c.read + checkEffort

@@ -47,6 +47,8 @@ type Work struct {
 	Moved int64
 	// Pairs says that some of the series were written by a pair of senders.
 	Pairs bool
+	// Disputed says that the halves of some pair had different values for one time.
+	Disputed bool
 	// Behind is the wait for replicas to apply their logs.
 	Behind time.Duration
 	// Queued and Busy are the times spent waiting for cores and on them, summed over all workers.
@@ -58,7 +60,7 @@ type Work struct {
 func (p *Reply) encode(results []pieces) ([]byte, error) {
 	m := &querypb.ScanReply{
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
-		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs,
+		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
@@ -106,7 +108,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 		Refused: convert[model.Partition](m.Refused), Damaged: convert[model.Partition](m.Damaged), Watermark: m.Watermark, Resharded: m.Resharded,
 		Lost: convert[model.Partition](m.Lost), Changes: shard.Changes{From: m.ChangesFrom, Until: m.ChangesUntil},
 		Work: Work{
-			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs,
+			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed,
 			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},
 	}

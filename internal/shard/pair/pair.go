@@ -70,6 +70,8 @@ type Merger struct {
 	markers []int64
 	// far has the times around which the last merge looked further than Near.
 	far []int64
+	// disputes has the times at which it left out a point for another with a different value.
+	disputes []int64
 	// stored has the halves of the last merge, and spells says in which order they have sent.
 	stored []Series
 	spells spells
@@ -81,6 +83,7 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
 	m.far = m.far[:0]
+	m.disputes = m.disputes[:0]
 	m.stored = halves
 	m.spells.reset(halves)
 	if m.Up {
@@ -120,6 +123,12 @@ func (m *Merger) NeedsMore(minT, maxT int64) bool {
 	return slices.ContainsFunc(m.far, func(t int64) bool { return minT <= t-Near && t+Near <= maxT }) || m.mayHaveShortRuns(maxT)
 }
 
+// Disputed reports whether the last merge met different values for one time, between two times. That happens if one
+// sender's own series are taken for halves, but also if each half records the result of a rule.
+func (m *Merger) Disputed(minT, maxT int64) bool {
+	return slices.ContainsFunc(m.disputes, func(t int64) bool { return minT <= t && t <= maxT })
+}
+
 // fillGaps adds all the points of the first of two halves, and those of the second that stand in for missing ones.
 func (m *Merger) fillGaps(halves []Series) {
 	preferred, other := halves[0].Points, halves[1].Points
@@ -138,7 +147,13 @@ func (m *Merger) fillGaps(halves []Series) {
 
 // admits reports whether one half, given by its number, leaves room for a candidate of another.
 func (m *Merger) admits(c *candidate, preferred, own int) bool {
-	return !c.isRepeated() && !c.isInStep() && (c.isAlone() || m.standsIn(*c, m.stored[preferred], m.stored[own]))
+	if c.isRepeated() {
+		if math.Float64bits(c.preferred[c.next-1].V) != math.Float64bits(c.point().V) {
+			m.disputes = append(m.disputes, c.point().T)
+		}
+		return false
+	}
+	return !c.isInStep() && (c.isAlone() || m.standsIn(*c, m.stored[preferred], m.stored[own]))
 }
 
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
