@@ -456,6 +456,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
 - [Y9](bug-y9-deltas-of-one-series.md) **(partly open)**: deltas of two streams that became one series were acknowledged, and only one counted.
+- [The exceptions about answers](exceptions-for-answers.md): X13, X16, X17 and X25 of the list of promises, and why some must stay.
 
 ### Checking the fixes
 

@@ -710,6 +710,12 @@ But the old counts did state something that users rely on, and it is lost. It no
 
 No second reader has checked this yet.
 
+## Estimates are made only on request
+
+`TestAnEstimateSaysSoToWhoeverReadsIt`, `TestAnEstimateDoesNotInventAReset` and `TestAnEstimateSaysSoOnThePages` relied on an estimate being the default. They now ask for one with `resolution=auto`. The first also required the command to print that its answer was an estimate. It now requires the exact answer, of the command and of a request without the parameter.
+
+No second reader has checked this yet.
+
 ## Old copies of the catalog, and late calls
 
 | Test | Change | Why |

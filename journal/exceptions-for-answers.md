@@ -1,0 +1,39 @@
+# The exceptions about answers
+
+[The list of promises](../docs/promises.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. Four are about answers. Their ids are those of that list, and not of the bugs that share them.
+
+## X13: a pair can page where one healthy server would not
+
+It names three cases.
+
+**Only one half loses a target.** That is gone, by the fix of [Q4](bug-q4-pair-pages-for-one-half.md).
+
+**For one interval after a half stops.** That is gone by the fix of [Q6](bug-q6-pair-has-no-rate.md), except in two ways. If the halves' clocks differ, a `rate` over two intervals can be missing for a moment. And a rule that counts points exactly can see one too many. The pages of [Q7](bug-q7-pair-looks-like-a-reset.md#what-is-still-open) and [Q17](bug-q17-flaky-half-counts-extra.md#what-is-still-open) each have a history for which every choice among the points that were sent gives one fault or another.
+
+**A counter jumps,** because each half keeps its own, as when each scrapes `localhost:9090`. No fix is possible. Let one half end at 1,000, and the other begin an interval later at 50,000. In one history they scrape two counters, of which neither has moved. In the other they scrape one, which has had a burst of 49,000 errors. The points are the same. The second must page, and the first must not. Where the halves overlap, the difference between them could be measured and taken away, but the answer would then have values that nobody sent, and would depend on every change of half since the series began. Such counters are two series, and need a label that tells them apart.
+
+## X16: a pair's answer does not have the other half's points
+
+Every acknowledged point is returned by a selector that names the replica label, such as `up{__replica__=~".+"}`, since the fix of [Q5](bug-q5-pair-hides-points.md). `TestEveryPointOfAPairCanBeReadByNamingTheReplicaLabel` shows it. A tenant that sets `ha_replica_label` to nothing gets all the points that it writes from then on in every answer.
+
+For a selector that does not name the label, no fix is possible. With both halves healthy, N scrapes give 2N points. An answer with all of them makes `count_over_time` and `sum_over_time` twice what they are, and one with two series doubles every `sum`. That breaks the promise that a pair counts once, which is the only reason for the setting.
+
+## X17: estimates that call themselves complete
+
+A query over seven days or more was estimated from hourly points, though nobody had asked for that. Since [S15](bug-s15-estimate-does-not-say-so.md) it said so in `infos`, but a client that looked only at `complete` still took a wrong value for the right one.
+
+**The fix.** An answer is estimated only if its request has `resolution=auto`. Any other is exact. It still uses hourly points where those give the same bits. The UI sends the parameter, since it says on each graph that it is an estimate. So an estimate is now always the answer to a request for one. It says `"complete": true` if no partition was missing, and `estimate:` in `infos`.
+
+Marking each estimate as incomplete would have kept the speed. But every panel of a week would then carry the warning that means an outage, and people would learn to overlook it.
+
+**The test.** `TestAnEstimateSaysSoToWhoeverReadsIt` in `test/cluster` requires the true minimum from a request without the parameter, and from the command. It failed with the program of 16d2cac. [Three tests changed](changed-fault-tests.md#estimates-are-made-only-on-request).
+
+**What it cost.** A long range reads raw points unless its client sends the parameter. We did not measure that again. [A month of 10,000 series](history.md) is 1.7 billion points, which at 13 ns each is over 20 s of processor time, where the estimate took 3.5. A little more passes the default `max_query_points`, and fails with that limit's error. Grafana users should add the parameter to their data source.
+
+No second reader has attacked it yet.
+
+## X25: a line without a timestamp is stored twice if it is retried
+
+No fix is possible. A sender posts `door open=1`, and its connection breaks before the answer, though the line is stored. A second later the same bytes come from the same address. In one history that is a retry, and must not be stored. In the other the sender does not retry, and this is its next measurement, which must be stored, or an acknowledged point is lost and an alert sees a gap. The protocol has no id for a request, and the second may reach another node.
+
+Refusing all such lines would be safe, but line protocol allows them, and their senders would lose every point. Of the two faults we keep the one that loses nothing. The brief's promise is about points with the same series and timestamp, and these two have different ones. A sender that gives timestamps, as Telegraf does, is not affected.
