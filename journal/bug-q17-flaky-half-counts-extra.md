@@ -34,7 +34,7 @@ Nothing.
 
 ## What is still open
 
-An outage still adds one point if the run before it was longer than that quarter of an hour, or if the other half missed a scrape too. With a healthy other half that is at most one in about 60 at an interval of 15 s, and one in 12 at a minute. Above five minutes no run is short. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` shows it.
+An outage still adds one point if the run before it was longer than that quarter of an hour, or if the other half missed a scrape too. With a healthy other half that is at most one in about 60 at an interval of 15 s, and one in 12 at a minute. From an interval of four minutes on, no run is short. `TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour` shows it.
 
 No choice among the points that were sent can mend all of it. Let each half miss one scrape in turn, for ever. A merge that leaves no gap of over an interval must change halves each time. A change there and back takes two steps which add up to one interval, so it adds a point. Leaving that point out brings back Q6, which resolved firing alerts. Where one half is whole, a longer short run would make the error smaller, but only a margin without bound would make it 0.
 

@@ -32,6 +32,8 @@ Nothing.
 
 A pair with an interval of over half an hour counts twice, as `TestAPairThatScrapesEveryHourCountsOnce` in `internal/query` shows. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
 
+A margin that follows the series was worked out on paper, and not built. Any point without a neighbour would have to look far back, which for a short-lived pod finds nothing, and makes rules depend on old blocks in the bucket. To fill gaps it would have to look as far ahead, so no cached step of such an answer would be settled. And the halves would have to be fetched for as long around a resharding. Doubling the fixed margin would serve an hour, but no panel of an hour could then reuse a step.
+
 ## How it was attacked
 
 The random histories include intervals of 2, 5 and 10 minutes.
