@@ -90,6 +90,16 @@ func TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress(t *testing.T) {
 	if knownbug.OpenByChance(t, "X6", "no page for 2 minutes") {
 		return
 	}
+	loseAHostDuringAFlood(t, *handshakers)
+}
+
+// These clients keep the node signing without a pause too, but it can serve each of them well within a second.
+func TestAFewClientsThatRepeatHandshakesHoldNoTenant(t *testing.T) {
+	t.Parallel()
+	loseAHostDuringAFlood(t, 30)
+}
+
+func loseAHostDuringAFlood(t *testing.T, clients int) {
 	n := startHTTPS(t, clustertest.Binary(t), "GOMAXPROCS=2", "TIDEMARK_MEMORY=2GiB", "TIDEMARK_ADMIN_TOKEN="+adminToken)
 	elsewhere := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	transport := n.client.Transport.(*http.Transport).Clone()
@@ -118,7 +128,7 @@ func TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress(t *testing.T) {
 	}
 
 	ctx, cancel := context.WithCancel(t.Context())
-	wait := replayFrom(ctx, elsewhere, *handshakers, n.address, clientHello(t))
+	wait := replayFrom(ctx, elsewhere, clients, n.address, clientHello(t))
 	defer wait()
 	defer cancel()
 	for range 16 {

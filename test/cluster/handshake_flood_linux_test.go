@@ -20,6 +20,16 @@ import (
 // seen the host's tenant there, as after a restart, or when senders come over from another node.
 func TestASenderThatIsStuckInAFloodOfHandshakesIsNotPagedFor(t *testing.T) {
 	t.Parallel()
+	sendFromWithinAFlood(t, true, 50)
+}
+
+// No tenant has a connection from the flood's address, so the node turns most of its connections away.
+func TestASenderThatIsTurnedAwayWithAStrangerIsNotPagedFor(t *testing.T) {
+	t.Parallel()
+	sendFromWithinAFlood(t, false, 240)
+}
+
+func sendFromWithinAFlood(t *testing.T, byTenant bool, scrapes int) {
 	n := startHTTPS(t, clustertest.Binary(t), "GOMAXPROCS=2", "TIDEMARK_MEMORY=1GiB", "TIDEMARK_ADMIN_TOKEN="+adminToken)
 	shared := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	clientAtShared := func() *http.Client {
@@ -31,7 +41,9 @@ func TestASenderThatIsStuckInAFloodOfHandshakesIsNotPagedFor(t *testing.T) {
 	honest := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "honest", "scopes": ["write", "read", "rules"]}`)).Token
 	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", `{"lateness_seconds": 3}`)
 	culprit := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "culprit", "scopes": ["read"]}`)).Token
-	n.must(t, clientAtShared(), culprit, "GET", "/api/v1/status/buildinfo", "")
+	if byTenant {
+		n.must(t, clientAtShared(), culprit, "GET", "/api/v1/status/buildinfo", "")
+	}
 
 	const path = "/api/v2/write?precision=ms"
 	point := func(host string) string {
@@ -64,7 +76,7 @@ func TestASenderThatIsStuckInAFloodOfHandshakesIsNotPagedFor(t *testing.T) {
 		cancel()
 		t.Logf("the host's writes got %v", wait())
 	}()
-	for range 50 {
+	for range scrapes {
 		time.Sleep(500 * time.Millisecond)
 		n.must(t, n.client, honest, "POST", path, point("a"))
 		require.NotContains(t, n.must(t, n.client, honest, "GET", "/api/v1/alerts", "").body, `"Dead"`, "a host that is alive was paged for")

@@ -10,7 +10,9 @@ import (
 // A TLS handshake costs the node a signature, and a client that replays its first message almost nothing. CatchUp
 // waits for handshakes, so a few thousand of them in a loop would stop the heartbeats. Only closing connections
 // before their handshake saves that work. So an address whose handshakes keep ending without any tenant being
-// authenticated is throttled: it gets Limits.Handshakes a second, and its other connections are closed at once.
+// authenticated is throttled: while the line of handshakes is long, it gets Limits.Handshakes a second, and its other
+// connections are closed at once. Any of those may be a sender's, so the node reports that senders may have been missed.
+// While the line is short nobody is turned away, and so a fleet whose token has been revoked holds no watermark.
 //
 // An address that tenants use is never throttled. It may be a load balancer's, and nothing tells their
 // connections from a stranger's before the handshake. So handshakes also take turns on half of the processors, which
@@ -40,11 +42,21 @@ type wasteful struct {
 
 // admitHandshake reports whether a new TLS connection may go on.
 func (in *Listener) admitHandshake(c *conn) bool {
+	if !in.turns.crowded() || in.withinAllowance(c.address) {
+		return true
+	}
+	if in.Missed != nil {
+		in.Missed("an address that floods this node with TLS handshakes is being turned away")
+	}
+	return false
+}
+
+func (in *Listener) withinAllowance(address string) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	a := in.wasteful[c.address]
+	a := in.wasteful[address]
 	now := in.now()
-	return a == nil || now >= a.throttleEnd || now < a.sparedUntil || in.tenantsAt[c.address] > 0 || a.admitted.Allow()
+	return a == nil || now >= a.throttleEnd || now < a.sparedUntil || in.tenantsAt[address] > 0 || a.admitted.Allow()
 }
 
 // noteClosed records whether a TLS connection was of any use. The caller holds mu.

@@ -1,7 +1,6 @@
 package conntrack
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -15,47 +14,83 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
-func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.T) {
+// A throttledServer has one address that has wasted too many handshakes, and another that has too, but that a tenant uses.
+type throttledServer struct {
+	*Listener
+	missed atomic.Bool
+}
+
+const balancer, stranger = "127.0.0.1", "127.0.0.2"
+
+func serveThrottled(t *testing.T) *throttledServer {
 	limits := limitsOf(10_000, 1<<30)
 	limits.Handshakes = 1
-	in := listenWithin(t, limits)
-	server := &httptest.Server{Listener: in, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0)}}
-	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Identify(w, r, r.URL.Path[1:]) })
+	s := &throttledServer{Listener: listenWithin(t, limits)}
+	s.Missed = func(string) { s.missed.Store(true) }
+	server := &httptest.Server{Listener: s.Listener, Config: &http.Server{ErrorLog: log.New(io.Discard, "", 0)}}
+	server.Config.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { Identify(w, r, r.Host) })
 	ConfigureServer(server.Config)
 	server.StartTLS()
-	defer server.Close()
-
-	dial := func(from string) (net.Conn, error) {
-		dialer := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}
-		return tls.DialWithDialer(dialer, "tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
-	}
-	connect := func(from, tenant string) {
-		c, err := dial(from)
-		require.NoError(t, err)
-		t.Cleanup(func() { _ = c.Close() })
-		_, err = io.WriteString(c, "GET /"+tenant+" HTTP/1.1\r\nHost: tidemark\r\n\r\n")
-		require.NoError(t, err)
-		_, err = http.ReadResponse(bufio.NewReader(c), nil)
-		require.NoError(t, err)
-	}
-	turnedAway := func(from string, attempts int) bool {
-		for range attempts {
-			c, err := dial(from)
-			if err != nil {
-				return true
-			}
-			_ = c.Close()
+	t.Cleanup(server.Close)
+	keptAlive(t, s.dial(t, balancer), "a")
+	for _, from := range []string{balancer, stranger} {
+		for !isThrottled(s.Listener, from) {
+			c := s.dial(t, from)
+			require.NoError(t, c.Handshake())
+			require.NoError(t, c.Close())
 		}
-		return false
 	}
-	const balancer, stranger = "127.0.0.1", "127.0.0.2"
-	connect(balancer, "a")
-	require.True(t, turnedAway(stranger, 1000))
-	require.False(t, turnedAway(balancer, 50))
+	return s
+}
+
+func (s *throttledServer) dial(t *testing.T, from string) *tls.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", s.Addr().String())
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	return tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+}
+
+// crowd makes even an empty line count as long.
+func (s *throttledServer) crowd() {
+	s.turns.mu.Lock()
+	defer s.turns.mu.Unlock()
+	s.turns.short = 0
+}
+
+func (s *throttledServer) turnsAway(t *testing.T, from string, attempts int) bool {
+	for range attempts {
+		c := s.dial(t, from)
+		if c.Handshake() != nil {
+			return true
+		}
+		_ = c.Close()
+	}
+	return false
+}
+
+func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.T) {
+	s := serveThrottled(t)
+	s.crowd()
+	require.True(t, s.turnsAway(t, stranger, 1000))
+	require.False(t, s.turnsAway(t, balancer, 50))
+}
+
+// The connection may be that of a tenant's sender, which shares its address with the stranger who wasted the handshakes.
+func TestAConnectionThatIsTurnedAwayIsReportedAsMissed(t *testing.T) {
+	s := serveThrottled(t)
+	s.crowd()
+	require.True(t, s.turnsAway(t, stranger, 1000))
+	require.True(t, s.missed.Load(), "a connection was turned away, and no watermark waits for it")
+}
+
+// A fleet whose token has been revoked wastes every handshake, for as long as it runs.
+func TestWastedHandshakesThatTheNodeHasTimeForHoldNobody(t *testing.T) {
+	s := serveThrottled(t)
+	require.False(t, s.turnsAway(t, stranger, 50))
+	require.True(t, s.CatchUp(t.Context()))
+	require.False(t, s.missed.Load())
 }
 
 // The handler leaves the body unread, so the server's own watch on the connection never starts.
@@ -128,31 +163,6 @@ func TestSlowHandshakesHoldEveryTenant(t *testing.T) {
 			in.turns.give()
 		})
 	}
-}
-
-// The connection may be that of a tenant's sender, which shares its address with the stranger who wasted the handshakes.
-func TestAConnectionThatIsTurnedAwayIsReportedAsMissed(t *testing.T) {
-	if knownbug.Open(t, "X17", "a connection was turned away, and no watermark waits for it") {
-		return
-	}
-	limits := limitsOf(10_000, 1<<30)
-	limits.Handshakes = 1
-	in := listenWithin(t, limits)
-	var missed atomic.Bool
-	in.Missed = func(string) { missed.Store(true) }
-	server := &httptest.Server{Listener: in, Config: &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}}
-	ConfigureServer(server.Config)
-	server.StartTLS()
-	defer server.Close()
-	for {
-		c, err := tls.Dial("tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
-		if err != nil {
-			break
-		}
-		_ = c.Close()
-	}
-	require.True(t, in.CatchUp(t.Context()))
-	require.True(t, missed.Load(), "a connection was turned away, and no watermark waits for it")
 }
 
 func isThrottled(in *Listener, address string) bool {

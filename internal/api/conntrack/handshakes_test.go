@@ -97,9 +97,13 @@ func TestAgentsWithoutTLSTakeTurnsBeforeAWriteIsEvicted(t *testing.T) { overBudg
 
 // orderOfTurns has some handshakes wait for the only turn, and returns the order in which they get it. Each is named by its
 // address, a letter, and then by a digit. Those with a capital letter have begun.
-func orderOfTurns(t *testing.T, arrivals ...string) (order []string) {
+func orderOfTurns(t *testing.T, arrivals ...string) []string {
+	return orderWithShortLine(t, 0, arrivals...)
+}
+
+func orderWithShortLine(t *testing.T, short int, arrivals ...string) (order []string) {
 	bubble.Test(t, func(t *testing.T) {
-		turns := newTurns(1)
+		turns := newTurns(1, short)
 		require.True(t, turns.take("", false, nil))
 		for _, name := range arrivals {
 			go func() {
@@ -118,6 +122,10 @@ func orderOfTurns(t *testing.T, arrivals ...string) (order []string) {
 func TestHandshakesThatHaveBegunGoFirstAndThenTheNewest(t *testing.T) {
 	require.Equal(t, []string{"A2", "A4", "a3", "a1"}, orderOfTurns(t, "a1", "A2", "a3", "A4"))
 	require.Equal(t, []string{"B1", "D1", "c1", "a1"}, orderOfTurns(t, "a1", "B1", "c1", "D1"))
+}
+
+func TestAShortLineOfHandshakesIsServedInOrder(t *testing.T) {
+	require.Equal(t, []string{"a5", "a4", "a1", "a2", "a3"}, orderWithShortLine(t, 3, "a1", "a2", "a3", "a4", "a5"))
 }
 
 func TestAFloodOfHandshakesDelaysOnlyItsOwnAddress(t *testing.T) {

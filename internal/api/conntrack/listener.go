@@ -49,7 +49,7 @@ const (
 type Listener struct {
 	*net.TCPListener
 	// Missed, if it is set before the first Accept, is told when senders may be failing unseen: the system has no
-	// room for a connection, or TLS handshakes wait too long.
+	// room for a connection, or TLS handshakes wait too long or are turned away.
 	Missed func(how string)
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
@@ -98,7 +98,7 @@ func Listen(address string, limits Limits) (*Listener, error) {
 		TCPListener: l.(*net.TCPListener), limits: limits, started: time.Now(),
 		conns: map[*conn]struct{}{}, tenants: map[string]int{}, opened: map[string]int{},
 		tenantsAt: map[string]int{}, wasteful: map[string]*wasteful{},
-		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2)),
+		turns: newTurns(max(1, runtime.GOMAXPROCS(0)/2), limits.Handshakes),
 	}
 	_, in.fd = descriptor(in.TCPListener)
 	return in, nil

@@ -15,14 +15,19 @@ const begunPerFresh = 16
 // Serving them in order of arrival fails once the line is longer than a handshake's deadline: each is signed, queues again,
 // and expires, so the node works without pause and lets nobody in. So handshakes that have begun go first. Of the others the
 // newest goes first, since its client is the surest to be there still. Addresses take turns, so a flood delays only its own.
+//
+// A short line is served in order all the same. Otherwise a few clients that come straight back would keep the oldest waiting for
+// good, and the node would report missed senders though it can serve everyone.
 type turns struct {
 	mu           sync.Mutex
 	free         int
 	begun, fresh line
 	begunInARow  int
+	// short is how many new handshakes may wait before the line is long.
+	short int
 }
 
-func newTurns(processors int) *turns { return &turns{free: processors, fresh: line{newestFirst: true}} }
+func newTurns(processors, short int) *turns { return &turns{free: processors, short: short} }
 
 // take waits for a turn, which must be given back. It gives up if expired, which may be nil, yields first.
 func (t *turns) take(address string, begun bool, expired <-chan time.Time) (granted bool) {
@@ -59,13 +64,20 @@ func (t *turns) give() {
 	switch {
 	case !t.begun.empty() && (t.fresh.empty() || t.begunInARow < begunPerFresh):
 		t.begunInARow++
-		close(t.begun.next().granted)
+		close(t.begun.next(false).granted)
 	case !t.fresh.empty():
 		t.begunInARow = 0
-		close(t.fresh.next().granted)
+		close(t.fresh.next(t.fresh.length > t.short).granted)
 	default:
 		t.free++
 	}
+}
+
+// crowded reports whether one more new handshake would make the line long.
+func (t *turns) crowded() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fresh.length >= t.short
 }
 
 // waiting counts the addresses that have a handshake in each line.
@@ -77,8 +89,8 @@ func (t *turns) waiting() int {
 
 // A line serves its waiters in rounds, in each of which an address has one turn.
 type line struct {
-	newestFirst bool
-	queues      map[string]*queue
+	length int
+	queues map[string]*queue
 	// Each queue is in due or, if its address is among those served in this round, in later.
 	due, later list.List
 	served     map[string]bool
@@ -114,12 +126,14 @@ func (l *line) add(w *waiter) {
 		}
 	}
 	w.place = q.waiters.PushBack(w)
+	l.length++
 }
 
 func (l *line) remove(w *waiter) {
 	q := l.queues[w.address]
 	q.waiters.Remove(w.place)
 	w.place = nil
+	l.length--
 	if q.waiters.Len() == 0 {
 		delete(l.queues, w.address)
 		l.due.Remove(q.place) // A list ignores an element that is not in it.
@@ -128,7 +142,7 @@ func (l *line) remove(w *waiter) {
 }
 
 // next removes the waiter whose turn it is. The line must not be empty.
-func (l *line) next() *waiter {
+func (l *line) next(newestFirst bool) *waiter {
 	if l.due.Len() == 0 || len(l.served) >= maxAddresses {
 		clear(l.served)
 		for l.later.Len() > 0 {
@@ -136,16 +150,16 @@ func (l *line) next() *waiter {
 			q.place = l.due.PushBack(q)
 		}
 	}
-	q := l.due.Remove(l.first(&l.due)).(*queue)
+	q := l.due.Remove(first(&l.due, newestFirst)).(*queue)
 	q.place = l.later.PushBack(q)
-	w := l.first(&q.waiters).Value.(*waiter)
+	w := first(&q.waiters, newestFirst).Value.(*waiter)
 	l.served[w.address] = true
 	l.remove(w)
 	return w
 }
 
-func (l *line) first(of *list.List) *list.Element {
-	if l.newestFirst {
+func first(of *list.List, newest bool) *list.Element {
+	if newest {
 		return of.Back()
 	}
 	return of.Front()
