@@ -111,6 +111,11 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has a replica that cannot apply its log."}
 
+      - alert: TidemarkWorkCrashes
+        expr: increase(tidemark_crashed_work_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Work of the kind '{{ $labels.kind }}' for tenant {{ $labels.tenant }} keeps crashing on {{ $labels.instance }}."}
+
       - alert: TidemarkDiskUnconfirmed
         expr: tidemark_raft_awaited_nodes > 0
         for: 1m

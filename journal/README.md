@@ -421,8 +421,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X11](bug-x11-withdrawn-secret.md): nodes went on sending to a peer that had only a withdrawn secret.
 - [X13](bug-x13-dns-rebinding.md): a web page could administer a node without credentials.
 - [X16](bug-x16-unseen-tenant-behind-a-flood.md): a sender that was stuck in another tenant's flood of handshakes was paged for.
-- [X17](bug-x17-throttled-with-a-stranger.md) **(open)**: a sender that is throttled together with a stranger is paged for.
+- [X17](bug-x17-throttled-with-a-stranger.md): a sender that was throttled together with a stranger was paged for.
 - [X18](bug-x18-ping-under-another-name.md): an agent's ping was refused under another name.
+- [X19](bug-x19-a-crash-repeats-itself.md): work that crashed one node crashed the next, and the next start.
 
 ### Queries, the UI and the commands
 

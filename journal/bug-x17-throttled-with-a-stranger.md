@@ -1,21 +1,34 @@
-# X17: a sender that is throttled together with a stranger is paged for
+# X17: a sender that was throttled together with a stranger was paged for
 
-**This bug is open.**
-
-## How it shows
+## How it showed
 
 A stranger with no token replayed TLS handshakes at a real node, from an address at which no tenant had a connection. A tenant's host then tried to send from that address. All 81 of its writes failed, and about a minute and a half into the flood `absent_over_time` fired for it. A run of half a minute had shown no page.
 
 ## The cause
 
-An address that wastes handshakes is throttled unless a tenant has a connection from it. Its surplus connections are closed at once, and no watermark waits for them. The sender must win one of the few places against the whole flood. This rule is older than the fixes of [C1](bug-c1-rush-of-handshakes.md) and [X6](bug-x6-handshake-flood-holds-all.md).
+An address that wasted handshakes was throttled unless a tenant had a connection from it. Its surplus connections were closed at once, and no watermark waited for them. The short run paged nobody only because the flood's first seconds, before the throttle, had held every tenant for one retry horizon.
 
-## The test
+## The fix
 
-`TestAConnectionThatIsTurnedAwayIsReportedAsMissed` in `api/conntrack` shows the cause. The run on a real node takes two minutes of flooding, and is not kept.
+A connection that is turned away may be a sender's, so the node now reports that it may have missed senders.
 
-## What was considered
+Alone, that would let 50 wasted handshakes a second for each processor hold every tenant, and a fleet whose token has been revoked wastes more for as long as it runs. So the throttle now applies only while the line of handshakes is long. While the node has time for a handshake it signs it, whoever asks, and holds nobody.
 
-No fix was tried. Reporting each such connection as missed is one line. But anyone who can reach the port could then hold every tenant's missing-data alerts, from any address and for as long as they liked. So could a fleet whose token has been revoked. This bug needs the stranger to share the sender's address.
+## The tests
 
-As with X6, the node cannot tell this case from a host that died during a stranger's flood, so no rule of its own mends both.
+`TestASenderThatIsTurnedAwayWithAStrangerIsNotPagedFor`, a slow test in `test/cluster`, is the first case on a real node, with two minutes of flood. It failed on the program from before the fix, and passes now.
+In `api/conntrack`, `TestAConnectionThatIsTurnedAwayIsReportedAsMissed` is the cause, and `TestWastedHandshakesThatTheNodeHasTimeForHoldNobody` the revoked fleet. The first [had to change](changed-fault-tests.md#handshakes-that-are-turned-away).
+
+## What it cost
+
+[X6](bug-x6-handshake-flood-holds-all.md) is wider. A stranger's flood from one address used to hold the alerts about missing data for one retry horizon, and now holds them for as long as it lasts. Alerts whose series arrive page on time, and `TidemarkAlertsDelayed` tells of the others. A page may be late, but never false.
+
+Wasted handshakes may also take up to half of the processors, where they had about a tenth.
+
+## What failed first
+
+Nothing that was built. Removing the throttle would also have mended this, but a stranger's waiting handshakes could then fill the budget of connections, and keep senders at other addresses out.
+
+## How it was attacked
+
+No second reader has attacked it yet.

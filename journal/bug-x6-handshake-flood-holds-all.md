@@ -1,29 +1,43 @@
 # X6: a flood of TLS handshakes holds every tenant's missing-data alerts
 
-**This bug is open.**
+**This bug is open** for floods that keep over 50 handshakes waiting for each of a node's processors.
 
 ## How it shows
 
-One open connection with a `read` token spares its address from being throttled. 3,000 replayed handshakes from there held a tenant at another address: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time.
+3,000 clients replayed handshakes from one address, and held a tenant at another: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time. The first case had one open connection with a `read` token, which spares an address from being throttled. Since the fix of [X17](bug-x17-throttled-with-a-stranger.md), a stranger can do it too.
 
 ## The cause
 
-While handshakes are slow, any sender may be stuck among them, so the node reports that it may have missed anyone's.
+While handshakes are slow or turned away, any sender may be among them, so the node reports that it may have missed anyone's.
 
-## The test
+## The tests
 
-`TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress`, a slow test in `test/cluster`, is the first case.
+`TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress`, a slow test in `test/cluster`, is the first case, and is marked.
 
-## What was tried
+## What is fixed
 
-Addresses now take turns, so senders at other addresses get through a flood. That part stays, and `TestAFloodOfHandshakesDelaysOnlyItsOwnAddress` in `api/conntrack` covers it.
+Addresses take turns, so senders at other addresses get through a flood. `TestAFloodOfHandshakesDelaysOnlyItsOwnAddress` in `api/conntrack` covers that.
 
-The node also held only the tenants that it had lately seen at a flooding address, if those were four or fewer. The page then came after 9.6 s. But a second reader showed that this paged falsely, which is [X16](bug-x16-unseen-tenant-behind-a-flood.md), and it was undone.
+This page used to say that no rule on the node could mend any of the rest. That is wrong wherever the node can finish every handshake, since it then knows that none was a sender's. And the node threw that chance away. It served the newest first, for [C1](bug-c1-rush-of-handshakes.md), so a few clients that came straight back kept the oldest waiting for good. 30 clients held every tenant.
 
-It had also been no defence against intent. The same token could end each handshake with a request, which looks like a fleet's rush, and still held everyone. And a starved node once held everyone as the flood began, before it had signed enough to call the address wasteful. That page came after 83 s.
+A short line is now served in order. `TestAFewClientsThatRepeatHandshakesHoldNoTenant`, beside the first case, has those 30. It got no page in two minutes before, and gets one after 9.7 s now. `TestAShortLineOfHandshakesIsServedInOrder` checks the order. This cost nothing.
 
-## Why no rule on the node can mend it
+## What failed
 
-Take this bug's test and X16's. In one the host has died, and in the other it is stuck in the flood. The node sees the same in both: the host's series stops, and there are more handshakes from one address than it can sign. Nothing in an unfinished handshake says whose it is. So it must page in both cases or in neither, and a page may be late but never false.
+The node once held only the tenants that it had lately seen at a flooding address, if those were four or fewer. The page then came after 9.6 s. But that paged falsely, which is [X16](bug-x16-unseen-tenant-behind-a-flood.md), and it was undone.
+
+These were thought through, and not built:
+
+- **Closing a hello that has been seen before.** No real client repeats its 32 random bytes, so that would be safe, and the marked test would pass. A flood that counts up one of those bytes would be as it is now, so it would mend the test and not the bug.
+- **Serving a long line in order, and having the heartbeat wait for it.** A node signs 3,000 in some seconds, so all alerts would be that late, and none held. But senders give up after about 10 s, and a few times as many clients make the line longer than that. It would also bring C1 back.
+- **Knowing a sender by its ticket from an earlier session.** A sender that has restarted has none, and Go's clients keep none by default.
+
+## Why no rule on the node can mend the rest
+
+Let a flood bring more hellos than the node can sign, each with fresh random bytes, and each waiting as long as a sender would. Some are never signed. In one history a host has died. In the other it lives, its address has become the flood's, and its hellos are among those. The host's series stops in both, and a hello holds nothing that the flood could not have sent. So the node sees the same in both, and must page in both or in neither. A page may be late but never false.
 
 A fix needs evidence from outside, such as a list of each tenant's addresses. Until then, have a load balancer end TLS, and limit each client's rate of connections there.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -55,6 +57,7 @@ type Config struct {
 	Claim *blockstore.Claim
 	// Generations returns the argument for Shard.SaveList, once the partition's replica here is fit for it.
 	Generations func(context.Context, model.Partition) (map[string]uint64, error)
+	Guard       *crashguard.Guard
 	Clock       clock.Clock
 	Logger      *slog.Logger
 	Metrics     prometheus.Registerer
@@ -211,7 +214,8 @@ func (c *Compactor) run(ctx context.Context, r *replica, j *job) {
 	if c.cfg.Clock.Mono() < s.notBefore {
 		return
 	}
-	err := j.run(ctx, r)
+	w := crashguard.Work{Kind: "job on blocks", Name: fmt.Sprintf("%s, partition %d", j.name, r.ID())}
+	err := c.cfg.Guard.Run(ctx, w, func(ctx context.Context) error { return j.run(ctx, r) })
 	if err == nil || ctx.Err() != nil || errors.Is(err, shard.ErrNotOpen) {
 		s.backoff = 0
 		return

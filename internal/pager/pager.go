@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -73,6 +74,7 @@ type Config struct {
 	ExternalURL func(tenant string) string
 	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
+	Guard          *crashguard.Guard
 
 	Clock   Clock
 	Logger  *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/pager/amconfig"
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
@@ -73,7 +75,7 @@ func (r *runner) run(ctx context.Context) {
 		if state == nil {
 			return
 		}
-		sleep, err := r.step(ctx, state)
+		sleep, err := r.stepGuarded(ctx, state)
 		if err != nil {
 			r.cfg.Logger.Debug("a pager could not plan, and will try again", "tenant", r.tenant, "error", err)
 			sleep = troublePause
@@ -88,6 +90,26 @@ func (r *runner) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// guarded names a part of the runner's work. A new configuration makes it other work, which is tried at once.
+func (r *runner) guarded(kind string, source *catalog.Pager, part string) crashguard.Work {
+	w := crashguard.Work{Kind: kind, Tenant: r.tenant}
+	if source != nil {
+		w.Name = fmt.Sprintf("revision %d%s", source.Revision, part)
+	}
+	return w
+}
+
+func (r *runner) stepGuarded(ctx context.Context, state *pagerstate.Tenant) (sleep time.Duration, err error) {
+	err = r.cfg.Guard.Run(ctx, r.guarded("pager", r.cfg.Catalog.Pager(r.tenant), ""), func(ctx context.Context) (err error) {
+		sleep, err = r.step(ctx, state)
+		return err
+	})
+	if errors.As(err, new(*crashguard.Error)) {
+		r.config, r.planner = nil, plan.New(nil, 0) // The planner may be half changed.
+	}
+	return sleep, err
 }
 
 // step makes one plan and sets it going. It returns how long the next may wait.
@@ -177,15 +199,15 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 		if len(r.underWay) == plan.MaxTenantAttempts || attempts[n.Integration] == plan.MaxAttemptsAtOnce {
 			continue
 		}
+		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
 		end, ok := r.gate.enter(r.tenant, n.Attempts() == 0)
 		if !ok {
 			return
 		}
 		attempts[n.Integration]++
 		r.underWay[n.Key] = n.Integration
-		m := receiver.Message{Notification: n, Tenant: r.tenant, Config: r.config, Stored: source.Config, ExternalURL: r.cfg.ExternalURL(r.tenant)}
 		go func() {
-			if record := r.attempt(ctx, source, m); record != nil {
+			if record := r.attemptGuarded(ctx, source, m); record != nil {
 				r.store.record(ctx, &pagerstate.Change{Tenant: r.tenant, Epoch: source.Created, Records: []*pagerstate.Record{record}})
 			} else {
 				clock.Sleep(ctx, troublePause)
@@ -199,6 +221,19 @@ func (r *runner) startAttempts(ctx context.Context, source *catalog.Pager, notif
 
 // errNotSent means that a notification was not sent, for a reason that is not the receiver's.
 var errNotSent = errors.New("this node cannot send the notification just now")
+
+// attemptGuarded records a crash as a failure, which the tenant sees, and after which the notification is tried again.
+func (r *runner) attemptGuarded(ctx context.Context, source *catalog.Pager, m receiver.Message) (record *pagerstate.Record) {
+	w := r.guarded("notification", source, fmt.Sprintf(", %s (%x)", m.Integration.Name, m.Key))
+	err := r.cfg.Guard.Run(ctx, w, func(ctx context.Context) error {
+		record = r.attempt(ctx, source, m)
+		return nil
+	})
+	if err != nil {
+		return m.Failed(r.Now(), err.Error())
+	}
+	return record
+}
 
 // attempt returns what to record of a notification, or nil if it was not sent for a reason that is not the receiver's.
 func (r *runner) attempt(ctx context.Context, source *catalog.Pager, m receiver.Message) *pagerstate.Record {

@@ -95,7 +95,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	if s.source.Superseded() {
 		pass.EndedAt, pass.Lasting = s.source.EndedAt, s.work.succession.Lasting
 	}
-	if err := pass.Run(ctx, earlyStore{s}, &work.progress); err != nil && ctx.Err() == nil {
+	if err := s.runEarlyGuarded(ctx, &pass); err != nil && ctx.Err() == nil {
 		s.metrics.earlyFailures.Inc()
 		s.cfg.Logger.Debug("an early evaluation failed", "tenant", s.tenantID, "group", s.source.Name, "error", err)
 	}

@@ -126,6 +126,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		time.Sleep(2 * time.Second)
 	}
 	switch {
+	case w.fails("bug-in-rule") && strings.Contains(r.Expr.String(), "costly"):
+		panic("a bug")
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
 	case w.fails("sandbox") && strings.Contains(r.Expr.String(), "costly"):
@@ -156,6 +158,9 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 
 func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series, headroom func(model.Labels) int) (leftOut []model.Labels, _ error) {
 	time.Sleep(commitTime)
+	if w.fails("bug-in-group") {
+		panic("a bug")
+	}
 	if w.fails("writes") {
 		return nil, errors.New("no majority")
 	}
@@ -189,6 +194,9 @@ type event struct{ alert, text string }
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method != http.MethodPost {
 		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil // They do not show their routes.
+	}
+	if w.fails("bug-in-delivery") {
+		panic("a bug")
 	}
 	if w.fails("posts") {
 		w.heardMu.Lock()

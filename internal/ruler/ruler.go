@@ -27,6 +27,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
@@ -63,6 +64,7 @@ type Config struct {
 	ClusterVersion func() release.Version
 	// Proven returns the time that the node has run through, in Unix milliseconds. Without it, every date has been proven.
 	Proven func() int64
+	Guard  *crashguard.Guard
 
 	Clock   clock.Clock
 	Logger  *slog.Logger

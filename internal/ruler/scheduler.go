@@ -154,7 +154,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 	h := &ownerPartition{Replica: r, term: term, jobs: map[uint64]*job{}}
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
-		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger,
+		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
 		Expr: func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 			return s.namesakes(ctx, r.Rules(), tenant, to, ending)
@@ -345,7 +345,7 @@ func (s *Scheduler) start(ctx context.Context, j *job, previous *step) {
 	}
 	s.background(ctx, func() func() {
 		time.Sleep(pause)
-		due, err := st.run(j.owner.ctx)
+		due, err := st.runGuarded(j.owner.ctx)
 		return func() { s.finish(ctx, j, st, due, err) }
 	})
 }

@@ -135,7 +135,7 @@ func setAsideAlertOf(source *catalog.RuleGroup, state *rulestate.Group) (_ notif
 			return notify.Alert{
 				Labels: model.FromStrings("alertname", setAsideAlert, "severity", "critical", "rule_namespace", source.Namespace, "rule_group", source.Name),
 				Annotations: model.FromStrings(
-					"summary", fmt.Sprintf("A rule of %s/%s is too costly and is not being evaluated. /api/v1/rules shows which.", source.Namespace, source.Name),
+					"summary", fmt.Sprintf("A rule of %s/%s is too costly or has met a bug, and is not being evaluated. /api/v1/rules shows which.", source.Namespace, source.Name),
 					"cause", cause,
 				),
 			}, true

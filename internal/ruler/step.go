@@ -234,8 +234,10 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		return err
 	}
 	began := s.cfg.Clock.Mono()
-	op, err := s.work.window.Run(ctx, s, s.streak.batch)
-	leave()
+	op, err := func() (rulestate.Advance, error) {
+		defer leave()
+		return s.work.window.Run(ctx, s, s.streak.batch)
+	}()
 	if errors.Is(err, rules.ErrLost) {
 		return waitf(WaitQuery, "a rule cannot be evaluated: %v", err)
 	}
@@ -411,6 +413,7 @@ const (
 	WaitLog        = "log"        // the owner partition takes no entries
 	WaitCatalog    = "catalog"    // for the group's definition
 	WaitTurn       = "turn"       // behind other windows
+	WaitBug        = "bug"        // the group has crashed outside its rules
 )
 
 // A Wait says what a group's next window is waiting for.

@@ -27,6 +27,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -39,6 +40,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/balancer"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
@@ -63,6 +65,7 @@ type process struct {
 	dir         datadir.Dir
 	bucket      bucket.Bucket // nil without --bucket
 	memory      *footprint.Gauge
+	guard       *crashguard.Guard
 	front       api.FrontHandler
 	server      *writeloop.Server
 	listener    *conntrack.Listener
@@ -91,6 +94,7 @@ func Run(ctx context.Context, cfg Config) error {
 	files := &vfs.Counted{FS: p.env.disk}
 	p.env.disk = files
 	p.dir = datadir.Dir{FS: p.env.disk}
+	defer p.openGuard()()
 	if err := p.openBucket(); err != nil {
 		return err
 	}
@@ -140,6 +144,23 @@ func (p *process) newHTTPServer() *http.Server {
 	}
 	conntrack.ConfigureServer(server)
 	return server
+}
+
+// openGuard sets aside the work that has crashed this node. stop returns once the folder is left alone.
+func (p *process) openGuard() (stop func()) {
+	p.guard = crashguard.New(crashguard.Config{
+		Clock: p.env.clock, Logger: p.cfg.Logger, OverMemory: func() bool { return p.memory.Free() == 0 },
+	})
+	if err := p.guard.Open(p.cfg.Data); err != nil {
+		p.cfg.Logger.Warn("work that crashes this node may not be set aside at its next start; check the disk", "error", err)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var watching sync.WaitGroup
+	watching.Go(func() { p.guard.Watch(ctx, p.cfg.Data) })
+	return func() {
+		cancel()
+		watching.Wait()
+	}
 }
 
 func (p *process) openBucket() error {

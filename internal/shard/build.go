@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
@@ -28,8 +30,8 @@ type source interface {
 }
 
 // build writes the unexpired points of a source to new blocks, one for each retention and
-// window. The result must be released.
-func (c *compaction) build(from source) (*history, error) {
+// window. The result must be released. The kind is that of the work, for the node's Guard.
+func (c *compaction) build(kind string, from source) (*history, error) {
 	if err := c.checkBucket(); err != nil {
 		return nil, err
 	}
@@ -40,7 +42,7 @@ func (c *compaction) build(from source) (*history, error) {
 	}
 	built := &history{List: &block.List{}}
 	for _, retention := range slices.Sorted(maps.Keys(byRetention)) {
-		b := builder{compaction: c, from: from, retention: retention, writers: map[block.Window]*block.Writer{}}
+		b := builder{compaction: c, kind: kind, from: from, retention: retention, writers: map[block.Window]*block.Writer{}}
 		if err := b.run(byRetention[retention], built); err != nil {
 			built.release()
 			return nil, err
@@ -53,6 +55,7 @@ func (c *compaction) build(from source) (*history, error) {
 // A builder writes the blocks of one retention in a single pass, with a writer open for each window.
 type builder struct {
 	*compaction
+	kind         string
 	from         source
 	retention    time.Duration
 	writers      map[block.Window]*block.Writer
@@ -67,7 +70,8 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 		}
 	}()
 	for _, t := range tenants {
-		if err := b.addTenant(t); err != nil {
+		w := crashguard.Work{Kind: b.kind, Tenant: t.name, Name: fmt.Sprint("partition ", b.partition), CanWait: true}
+		if err := b.store.cfg.Guard.Run(b.ctx, w, func(context.Context) error { return b.addTenant(t) }); err != nil {
 			return err
 		}
 	}

@@ -37,6 +37,7 @@ func (c *snapshot) writeChunkFiles(captured []*capturedSeries, heads []*periodHe
 			if i%PrefetchBatch == 0 {
 				prefetchStreams(heads, captured[i:min(i+PrefetchBatch, len(captured))])
 			}
+			c.writingFor = c.tenants[m.Tenant].name
 			stream = heads[0].Stream(stream[:0], m.slot)
 			for _, g := range heads[1:] {
 				stream = g.Stream(head.Restart(stream), m.slot)

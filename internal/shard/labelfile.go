@@ -110,6 +110,7 @@ type labelSource struct {
 
 // labels are valid until the next call.
 func (s *labelSource) labels(m *capturedSeries) model.Labels {
+	s.writingFor = s.tenants[m.Tenant].name
 	if !s.viewed || s.tenant != m.Tenant {
 		s.close()
 		s.view = s.tenants[m.Tenant].index.View()

@@ -26,11 +26,14 @@ type mergeFunc func(context.Context, *table.Writer, []*table.Table, func(tenant 
 
 // mergeFiles is best effort: a snapshot that failed would keep the log from being trimmed,
 // and so make a full disk worse.
-func (c *snapshot) mergeFiles() {
-	err := errors.Join(
-		c.mergeOnePeriod(chunkFiles, maxChunkFiles, chunkfile.Merge),
-		c.mergeOnePeriod(indexFiles, maxIndexFiles, diskindex.Merge),
-	)
+func (c *snapshot) mergeFiles(ctx context.Context) {
+	c.writingFor = ""
+	err := c.guard(ctx, "merge of files", func(context.Context) error {
+		return errors.Join(
+			c.mergeOnePeriod(chunkFiles, maxChunkFiles, chunkfile.Merge),
+			c.mergeOnePeriod(indexFiles, maxIndexFiles, diskindex.Merge),
+		)
+	})
 	err = c.sh.reportDamage(err)
 	if err != nil && !errors.Is(err, ErrDamaged) && c.sh.lifetime.Err() == nil {
 		c.sh.store.cfg.Logger.Warn("cannot merge a shard's files; the next snapshot tries again", "partition", c.sh.partition, "error", err)
@@ -87,6 +90,9 @@ func (c *snapshot) rewrite(kind fileKind, from, to int, merge mergeFunc) error {
 	}
 	merged, err := c.create(kind, list[to-1].provenance, func(w *table.Writer) error {
 		return merge(c.sh.lifetime, w, tables, func(tenant uint32) int64 {
+			if int(tenant) < len(c.tenants) {
+				c.writingFor = c.tenants[tenant].name
+			}
 			if !confirmed || int(tenant) >= len(cutoffs) {
 				return math.MinInt64
 			}

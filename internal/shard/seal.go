@@ -158,7 +158,7 @@ func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
 	if i := slices.IndexFunc(inputs, isLossRecord); i >= 0 {
 		return nil, fmt.Errorf("%s records a loss, and cannot be rewritten; give it up", inputs[i].Name)
 	}
-	built, err := c.build(c.blockSource(inputs))
+	built, err := c.build("merge", c.blockSource(inputs))
 	if err != nil {
 		return nil, err
 	}
@@ -173,7 +173,7 @@ func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
 // seal builds the blocks of the oldest period that has none.
 func (c *compaction) seal() error {
 	c.next.Sealed++
-	built, err := c.build(&periodSource{Shard: c.Shard, period: c.next.Sealed})
+	built, err := c.build("seal", &periodSource{Shard: c.Shard, period: c.next.Sealed})
 	if err != nil {
 		return err
 	}

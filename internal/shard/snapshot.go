@@ -2,12 +2,14 @@ package shard
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/seriestable"
 	"github.com/harborlight/tidemark/internal/shard/table"
@@ -32,6 +34,8 @@ type snapshot struct {
 
 	next    files
 	created []*table.Table
+	// writingFor is the name of the tenant whose data was last read.
+	writingFor string
 }
 
 // A capturedSeries is a series of the series table, as it was at the capture.
@@ -90,7 +94,7 @@ func (c *snapshot) write() (state []byte, names []string, err error) {
 	if !c.begin() {
 		return nil, nil, notOpen(sh.partition)
 	}
-	err = c.writeFiles()
+	err = c.guard(sh.lifetime, "snapshot", c.writeFiles)
 	if err == nil {
 		names, err = c.keepBlocks()
 	}
@@ -131,7 +135,13 @@ func (c *snapshot) begin() bool {
 	return !sh.closed
 }
 
-func (c *snapshot) writeFiles() error {
+// guard runs a part of the snapshot that changes nothing of the shard.
+func (c *snapshot) guard(ctx context.Context, kind string, do func(context.Context) error) error {
+	w := crashguard.Work{Kind: kind, Name: fmt.Sprint("partition ", c.sh.partition)}
+	return c.sh.store.cfg.Guard.RunShared(ctx, w, func() string { return c.writingFor }, do)
+}
+
+func (c *snapshot) writeFiles(ctx context.Context) error {
 	c.sortBySerial()
 	c.dropSealedFiles()
 	c.chooseEvictions()
@@ -152,7 +162,7 @@ func (c *snapshot) writeFiles() error {
 		}
 		rest = rest[n:]
 	}
-	c.mergeFiles()
+	c.mergeFiles(ctx)
 	return c.sh.lifetime.Err()
 }
 
@@ -238,10 +248,16 @@ func (c *snapshot) create(kind fileKind, v provenance, fill func(*table.Writer) 
 	if err != nil {
 		return nil, err
 	}
+	filled := false
+	defer func() {
+		if !filled { // It has failed, or panicked.
+			w.Abort()
+		}
+	}()
 	if err := fill(w); err != nil {
-		w.Abort()
 		return nil, err
 	}
+	filled = true
 	t, err := w.Finish()
 	if t == nil {
 		return nil, err

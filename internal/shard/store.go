@@ -52,6 +52,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -98,6 +99,8 @@ type Config struct {
 	Blocks *blockstore.Store
 	// BlockDuration is the length of a period, and scales the windows into which blocks are merged.
 	BlockDuration time.Duration
+	// Guard runs the parts of seals, merges and snapshots that go through tenants' data.
+	Guard *crashguard.Guard
 }
 
 // Store holds the shards of one node. It is safe for concurrent use.

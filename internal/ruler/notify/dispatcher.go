@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/wakeup"
@@ -42,6 +43,7 @@ type DispatcherConfig struct {
 	// Now is the cluster's time, which may be behind the true time but is never ahead.
 	Now    func() int64
 	Logger *slog.Logger
+	Guard  *crashguard.Guard
 	// Expr returns the expression of a rule, or "" if there is no such rule.
 	Expr func(rulestate.RuleID) string
 	// Namesakes, if set, returns the pages that other groups have with the labels of some that are to be resolved at a destination.
@@ -123,7 +125,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 		}
 		return state, !state.busy && state.retryAt <= mono
 	}
-	for _, tenant := range d.State.Paging() {
+	dispatchFor := func(tenant string) {
 		pages := d.State.Pages(tenant)
 		destinations := d.Client.Destinations(tenant)
 		stillRepeated := d.stillRepeated(pages, now, mono)
@@ -150,6 +152,13 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 		}
 	}
+	for _, tenant := range d.State.Paging() {
+		// The Guard reports a crash, and the next round tries again.
+		_ = d.Guard.Run(ctx, crashguard.Work{Kind: "delivery", Tenant: tenant, Name: "plan"}, func(context.Context) error {
+			dispatchFor(tenant)
+			return nil
+		})
+	}
 	for r, state := range d.routes {
 		if !state.inUse && !state.busy {
 			delete(d.routes, r)
@@ -162,7 +171,9 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 func (d *Dispatcher) start(ctx context.Context, r route, state *routeState, repeat bool, task func() error) {
 	state.busy = true
 	d.tasks.Go(func() {
-		err := task()
+		// The destination's address may have a password in it.
+		w := crashguard.Work{Kind: "delivery", Tenant: r.tenant, Name: fmt.Sprintf("destination %x", xxh3.HashString(r.destination))}
+		err := d.Guard.Run(ctx, w, func(context.Context) error { return task() })
 		select {
 		case d.finished <- func() { d.finish(r, state, repeat, err) }:
 		case <-ctx.Done():

@@ -166,6 +166,10 @@ func (s *cannedStore) Write(_ context.Context, batch []model.Series, _ func(mode
 
 func (s *cannedStore) Reserve(_ *rulestate.Group, _ *Rule, bytes int) int { return bytes }
 
+func (s *cannedStore) Guard(ctx context.Context, _ *Rule, evaluate func(context.Context) error) error {
+	return evaluate(ctx)
+}
+
 func hosts(n int) (v promql.Vector) {
 	for i := range n {
 		v = append(v, promql.Sample{Metric: labels.FromStrings("__name__", "load", "host", fmt.Sprint("h", i)), F: 1.5})

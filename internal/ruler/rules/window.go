@@ -45,6 +45,8 @@ type Store interface {
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
 	// Reserve returns how many of the bytes a rule may add to its state, in the window that follows the group's.
 	Reserve(group *rulestate.Group, r *Rule, bytes int) int
+	// Guard returns what evaluate does. If the rule crashes, it returns an error that blames the expression.
+	Guard(ctx context.Context, r *Rule, evaluate func(context.Context) error) error
 }
 
 // A fault is a rule's own failure, which waiting would not cure.
@@ -192,7 +194,11 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		}
 	}
 	out := output{at: w.state.Next}
-	change, err := w.apply(ctx, store, r, before, &out)
+	var change rulestate.Change
+	err := store.Guard(ctx, r, func(ctx context.Context) (err error) {
+		change, err = w.apply(ctx, store, r, before, &out)
+		return err
+	})
 	if err == nil && w.logged+size(change) > maxChangeBytes {
 		err = faultf("the group's alerts and series change by more than %d bytes in one window: split it", maxChangeBytes)
 	}

@@ -1,0 +1,60 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// A bug that a group sets off costs as little as it can. In a rule it sets that rule aside, and the others go on. In an early
+// pass it leaves the alerts to their own windows. Anywhere else it makes the group wait, so that no window is passed over.
+
+// guarded names a part of the step's work. A change of the group makes it other work, which is tried at once.
+func (s *step) guarded(kind, part string) crashguard.Work {
+	name := fmt.Sprint("group ", s.id)
+	if len(s.listed) > 0 {
+		source := s.listed.newest()
+		name = fmt.Sprintf("%.100s/%.100s, revision %d", source.Namespace, source.Name, s.listed.changed())
+	}
+	return crashguard.Work{Kind: kind, Tenant: s.tenantID, Name: name + part}
+}
+
+func (s *step) runGuarded(ctx context.Context) (due int64, err error) {
+	err = s.cfg.Guard.Run(ctx, s.guarded("rule group", ""), func(ctx context.Context) (err error) {
+		due, err = s.run(ctx)
+		return err
+	})
+	if crash, ok := errors.AsType[*crashguard.Error](err); ok {
+		*s.work = work{} // It may be half changed.
+		return 0, waitf(WaitBug, "%v", crash)
+	}
+	return due, err
+}
+
+func (s *step) runEarlyGuarded(ctx context.Context, pass *rules.EarlyPass) error {
+	progress := &s.work.early.progress
+	err := s.cfg.Guard.Run(ctx, s.guarded("early pass", ""), func(ctx context.Context) error { return pass.Run(ctx, earlyStore{s}, progress) })
+	if errors.As(err, new(*crashguard.Error)) {
+		*progress = rules.EarlyProgress{}
+	}
+	return err
+}
+
+// Guard implements rules.Store.
+func (s *step) Guard(ctx context.Context, r *rules.Rule, evaluate func(context.Context) error) error {
+	err := s.cfg.Guard.Run(ctx, s.guarded("rule", fmt.Sprintf(", %.100s (%x)", r.Name, r.Key)), evaluate)
+	if crash, ok := errors.AsType[*crashguard.Error](err); ok {
+		return crashed{crash.Error()}
+	}
+	return err
+}
+
+// crashed is the error of a rule that has met a bug. Its tenant hears of it as of any rule that is set aside.
+type crashed struct{ cause string }
+
+func (c crashed) Unwrap() error { return query.ErrExecution }
+func (c crashed) Error() string { return setAsidePrefix + c.cause }
