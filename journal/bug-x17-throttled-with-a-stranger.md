@@ -16,7 +16,8 @@ Alone, that would let 50 wasted handshakes a second for each processor hold ever
 
 ## The tests
 
-`TestASenderThatIsTurnedAwayWithAStrangerIsNotPagedFor`, a slow test in `test/cluster`, is the first case on a real node, with two minutes of flood. It failed on the program from before the fix, and passes now.
+`TestASenderThatIsTurnedAwayWithAStrangerIsNotPagedFor`, a slow test in `test/cluster`, is the first case on a real node, with a retry horizon of 10 s. On the program from before the fix the host was paged for after 10 failed writes. Now all 48 failed, and it was not.
+With the usual horizon and two minutes of flood, neither program paged, because the host happened to get in at its 45th try.
 In `api/conntrack`, `TestAConnectionThatIsTurnedAwayIsReportedAsMissed` is the cause, and `TestWastedHandshakesThatTheNodeHasTimeForHoldNobody` the revoked fleet. The first [had to change](changed-fault-tests.md#handshakes-that-are-turned-away).
 
 ## What it cost

@@ -20,16 +20,17 @@ import (
 // seen the host's tenant there, as after a restart, or when senders come over from another node.
 func TestASenderThatIsStuckInAFloodOfHandshakesIsNotPagedFor(t *testing.T) {
 	t.Parallel()
-	sendFromWithinAFlood(t, true, 50)
+	sendFromWithinAFlood(t, true, `{"lateness_seconds": 3}`, 50)
 }
 
 // No tenant has a connection from the flood's address, so the node turns most of its connections away.
+// The retry horizon is short, so that the hold from the first seconds of the flood ends before the host is lucky enough to get in.
 func TestASenderThatIsTurnedAwayWithAStrangerIsNotPagedFor(t *testing.T) {
 	t.Parallel()
-	sendFromWithinAFlood(t, false, 240)
+	sendFromWithinAFlood(t, false, `{"lateness_seconds": 3, "retry_horizon_seconds": 10}`, 90)
 }
 
-func sendFromWithinAFlood(t *testing.T, byTenant bool, scrapes int) {
+func sendFromWithinAFlood(t *testing.T, byTenant bool, settings string, scrapes int) {
 	n := startHTTPS(t, clustertest.Binary(t), "GOMAXPROCS=2", "TIDEMARK_MEMORY=1GiB", "TIDEMARK_ADMIN_TOKEN="+adminToken)
 	shared := &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
 	clientAtShared := func() *http.Client {
@@ -39,7 +40,7 @@ func sendFromWithinAFlood(t *testing.T, byTenant bool, scrapes int) {
 		return &http.Client{Transport: transport, Timeout: 10 * time.Second}
 	}
 	honest := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "honest", "scopes": ["write", "read", "rules"]}`)).Token
-	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", `{"lateness_seconds": 3}`)
+	n.must(t, n.client, adminToken, "PUT", "/admin/tenants/honest", settings)
 	culprit := decode[issued](t, n.must(t, n.client, adminToken, "POST", "/admin/tokens", `{"tenant": "culprit", "scopes": ["read"]}`)).Token
 	if byTenant {
 		n.must(t, clientAtShared(), culprit, "GET", "/api/v1/status/buildinfo", "")
