@@ -399,6 +399,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
 - [C5](bug-c5-slow-replicas-taken-for-a-cut.md): answers were marked incomplete when all nodes were slow.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
+- [C7](bug-c7-kept-back-after-a-long-wait.md): a refusal was kept back from a sender that had already waited in the kernel.
 - [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.
 - [N1](bug-n1-rocket-chat-templates.md): a Rocket.Chat receiver's templates ran in the node.
 - [N2](bug-n2-opsgenie-expands-twice.md): an Opsgenie team's name was run as a template in the node.
@@ -424,6 +425,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X17](bug-x17-throttled-with-a-stranger.md): a sender that was throttled together with a stranger was paged for.
 - [X18](bug-x18-ping-under-another-name.md): an agent's ping was refused under another name.
 - [X19](bug-x19-a-crash-repeats-itself.md): work that crashed one node crashed the next, and the next start.
+- [X20](bug-x20-a-resolution-from-a-clock-far-ahead.md): a deleted tenant's young alerts still fired for six hours if Alertmanager's clock was behind.
+- [X21](bug-x21-create-database-under-another-name.md): an agent's CREATE DATABASE by GET was refused under another name.
+- [X22](bug-x22-a-zone-that-only-some-nodes-know.md): a pager could be given a time zone that only some nodes know.
 
 ### Queries, the UI and the commands
 

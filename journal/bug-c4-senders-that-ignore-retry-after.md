@@ -28,4 +28,4 @@ Nothing.
 
 By reading, a refusal holds its tenant's watermark while it is kept back, as the shorter delay already did.
 
-No second reader has attacked it yet.
+A second reader gave it requests that had already waited in the kernel, which showed [C7](bug-c7-kept-back-after-a-long-wait.md). By reading, a refusal that is kept back holds none of the memory for writes, and its sender is awaited from when it has the answer. Refusals as `unavailable` are not kept back.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader compared the program's zones with those of a machine, and found names that only the machine has. That is [X22](bug-x22-a-zone-that-only-some-nodes-know.md). By reading, the image has the root certificates that receivers need, and the sandbox is the same program, with the same zones.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried young alerts and clocks that are further apart at a real Alertmanager, and both stayed firing. That is [X20](bug-x20-a-resolution-from-a-clock-far-ahead.md), whose fix has replaced this one: the alert now ends at its start.

@@ -28,4 +28,7 @@ Nothing.
 
 The existing tests of floods that begin later, and of one that lasts half an hour, pass unchanged.
 
-A second reader ran the first case again in the model, and it passed. By reading, what the fix leaves makes writes slow, and a refused write still holds its watermark. It was not tried on real processes.
+A second reader ran the first case again in the model, and it passed. By reading, what the fix leaves makes writes slow, and a refused write still holds its watermark.
+
+Later the case on real processes was run again: three nodes on one core, with 30,000 agents that return after a minute. The backlog was gone 45 s after the start, with no point lost and no false page.
+In an earlier run, compilers and tests shared that core. The backlog was then not gone after 200 s, though nothing was lost either. The case asks for a core of its own.

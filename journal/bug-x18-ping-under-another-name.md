@@ -28,4 +28,4 @@ Nothing.
 
 The same test still sees reads and changes refused under that name.
 
-No second reader has attacked it yet.
+A second reader tried to reach other routes through the exception on a real node, with `/ping/../api/v1/labels`, its escaped form and `/ping/`. All got 403, and the test now has them. But an agent's other request before it writes was refused too, which is [X21](bug-x21-create-database-under-another-name.md).

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-[N1](bug-n1-rocket-chat-templates.md) and [S1](bug-s1-long-labels-in-blocks.md) each took node after node down, and each was mended where it arose. Nothing kept the next such bug from doing the same. With a panic put into one tenant's rule, its delivery, its pager, a seal or a snapshot, the tests below ended with their process. REALBEFORE
+[N1](bug-n1-rocket-chat-templates.md) and [S1](bug-s1-long-labels-in-blocks.md) each took node after node down, and each was mended where it arose. Nothing kept the next such bug from doing the same. With a panic put into one tenant's rule, its delivery, its pager, a seal or a snapshot, the tests below ended with their process. And three real nodes, built with a panic in one rule and restarted whenever they died, died 12 times in 25 s. The healthy rule beside it was never evaluated.
 
 ## The cause
 
@@ -40,7 +40,7 @@ A `kill -9` or a power cut leaves no last words, and those of a `SIGQUIT` are ig
 The scenario `crashes` in `ruler`, `TestAPageIsSentThoughItsPlanAndItsFirstAttemptPanic` in `pager`, and `TestASnapshotSealOrMergeThatPanicsNamesTheTenantAndKeepsThePoints` in `shard` each ended with the panic when the guard was taken out.
 The tests of `crashguard` let real processes die of a stack overflow, a helper's panic, and signals, with other work under way, and look at what the next start sets aside. The kernel's kill is a `SIGKILL` there, of a process that says that it is over its memory.
 
-REALAFTER
+The three real nodes were run again. With the panic none died, and the healthy rule fired. With a stack overflow in its place, two nodes died once each in 130 s, where there had been 80 deaths. The rule stayed set aside through a `kill -9` of all, and the healthy one did not join it.
 
 ## What it cost
 

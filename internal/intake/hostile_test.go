@@ -96,6 +96,27 @@ func TestARefusalIsKeptBackWhileTooManySendersAreDueBack(t *testing.T) {
 	}
 }
 
+func TestARefusalIsNotKeptBackFromASenderThatHasWaitedInTheKernel(t *testing.T) {
+	for age, want := range map[time.Duration]time.Duration{3 * time.Second: time.Second, 8 * time.Second: 0} {
+		simulate(t, func(t *testing.T, c *cluster) {
+			c.configure("team", func(*tenant.Settings) {})
+			c.machine.saturated.Store(true)
+			s := c.nodes[0].scheduler
+			for range 10 {
+				go func() { _, _ = s.AdmitWrite(t.Context(), "team", false, memory) }()
+			}
+			time.Sleep(scheduler.MaxWriteWait - 100*time.Millisecond)
+			for s.BookRetry() < 15*time.Second {
+			}
+			began := time.Now()
+			_, err := c.intake.Accept(t.Context(), intake.Request{Tenant: "team", Age: func(context.Context) time.Duration { return age }})
+			require.ErrorContains(t, err, "overload")
+			require.Equal(t, want, time.Since(began), "at an age of %v", age)
+			time.Sleep(time.Second)
+		})
+	}
+}
+
 // On a node that is short of processor time, a request may lie in the kernel for seconds before its handler runs.
 func TestAWriteIsAnsweredWithinNineSecondsOfItsArrival(t *testing.T) {
 	const timeForPartitions = 8 * time.Second

@@ -53,7 +53,7 @@ type Request struct {
 	// CancelIfGone, unless nil, is called before points are forwarded, and before the outcome is reported. It ends the
 	// context if the sender has hung up, since that sender will back off and try again, even if its points are stored.
 	CancelIfGone func(context.Context)
-	// Age, unless nil, is called once the body has been read, and says how long ago its end reached the machine.
+	// Age, unless nil, says how long ago the request's latest bytes reached the machine.
 	Age func(context.Context) time.Duration
 
 	Body     io.Reader
@@ -133,7 +133,7 @@ func (in *Intake) accept(ctx context.Context, r *request) (Written, error) {
 		r.CancelIfGone(ctx)
 	}
 	err = in.postpone(err)
-	delay := keepBack(err, in.clock.Mono()-began)
+	delay := r.keepBack(ctx, err, in.clock.Mono()-began)
 	err = r.report(ctx, err)
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && !refusal.Final && refusal.Reason != limits.Unavailable {
 		// A tenant that is refused very often gets its answers late, to slow its retries. The refusal has been
@@ -162,8 +162,12 @@ func (in *Intake) postpone(err error) error {
 
 // keepBack returns for how much longer to keep a refusal from its sender, whichever tenant's it is. Senders that ignore
 // Retry-After come back at once, and refusing them can be all that a node does. Only a late answer slows them down.
-func keepBack(err error, waited time.Duration) time.Duration {
+// The time that the request lay in the kernel counts, since its sender has waited through that too.
+func (r *request) keepBack(ctx context.Context, err error, waited time.Duration) time.Duration {
 	if refusal, ok := errors.AsType[*limits.Refusal](err); ok && refusal.Reason == limits.Overload && refusal.RetryAfter > overbooked {
+		if r.Age != nil {
+			waited = max(waited, r.Age(ctx))
+		}
 		return scheduler.MaxWriteWait - waited
 	}
 	return 0

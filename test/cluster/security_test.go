@@ -206,6 +206,10 @@ func TestAnotherSiteCannotUseAnOpenNodeByRebinding(t *testing.T) {
 	require.Equal(t, http.StatusForbidden, send("GET", "/api/v1/labels", "", other, true))
 	require.Equal(t, http.StatusForbidden, send("POST", "/write", "load value=1", other, true))
 	require.Equal(t, http.StatusNoContent, send("GET", "/ping", "", other, false), "an agent may check the server first")
+	require.Equal(t, http.StatusOK, send("GET", "/query?q=CREATE+DATABASE+d", "", other, false), "an agent may ask for its database first")
+	for _, path := range []string{"/ping/../api/v1/labels", "/ping%2F..%2Fapi/v1/labels", "/ping/", "/query/../metrics"} {
+		require.Equal(t, http.StatusForbidden, send("GET", path, "", other, true), path)
+	}
 	for _, own := range []string{"localhost:9400", "[::1]:9400", "127.0.0.1", "Tidemark.localdomain"} {
 		require.Equal(t, http.StatusOK, send("GET", "/api/v1/status/buildinfo", "", own, true), own)
 	}

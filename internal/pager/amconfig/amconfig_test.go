@@ -153,6 +153,20 @@ func TestWhatIsRefused(t *testing.T) {
 	}
 }
 
+// A machine with zone files knows these names, and the program's own zones do not have them.
+func TestAZoneThatOnlySomeNodesKnowIsRefused(t *testing.T) {
+	post := func(zone string) error {
+		_, err := accept(t, "{route: {receiver: a}, receivers: [{name: a}], time_intervals: [{name: n, time_intervals: [{location: '"+zone+"'}]}]}", Document{})
+		return err
+	}
+	for _, zone := range []string{"posix/Europe/Berlin", "right/UTC", "localtime", "posixrules", "Europe//Berlin", "./Europe/Berlin"} {
+		require.Error(t, post(zone), zone)
+	}
+	for _, zone := range []string{"Europe/Berlin", "UTC", "Etc/GMT+1", "US/Pacific", "America/Port-au-Prince", "America/Argentina/La_Rioja"} {
+		require.NoError(t, post(zone), zone)
+	}
+}
+
 func TestAlertsAreRoutedAsAlertmanagerRoutesThem(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -271,4 +272,19 @@ func (c *Config) MutedBy(r *Route, at int64) (names []string) {
 		}
 	}
 	return names
+}
+
+// zoneName matches every zone that the program has. A machine's files have more names, such as posix/UTC and localtime.
+var zoneName = regexp.MustCompile(`^[A-Z][^/]*(/[A-Z][^/]*)*$`)
+
+// checkZones refuses a zone that this node has found in its machine's files. The node that leads the pager may have none.
+func (c *Config) checkZones() error {
+	for _, intervals := range c.intervals {
+		for _, interval := range intervals {
+			if zone := interval.Location; zone != nil && !zoneName.MatchString(zone.String()) {
+				return fmt.Errorf("the location %.100q is known only on some machines; give a name such as Europe/Berlin", zone.String())
+			}
+		}
+	}
+	return nil
 }

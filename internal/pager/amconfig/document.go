@@ -96,6 +96,9 @@ func Accept(posted []byte, previous Document) (Document, *Config, error) {
 	}
 	c, err := Parse(d)
 	if err == nil {
+		if err := c.checkZones(); err != nil {
+			return Document{}, nil, err
+		}
 		return d, c, nil
 	}
 	// Only the text that was posted has the line numbers that its author sees.

@@ -3,18 +3,12 @@ package notify
 import (
 	"context"
 	"errors"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
-
-// clockAllowance is how long ago a deleted tenant's alerts are said to have ended, unless they began later. An Alertmanager whose
-// clock has yet to reach that time takes them for firing, and keeps the later end that it has.
-// Nothing repeats these resolutions.
-const clockAllowance = time.Minute
 
 // ResolveAll tells a deleted tenant's destinations that its pages have ended, and tries until ctx ends.
 // No Dispatcher can do that, because the pages have left the rule state.
@@ -43,7 +37,9 @@ func (c *Client) resolveAt(ctx context.Context, destination, tenant string, page
 		for i, n := range batch {
 			alerts[i] = n.alert("")
 			alerts[i].StartsAt = min(n.StartsAt, now-1)
-			alerts[i].EndsAt = max(now-clockAllowance.Milliseconds(), alerts[i].StartsAt+1)
+			// An Alertmanager merges any later end with the alert that it has, and keeps that firing for hours if its clock has yet
+			// to reach the end. This one replaces the alert. Nothing repeats these resolutions.
+			alerts[i].EndsAt = alerts[i].StartsAt
 		}
 		err := c.Post(ctx, destination, tenant, alerts)
 		switch parts := smaller(batch); {

@@ -96,3 +96,17 @@ func TestADeletedTenantsAlertsEndEvenByAClockThatIsBehind(t *testing.T) {
 		require.WithinRange(t, p.taken["Down"].EndsAt, began, time.Now().Add(-10*time.Second))
 	})
 }
+
+// An Alertmanager merges an alert that ends after the stored one's start with that, and keeps the later end unless its own clock
+// has reached the earlier. Any other alert replaces the stored one.
+func TestADeletedTenantsAlertsEndHoweverFarAClockIsBehind(t *testing.T) {
+	for _, age := range []time.Duration{2 * time.Second, time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			p := &proxy{limit: 1 << 20}
+			began := time.Now().Add(-age)
+			pages := []*rulestate.Page{{ID: 1, Labels: model.FromStrings("alertname", "Down"), StartsAt: began.UnixMilli()}}
+			require.NoError(t, p.client().ResolveAll(t.Context(), "t", pages))
+			require.WithinDuration(t, began, p.taken["Down"].EndsAt, 0)
+		})
+	}
+}
