@@ -32,6 +32,7 @@ A `kill -9` or a power cut leaves no last words, and those of a `SIGQUIT` are ig
 
 - A crash that cannot be recovered from takes each node that tries the work once, and again after each pause. A dying node cannot tell the others.
 - A rule, a notification or a snapshot is not set aside when the kernel kills a node for its memory. Hundreds of rules are under way at any moment, and nothing tells the guilty one. A snapshot is what frees memory. Their memory is bounded instead.
+- A goroutine keeps the label of the work that started it. If one that outlives its work crashes the node for another reason, that work is set aside once, and says so.
 - Applying an entry of the log is not guarded, nor are the short parts of a snapshot that hold the shard's lock. Going on after a panic there could give wrong answers.
 - A seal is for a whole partition, so the other tenants' points wait with it, in the replicas' own files. While a partition's snapshots fail, its nodes cannot trim their log, and refuse writes once that is full.
 

@@ -93,12 +93,14 @@ func (d death) pause() time.Duration { return min(firstPause<<(2*min(d.Times-1, 
 
 // New returns a Guard that knows of no earlier process. See Guard.Open.
 func New(cfg Config) *Guard {
-	return &Guard{
+	g := &Guard{
 		cfg: cfg, deaths: map[string]death{}, waitable: map[string]Work{}, loggedAt: map[[2]string]time.Duration{},
 		failures: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_crashed_work_total", Help: "Times that work for a tenant panicked, or was not run because it had crashed the node.",
 		}, []string{"kind", "tenant"}),
 	}
+	g.failures.WithLabelValues("rule", "") // An alert reads it.
+	return g
 }
 
 // Metrics returns what the Guard counts.

@@ -42,6 +42,7 @@ func TestAPageIsSentThoughItsPlanAndItsFirstAttemptPanic(t *testing.T) {
 	memory := budget.New(clock.System(), plenty(), plenty)
 	logger := slog.New(slog.DiscardHandler)
 	guard := crashguard.New(crashguard.Config{Clock: clock.System(), Logger: logger})
+	counters := testutil.CollectAndCount(guard.Metrics())
 	s := New(Config{
 		Catalog: node, Network: node, Replicas: partition.NewSet(partition.Config{}),
 		Sandbox:   receiver.NewSandbox(turns, 1, 64<<20, nil),
@@ -53,5 +54,5 @@ func TestAPageIsSentThoughItsPlanAndItsFirstAttemptPanic(t *testing.T) {
 	alert := &pagerstate.Alert{Labels: model.FromStrings("alertname", "Delayed"), StartsAt: 1, EndsAt: s.Now() + time.Hour.Milliseconds()}
 	require.NoError(t, s.PutDespiteOutage(t.Context(), "t", alert))
 	require.Eventually(t, paged.Load, time.Minute, 10*time.Millisecond)
-	require.Equal(t, 2, testutil.CollectAndCount(guard.Metrics()))
+	require.Equal(t, counters+2, testutil.CollectAndCount(guard.Metrics()), "each kind of crash is counted")
 }
