@@ -53,7 +53,7 @@ func die(how, dir string) {
 			switch how {
 			case "stack overflow":
 				debug.SetMaxStack(1 << 20)
-				recurse(1)
+				fmt.Println(recurse(1))
 			case "panic in a helper":
 				go panic("a bug")
 			default:
