@@ -46,7 +46,7 @@ func (c *compaction) rescue(logged *block.List) error {
 	added := &history{}
 	defer added.release()
 	for _, from := range sources {
-		built, err := c.build(from)
+		built, err := c.build("rescue", from)
 		if err != nil {
 			return err
 		}
