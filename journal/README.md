@@ -234,7 +234,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z18](bug-z18-forgotten-deletion.md): a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
-- [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md) **(open)**: a full tenant's rule that is deleted and posted again pages by its old definition.
+- [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md): a full tenant's rule that was deleted and posted again paged by its old definition.
 
 ### Late data
 

@@ -1,22 +1,30 @@
-# Z21: a full tenant's rule that is deleted and posted again pages by its old definition
+# Z21: a full tenant's rule that was deleted and posted again paged by its old definition
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-As [Z20](bug-z20-rule-deleted-and-posted-again.md) did, for a tenant that is at its share of the catalog. The leader of a group's partition is split from the catalog, and the group's deletion gets 503.
-A new definition under the same name gets 202 at once. The sender is shut down, and the old definition pages.
+As [Z20](bug-z20-rule-deleted-and-posted-again.md) did, for a tenant that was at its share of the catalog. The leader of a group's partition was split from the catalog, and the group's deletion got 503.
+A new definition under the same name got 202 at once. The sender was shut down, and the old definition paged.
 
 ## The cause
 
-Z20's fix finds the old group's partition by its superseded revision, and the catalog gives those up when the tenant has no room. [W25](bug-w25-an-edit-without-a-kept-revision.md) has the same root, but another harm: it needs a hold, and no split.
+Z20's fix finds the old group's partition by its superseded revision, and the catalog gave those up when the tenant had no room. [W25](bug-w25-an-edit-without-a-kept-revision.md) had the same root, but another harm.
+
+## The fix
+
+It is that of W25. From cluster version 4 the catalog gives up no revision, and always keeps that of a deletion. So the new definition is either refused for lack of room, or waits for the old group's leader as in Z20.
 
 ## The test
 
-`TestARuleThatIsPostedAgainByAFullTenantPagesNobody`, among the slow tests of `test/cluster`. With only 800 groups to fill the catalog, it passes.
-Its first form paged for another reason, since it made the rule before the first point. That run with room to spare showed the mistake.
+`TestARuleThatIsPostedAgainByAFullTenantPagesNobody`, among the slow tests of `test/cluster`, is the first case. It paged with the program from before the fix, and passed in two runs with it.
 
-## What was tried
+## What it cost
 
-No fix has been built. Every new group could wait for all its tenant's partitions, but then one partition without a majority would refuse them all.
-The plan is for the catalog to keep, for each tenant, the partitions of the revisions that it has given up, which takes little room.
+Nothing beyond what W25's fix did.
+
+## What failed first
+
+The test's first form paged for another reason, since it made the rule before the first point. A run with room to spare showed the mistake.
+
+## How it was attacked
+
+No second reader has attacked it yet.

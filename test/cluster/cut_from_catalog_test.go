@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -244,12 +243,9 @@ func TestARuleThatIsDeletedAndPostedAgainPagesNobody(t *testing.T) {
 	assert.Never(t, func() bool { return slices.Contains(hook.history(), "firing Silent") }, time.Minute, time.Second, "a page from a replaced rule")
 }
 
-// As above, but the tenant is at its share of the catalog, which therefore keeps no revision of the deleted group.
+// As above, but the tenant is at its share of the catalog, which must keep the deleted group's revision all the same.
 func TestARuleThatIsPostedAgainByAFullTenantPagesNobody(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "Z21", "a page from a replaced rule") {
-		return
-	}
 	const groups = "/prometheus/config/v1/rules/n"
 	leader, follower, _ := startOnePartition(t, "--memory", "256MiB")
 	hook, f, m := startWebhook(t), &feed{tenant: "a"}, team{t, follower.URL, "a"}
