@@ -246,13 +246,14 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F5](bug-f5-delay-alert-used-an-old-clock.md): `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran.
 - [F6](bug-f6-outage-did-not-extend-waits.md): an outage of the load balancer did not keep an earlier wait from running out.
 - [F7](bug-f7-balancer-that-keeps-crashing.md): a load balancer that kept crashing was taken to be up.
-- [F8](bug-f8-roll-call-left-out-senders.md): the roll call left out small and slow senders.
+- [F8](bug-f8-roll-call-left-out-senders.md) **(open)**: the roll call left out small and slow senders. Those slower than 20 minutes are left.
 - [F9](bug-f9-split-by-rejection.md): a split by a firewall that rejects was not seen as one.
 - [F10](bug-f10-split-after-the-loss.md): a split that began after its nodes were lost held nothing.
 - [F11](bug-f11-hosts-of-a-stuck-relay.md): the other hosts of a stuck relay paged.
 - [F12](bug-f12-long-outage-forgot-a-loss.md): an outage of over an hour forgot the loss that came just before it.
-- [F13](bug-f13-short-absence-short-wait.md) **(open)**: after a short absence of a node, senders get less than their retry horizon.
-- [F14](bug-f14-failure-at-every-try.md) **(open)**: a sender that meets a new failure at every try is given up.
+- [F13](bug-f13-short-absence-short-wait.md): after a short absence of a node, senders got less than their retry horizon.
+- [F14](bug-f14-failure-at-every-try.md) **(open)**: a sender that met a new failure at every try was given up. One that has never been seen still is.
+- [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) **(open)**: a sender that keeps to a lost node only later looks like a dead host.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
@@ -270,7 +271,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition.
 - [H15](bug-h15-a-sample-of-tenants-that-have-left.md): once all sampled tenants had left, an outage of the load balancer was missed.
 - [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
-- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that keeps to a node which is cut off pages after one horizon.
+- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that kept to a node which was cut off paged after one horizon.
+- [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
 - [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good.
 - [W7](bug-w7-new-series-in-a-backlog.md): new series in a backlog were given up while it was arriving.

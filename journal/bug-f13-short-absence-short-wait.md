@@ -1,19 +1,30 @@
-# F13: after a short absence of a node, senders get less than their retry horizon
+# F13: after a short absence of a node, senders got less than their retry horizon
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A node stops cleanly and comes straight back, while other senders are seen to use a load balancer. A sender that then waits over 25 s pages. So does a new sender that waits over 20 s after a node was away for seconds. Both have long been listed in on-call.md.
+A node stopped cleanly and came straight back, while other senders were seen to use a load balancer. A sender that then waited over 25 s paged. So did a new sender that waited over 20 s after a node was away for seconds. Both had long been listed in on-call.md.
 
 ## The cause
 
-The wait is in proportion to the absence (`roll.cleanStopEnd`, `loss.retriedBy`), since common senders back off in proportion to it.
+The wait was in proportion to the absence, since common senders back off in proportion to it. But the promise is a whole retry horizon.
 
-## The test
+## The fix
 
-`TestASenderWithALongFirstBackoffIsAwaitedAfterAShortAbsence`.
+From cluster version 4 on, a clean stop is a loss like any other, with a freeze of one horizon, and series that have never been seen wait throughout. The two shortcuts remain only for logs of earlier versions.
 
-## What was tried
+## The tests
 
-Nothing yet. The plan is to give both a whole horizon at cluster version 3. Every rolling restart would then delay doubtful alerts by 90 s, so the targets of `TestFaults` and `quick-restart` that rest on the short wait must be replaced with it.
+`TestASenderWithALongFirstBackoffIsAwaitedAfterAShortAbsence` is the case that first showed it. It was marked as failing, and passes now.
+
+## What it cost
+
+Every clean stop delays the doubtful alerts of all tenants by 90 s, where it was 25 s, and only for tenants that used the node. A rolling restart of four nodes held a watermark 128 s behind the clock, where 47 s had been the limit.
+In the simulation's `quick-restart`, the median of doubtful pages went from 17 s to 46 s, and the slowest from 104 s to 106 s. Alerts whose series had arrived took 17 s, as before. [Some checks were replaced](changed-fault-tests.md#series-that-stop-with-a-lost-node).
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1,19 +1,42 @@
-# F14: a sender that meets a new failure at every try is given up
+# F14: a sender that meets a new failure at every try was given up
 
-**This bug is open.**
+**This bug is still open for a sender that has never been seen.**
 
-## How it shows
+## How it showed
 
-Nodes restart in turn, a minute apart, and each try of one sender happens to meet a restart. Its points are given up a horizon after the first, and its alerts page.
+Nodes restart in turn, a minute apart, and each try of one sender happens to meet a restart. Its points were given up a horizon after the first, and its alerts paged.
 
 ## The cause
 
-Each loss has a ceiling of its own, and passes on earlier ones for three minutes at most, or not at all. So a run of failures delays alerts and does not stop them.
+Each loss had a ceiling of its own, and passed on earlier ones for three minutes at most, or not at all.
 
-## The test
+## The fix
 
-`TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`.
+Every loss, even a restart, now [strands the series that stop with it](bug-p14-sender-keeps-to-a-cut-off-node.md). The next loss notes how long the oldest of those has been silent. The first holds for as long as a later one does that found one of its series still silent,
+and then holds only those series and strangers. A horizon without any loss ends that, since the sender has then had a try that nothing was in the way of.
 
-## What was tried
+## What is left
 
-Nothing yet. Letting every loss extend the one before would stop all doubtful alerts for as long as one node keeps crashing. It could be narrowed to the series that have been silent since the first loss, as the wait for the load balancer is.
+A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
+
+Two more limits come from reading the code. A loss takes over the series of one that ended at most 3 minutes before, which matters to a tenant with a longer horizon. And a partition keeps 1,024 losses, which is some 500 restarts in a row.
+
+## The tests
+
+`TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited` restarts nodes for 70 minutes. It fails under the rules of version 3, and passes now. It also checks that a host which has gone on sending is not held.
+`TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
+
+## What it cost
+
+If one of a tenant's series ends without a stale marker during a run of failures, its wide alerts wait until a horizon after the last. That includes a rolling restart without pauses.
+In the simulation's `crash-loop`, a node is killed every minute for ten minutes. Doubtful pages took 75 s at the median and 465 s at most, against 17 s and 106 s before. Alerts whose series had arrived took 17 s.
+A pod that is hot from its start now waits for up to a horizon there, which is the cost of [F13](bug-f13-short-absence-short-wait.md).
+
+## What failed first
+
+The first version compared the silence with the time of the node's return, which changes when the node returns. That revived a loss which had ended, and the watermark went back in 2 of the simulation's first 100 seeds.
+It now goes by when the roll was closed. `TestLossesInARowNeverMoveTheWatermarkBack` tries random runs.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1,5 +1,7 @@
 # F8: the roll call left out small and slow senders
 
+**This bug is still open for senders that write less often than every 20 minutes.**
+
 ## How it showed
 
 Also known as W10. One host of 200 knew only a node that was down for four minutes, and paged three times. So did senders that had last written over 62 s before the loss.
@@ -10,11 +12,18 @@ A roll closed once nine tenths of its series had turned up, and looked back only
 
 ## The fix
 
-The wait for stranded series, from [F2](bug-f2-waits-ended-on-a-timer.md), lasts while a single one is missing, and looks back five minutes. That is as far as PromQL looks for a point, so a slower sender has gaps in good health too.
+The wait for stranded series, from [F2](bug-f2-waits-ended-on-a-timer.md), lasts while a single one is missing. At first it looked back five minutes, as PromQL does for a point. But a rule such as `absent_over_time(x[20m])` reads a slower sender, and paged.
+From cluster version 4 on it takes every series of the lost node that the shard still knows, which is at least the last 20 minutes.
+
+## What is left
+
+A shard forgets a series after 20 minutes without a point, so that it stops counting towards `max_series`. From then on the partition's state is the same as if that sender had never written.
+Remembering more is possible, and we have not built it. Nothing tells a slow sender from a pod that ended without a stale marker, so each such pod of that longer time would hold its tenant for a whole outage.
 
 ## The tests
 
-`TestSmallAndSlowSendersOfALostNodeAreAwaited` and `TestASeriesThatKnowsOnlyALostNodeStaysIncomplete`. They fail on 18c2b0d, and pass now.
+`TestSmallAndSlowSendersOfALostNodeAreAwaited` and `TestASeriesThatKnowsOnlyALostNodeStaysIncomplete` fail on 18c2b0d, and pass now.
+`TestASenderThatWritesEveryQuarterOfAnHourIsAwaited`, in the simulation, fails under the rules of version 3, and passes now. `TestASenderThatWritesEveryHalfHourIsAwaited` is marked as failing.
 
 ## What it cost
 
@@ -29,3 +38,5 @@ Nothing.
 A stale marker takes the place of the intake in what a series remembers. That could have made a series which often goes stale seem to roam, and so not be awaited. `TestStaleMarkersDoNotMakeASeriesRoam` guards against it.
 
 A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.
+
+The look back of 20 minutes came later. No second reader has attacked it yet.

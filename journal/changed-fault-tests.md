@@ -898,5 +898,22 @@ No second reader has checked this yet.
 - `TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager` gave the plan no way to know the Alertmanager's `group_interval`. It is now given it, and `TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed` checks that the dispatcher finds it out.
 - The Alertmanagers of the alert simulation and of the ruler's world answer 404 to a `GET`, which they never got before.
 - `TestADamagedReplicaCostsOnlyItsPartitionAndNoTime` compares a whole `Coverage`, and now also expects its new field `Lost`.
+## Series that stop with a lost node
+
+The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-short-absence-short-wait.md) and [F14](bug-f14-failure-at-every-try.md) wait where these checks demanded giving up. No check on false pages, missed pages or early watermarks has changed, nor any seed or load, but for the one script that is named.
+
+| Check | It demanded | It now demands |
+|---|---|---|
+| `TestFaults`: both rolling restarts, and the clean stop of 8 s | A delay of 47 s or 65 s at most, which is less than a horizon | 140 s, as for a crash, and 115 s |
+| `TestFaults`: a crash "as hosts die" | That hosts which die with a node are given up within 140 s | That of hosts which die 65 s before it. A second script has them die with it, brings the node back after 300 s, and allows one horizon more |
+| The target of `quick-restart` and `short-pause` | A median of 30 s for doubtful pages | 60 s. The slowest is still 110 s |
+| The target of `crash-loop` and `fault-storm` | 120 s at the 99th percentile, and 360 s at most | Those at the median, and that the slowest comes 110 s after the faults end. In the simulation, a pod in its first horizon is doubtful there |
+| `node-and-hosts-lost`, in the simulation and in `verify` | 150 s for the dead hosts' alerts too | The same limits. Those hosts' alerts, and aggregates, count as blocked until a horizon after the node is back |
+| The simulation's "alerts stalled" | That no pod which ends without a stale marker holds its tenant after a node's removal, unless the cluster had one node | Such a tenant may be held by a roll call for ten minutes after the last fault |
+| `disturbed`, in `verify` | That a rolling restart delays no window by more than one evaluation | A horizon and one evaluation |
+
+The simulation now orders a call that times out after a like one that begins at the same moment. They had been in no order, so a seed with a cut link and a watched load balancer did not replay.
+
+The watermark's scenarios that show the earlier rules are unchanged, and now run at cluster version 3. The others only changed their wording, or list one more cause or trouble.
 
 No second reader has checked this yet.

@@ -361,8 +361,11 @@ func (sh shard) LastWritten(string, model.SeriesID) (int64, bool) { return 0, fa
 func (sh shard) CountSeries(via uint32, since int64) map[string]watermark.SeriesCount {
 	count := map[string]watermark.SeriesCount{}
 	for _, s := range sh {
-		if s.Via == via && s.at >= since {
+		if (s.Via == via || via == 0) && s.at >= since {
 			n := count[s.tenant]
+			if n.All == 0 || s.at < n.Oldest {
+				n.Oldest = s.at
+			}
 			n.All++
 			if !s.Roams() {
 				n.Sticky++

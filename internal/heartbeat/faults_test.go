@@ -31,7 +31,8 @@ const (
 	healthy    = 17 * sec
 	slowAtMost = 10 * sec
 	oneFreeze  = healthy + 90*sec
-	oneRuleRun = healthy + 30*sec
+	// oneLoss allows for the time that it takes to notice a loss, and for its series to turn up.
+	oneLoss = 140 * sec
 )
 
 // A policy is a way to decide that a window may be evaluated. Each adds to the last.
@@ -304,11 +305,18 @@ func intakeFaults() []fault {
 		w.nodes[0].resume()
 	}
 	return []fault{
-		{name: "intake crashed for good", within: 140 * sec, settle: 10 * sec, script: func(w *trial) { w.nodes[0].kill() }},
-		{name: "same, as hosts die", within: 140 * sec, settle: 10 * sec, script: func(w *trial) {
+		{name: "intake crashed for good", within: oneLoss, settle: 10 * sec, script: func(w *trial) { w.nodes[0].kill() }},
+		{name: "same, soon after hosts die", within: oneLoss, settle: 10 * sec, script: func(w *trial) {
 			w.pass(300 * sec)
 			w.oneAgentIn(4, func(a *agent) { a.dead = true })
+			w.pass(65 * sec)
 			w.nodes[0].kill()
+		}},
+		// They look like senders that keep trying that node, so they are awaited until it is back.
+		{name: "crashed for 300 s, as hosts die", within: oneFreeze + 305*sec, script: func(w *trial) {
+			w.pass(300 * sec)
+			w.oneAgentIn(4, func(a *agent) { a.dead = true })
+			w.crash(w.nodes[0], 300*sec)
 		}},
 		{name: "intake paused 120 s", script: pauseOne},
 		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},
@@ -332,13 +340,13 @@ func intakeFaults() []fault {
 				w.pass(40*sec - step)
 			}
 		}},
-		{name: "rolling restart", within: oneRuleRun, script: func(w *trial) {
+		{name: "rolling restart", within: oneLoss, script: func(w *trial) {
 			w.each(func(n *node) {
 				w.stop(n, 4*sec)
 				w.pass(10 * sec)
 			})
 		}},
-		{name: "same, quick, as hosts die", within: oneRuleRun, script: func(w *trial) {
+		{name: "same, quick, as hosts die", within: oneLoss, script: func(w *trial) {
 			w.oneAgentIn(4, func(a *agent) { a.dead = true })
 			w.each(func(n *node) {
 				w.stop(n, sec)
@@ -397,7 +405,7 @@ func pinnedFaults() []fault {
 	return []fault{
 		{name: "no balancer, down 300 s", pinned: true, needs: rollCall, script: func(w *trial) { w.crash(w.nodes[0], 300*sec) }},
 		{name: "no balancer, cut off 300 s", pinned: true, needs: rollCall, script: isolate(300 * sec)},
-		{name: "no balancer, clean stop 8 s", pinned: true, within: 65 * sec, script: func(w *trial) { w.stop(w.nodes[0], 6*sec) }},
+		{name: "no balancer, clean stop 8 s", pinned: true, within: oneFreeze + 8*sec, script: func(w *trial) { w.stop(w.nodes[0], 6*sec) }},
 		{name: "no balancer, clean stop 35 s", pinned: true, script: func(w *trial) { w.stop(w.nodes[0], 33*sec) }},
 		{name: "half pinned, clean stops", script: func(w *trial) {
 			w.oneAgentIn(2, func(a *agent) { a.pinned = true })

@@ -100,8 +100,8 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 	}
 
 	tick := &watermark.Tick{Now: r.dateFor(state), IntakesVersion: version}
-	if r.version >= release.LastingWaits && !state.Lasts() {
-		tick.Version = release.LastingWaits
+	if r.version >= release.LastingWaits && r.version > state.Version() {
+		tick.Version = r.version
 	}
 	live := l.checkIntakes(r, intakes, tick)
 	for _, id := range r.absent {

@@ -133,6 +133,8 @@ const (
 	RecordEras Version = 4
 	// ExemptRestores has a restore's requests pass their tenant's limits, so that it need not lift those.
 	ExemptRestores Version = 4
+	// PatientLosses has a partition wait a whole horizon after any loss of a node, and then for every series that stopped with it.
+	PatientLosses Version = 4
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -213,7 +213,7 @@ func (l *loss) explain(t Terms, clock int64) Cause {
 			return c
 		}
 		if r.horizonFrom == never && l.deadline == never {
-			c.Detail = fmt.Sprintf("%s, and %d series that knew no other have not turned up; they are awaited until it is back or removed, or the tenant is released", what, r.missing)
+			c.Detail = fmt.Sprintf("%s, and %d series that may know no other have not turned up; they are awaited until it is back or removed, or the tenant is released", what, r.missing)
 			return c
 		}
 		if r.horizonFrom == never {

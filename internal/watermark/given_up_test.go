@@ -1,18 +1,17 @@
 package watermark
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A sender is within its retry horizon of 90 s when it waits for a minute after a node's short absence.
 func TestASenderWithALongFirstBackoffIsAwaitedAfterAShortAbsence(t *testing.T) {
-	if knownbug.Open(t, "F13", "given up within the horizon") {
-		return
-	}
 	for name, story := range map[string][]string{
 		"a known sender, after a clean stop": {"roam 1 1 20", "goodbye 1", "wait 3", "start 1", "wait 5", "roam 2 1 19", "wait 50"},
 		"a new sender, after a crash":        {"start 1", "wait 58"},
@@ -23,7 +22,28 @@ func TestASenderWithALongFirstBackoffIsAwaitedAfterAShortAbsence(t *testing.T) {
 	}
 }
 
-// Each try of a request from 0 s meets the restart of another node, and so leaves no record.
+// Each try of a request from 0 s meets the restart of another node, and so leaves no record. That goes on for longer than losses are remembered.
+func TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
+	s := newScenario(t)
+	s.playAll("roam 1 1 20")
+	for i := range 70 {
+		s.playAll(fmt.Sprint("start ", 1+i%3), "wait 60", "roam 1 2 20")
+		o := s.state.Outlook(s.terms)
+		stuck := Evidence{Times: []int64{zero - 45*second, zero - 30*second, zero - 15*second, zero}, IsStale: func(int) bool { return false }, Via: 1, Roams: true}
+		mark, _ := o.Series(stuck)
+		require.Less(t, relative(mark), 15.0, "given up after %d restarts", i+1)
+
+		// Another host missed a scrape at that time, and has sent ever since.
+		other := Evidence{Times: stuck.Times, IsStale: stuck.IsStale, Via: 2, Roams: true}
+		for at := int64(zero + 30*second); at <= s.now; at += 15 * second {
+			other.Times = append(other.Times, at)
+		}
+		mark, _ = o.Series(other)
+		require.True(t, i < 2 || mark == o.Limit, "a series that has arrived waits after %d restarts", i+1)
+	}
+}
+
+// Each try of a request from 0 s meets the restart of another node, and so leaves no record. Nothing of its sender has ever been seen.
 func TestASenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 	if knownbug.Open(t, "F14", "given up while failures go on") {
 		return

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -34,13 +35,13 @@ const (
 	saidGoodbye
 	nobodyServed // not one intake's loss, but the end of a time without any
 	unreachable  // not one intake's loss, but a time in which senders could reach none
-	stranded     // the part of another loss that concerns senders who know no other intake
+	stranded     // the part of another loss that concerns the series which stopped with it
 )
 
 // A loss is a moment from which senders may have been turned away without a record.
 //
 // Each has its own ceiling, taken without regard to other losses, so that one
-// loss after another delays alerts but does not stop them.
+// loss after another stops only the alerts that its stranded series could change.
 type loss struct {
 	intake rpc.NodeID
 	name   string
@@ -52,6 +53,9 @@ type loss struct {
 	total bool
 	// lasting says that it was recorded by the rules of release.LastingWaits, under which no timer ends it while its sign lasts.
 	lasting bool
+	// patient says that it was recorded by the rules of release.PatientLosses. Then it takes nothing for granted of senders:
+	// neither that they back off in proportion to an absence, nor that they try another node, nor that their next try succeeds.
+	patient bool
 	// narrowed says that senders have been unable to reach the cluster for so long that only the tenants with rolls are held.
 	narrowed  bool
 	clock     int64              // the partition's, when it happened
@@ -79,8 +83,11 @@ func (l *loss) ceiling(tenant string) ceiling {
 	return c
 }
 
+// mayEndEarly reports whether the loss is a clean stop that has no freeze, and holds only until its series have turned up.
+func (l *loss) mayEndEarly() bool { return l.kind == saidGoodbye && !l.patient }
+
 func (l *loss) freezes(t Terms, clock int64) bool {
-	return l.kind != saidGoodbye && l.kind != stranded && !l.narrowed && clock < l.freezeEnd(t)
+	return !l.mayEndEarly() && l.kind != stranded && !l.narrowed && clock < l.freezeEnd(t)
 }
 
 // freezeEnd is when the freeze ends. A silent intake may be alive and cut off. Then it
@@ -105,7 +112,7 @@ func (l *loss) holds(t Terms, clock int64) bool {
 }
 
 // retriedBy returns when the senders that have been failing since a time will have tried again.
-// A sender's backoff grows with the time for which it has been failing, so the wait is in proportion.
+// A common sender's backoff grows with the time for which it has been failing. A patient loss does not count on that.
 func (l *loss) retriedBy(since int64) int64 {
 	return since + max(firstRetries, (l.returned-since)*5/2)
 }
@@ -119,21 +126,24 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
 		var holding extenders
+		later := run{began: never, silentSince: never}
 		for _, l := range slices.Backward(s.losses) {
 			asOf := clock
 			extended := false
-			for _, later := range holding {
-				if clock < later.extendsUntil(l, t) {
-					asOf = min(asOf, later.clock)
+			for _, e := range holding {
+				if clock < e.extendsUntil(l, t) {
+					asOf = min(asOf, e.clock)
 					extended = true
 				}
 			}
-			if l.at <= released || !l.holds(t, asOf) {
+			byItself := l.holds(t, asOf)
+			if l.at <= released || !(byItself || later.keeps(l, t)) {
 				continue
 			}
-			if !yield(l, extended) {
+			if !yield(l, extended || !byItself) {
 				return
 			}
+			later = later.with(l, t, byItself)
 			holding = holding.with(l, t, clock)
 		}
 	}
@@ -156,8 +166,7 @@ type likeness struct {
 }
 
 func (es extenders) with(l *loss, t Terms, clock int64) extenders {
-	r := l.rolls[t.Tenant]
-	e := extender{l, likeness{l.address, l.kind, r != nil && r.sticky, l.total, l.lasting, clock < l.at+longestChain}}
+	e := extender{l, likeness{l.address, l.kind, l.hasStickyRoll(t.Tenant), l.total, l.lasting, clock < l.at+longestChain}}
 	i := slices.IndexFunc(es, func(other extender) bool { return other.likeness == e.likeness })
 	switch {
 	case i < 0:
@@ -170,13 +179,12 @@ func (es extenders) with(l *loss, t Terms, clock int64) extenders {
 
 // extendsUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
 func (l *loss) extendsUntil(earlier *loss, t Terms) int64 {
-	r := l.rolls[t.Tenant]
-	sameSenders := l.address == earlier.address && r != nil && r.sticky
-	afterOutage := (earlier.total || earlier.kind == unreachable) && l.kind != saidGoodbye
+	sameSenders := l.address == earlier.address && l.hasStickyRoll(t.Tenant)
+	afterOutage := (earlier.total || earlier.kind == unreachable) && !l.mayEndEarly()
 	switch {
 	case l.kind == unreachable && l.lasting: // No retry can get through while it holds.
 		return never
-	case earlier.kind == stranded && (l.address == earlier.address || l.total):
+	case earlier.kind == stranded && (l.total || (l.address == earlier.address && earlier.hasStickyRoll(t.Tenant))):
 		return never
 	case earlier.kind == stranded, l.kind == stranded:
 		return 0
@@ -219,7 +227,7 @@ func (s *State) markAway(in *Intake, how lossKind, shard Shard) {
 	if how != restarted || lostAgain {
 		s.openRollCall(l, shard)
 	}
-	if how != restarted && l.lasting {
+	if l.patient || (how != restarted && l.lasting) {
 		s.recordStranded(l, shard)
 	}
 	if replaced {
@@ -271,7 +279,7 @@ func (s *State) isBeingRefused(tenant string) bool {
 // recordOutage starts a freeze when service resumes, however cleanly it ended.
 func (s *State) recordOutage() {
 	if n := len(s.losses); n > 0 {
-		if l := s.losses[n-1]; l.total && l.kind != saidGoodbye && l.at == s.now {
+		if l := s.losses[n-1]; l.total && !l.mayEndEarly() && l.at == s.now {
 			return
 		}
 	}
@@ -289,7 +297,10 @@ func (s *State) recordLossOf(in *Intake, how lossKind) *loss {
 func (s *State) recordLoss(how lossKind) *loss {
 	// A clock that is far behind shows that the partition took no writes meanwhile, and a lost intake cannot tell whom it refused.
 	total := !s.anySurvivor() || s.now-s.Clock() > minOutage
-	l := &loss{kind: how, total: total, lasting: s.lasts(), clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now}
+	l := &loss{
+		kind: how, total: total, lasting: s.lasts(), patient: s.version >= release.PatientLosses,
+		clock: s.Clock(), inherited: map[string]ceiling{}, at: s.now, freezeFrom: s.now, last: s.now,
+	}
 	for id, troubles := range s.troubles {
 		c := unlimited()
 		for _, t := range troubles {
@@ -322,7 +333,7 @@ func (s *State) expireLosses(before int64) {
 		switch {
 		case !l.hasOpenRolls() && l.last < before && l.last+maxRollCall < longBegan:
 			s.losses = slices.Delete(s.losses, i, i+1)
-		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack):
+		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack || l.continuesARun()):
 			longBegan = l.clock
 		}
 	}

@@ -20,6 +20,8 @@ func TestSmallAndSlowSendersOfALostNodeAreAwaited(t *testing.T) {
 		"beside senders behind a balancer": {"write 1 1 5", "roam 1 6 100", "lose 1", "wait 10", "roam 2 6 100"},
 		"beside them, and a clean stop":    {"write 1 1 5", "roam 1 6 100", "goodbye 1", "wait 10", "roam 2 6 100"},
 		"sent every two minutes":           {"write 1 1 5", "wait 120", "write 1 1 5", "wait 70", "lose 1"},
+		"sent every quarter of an hour":    {"write 1 1 5", "wait 890", "lose 1"},
+		"lately pointed at that node":      {"roam 1 1 5", "lose 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t)
@@ -140,6 +142,7 @@ func TestLeavingOutLikeLossesChangesNoResult(t *testing.T) {
 
 			var want, got []*loss
 			clock := s.state.Clock()
+			inARow := run{began: never, silentSince: never}
 			for _, l := range slices.Backward(s.state.losses) {
 				asOf := clock
 				for _, later := range want {
@@ -147,7 +150,8 @@ func TestLeavingOutLikeLossesChangesNoResult(t *testing.T) {
 						asOf = min(asOf, later.clock)
 					}
 				}
-				if l.holds(s.terms, asOf) {
+				if byItself := l.holds(s.terms, asOf); byItself || inARow.keeps(l, s.terms) {
+					inARow = inARow.with(l, s.terms, byItself)
 					want = append(want, l)
 				}
 			}
@@ -156,5 +160,24 @@ func TestLeavingOutLikeLossesChangesNoResult(t *testing.T) {
 			}
 			require.Equal(t, want, got, "seed %d", seed)
 		}
+	}
+}
+
+// The scenario checks after every tick that the watermark has not gone back, as it would if a run revived a loss that had ended.
+func TestLossesInARowNeverMoveTheWatermarkBack(t *testing.T) {
+	for seed := range uint64(40) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, s := rand.New(rand.NewPCG(seed, 2)), newScenario(t)
+			s.playAll("horizon 30")
+			for range 25 {
+				id := 1 + random.IntN(3)
+				verb := []string{"start %d", "lose %d", "goodbye %d", "write %d 1 3", "roam %d 3 6", "roam %d 1 6", "refuse %d"}[random.IntN(7)]
+				if s.intakes[rpc.NodeID(id)] == nil {
+					verb = "start %d"
+				}
+				s.playAll(fmt.Sprintf(verb, id), fmt.Sprint("wait ", 1+random.IntN(20)))
+			}
+		})
 	}
 }

@@ -205,7 +205,8 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 
 // outlook returns what the loss alone makes of a tenant's outlook. extended is as lossesHolding gives it.
 func (l *loss) outlook(t Terms, clock int64, extended bool) Outlook {
-	if l.kind == stranded && (extended || l.hasOpenRoll(t.Tenant)) {
+	// Senders that know only the lost node all come back with it, in no order, so their last horizon holds as much as an ordinary loss.
+	if l.kind == stranded && (extended || l.hasOpenRoll(t.Tenant) || !l.hasStickyRoll(t.Tenant)) {
 		return l.strandedOutlook(t, clock)
 	}
 	mark := l.ceiling(t.Tenant).watermark(t)
@@ -213,7 +214,7 @@ func (l *loss) outlook(t Terms, clock int64, extended bool) Outlook {
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
-	if l.returned != 0 && !l.total && !extended && !inherits && clock >= l.retriedBy(l.clock) {
+	if !l.patient && l.returned != 0 && !l.total && !extended && !inherits && clock >= l.retriedBy(l.clock) {
 		o.Unseen = o.Limit
 	}
 	return o

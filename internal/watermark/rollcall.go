@@ -18,9 +18,10 @@ import (
 //  2. It is called every few seconds, which is to count the series that have not turned up elsewhere (callRolls).
 //     Series that roam, which is to say that they often change intakes, are usually left out of that count.
 //  3. It is closed when nine tenths have turned up, when the node is back (markReturned), or at a deadline.
-//     It then holds for one more retry horizon, in which the senders' older requests arrive, or for less after a clean stop.
+//     It then holds for one more retry horizon, in which the senders' older requests arrive.
+//     Before release.PatientLosses, a clean stop could hold for less.
 //
-// So this wait is bounded. stranded.go goes on waiting, more narrowly, for the series that know no other intake.
+// So this wait is bounded. stranded.go goes on waiting, more narrowly, for the series that stay silent.
 // testdata/scenarios/roll-call and testdata/scenarios/roamers have an example of each case.
 
 const (
@@ -59,13 +60,15 @@ type roll struct {
 	// includesIdle says that the tenant was being refused, and so had written nothing recently.
 	// All its series that last came through the intake are on the roll, however long ago that was.
 	includesIdle bool
-	// sticky says that over a tenth of the series seemed to know no other address.
+	// sticky says that over a tenth of the series seemed to know no other address. Of stranded series, one is enough.
 	sticky bool
 	closed bool
 	// horizonFrom is when the roll was closed or the intake returned. The roll holds the watermark for one retry horizon from then.
 	horizonFrom int64
-	// cleanStopEnd ends the hold sooner. It is set only if the intake stopped cleanly and the series then turned up.
+	// cleanStopEnd ends the hold sooner. It is set only if the loss may end early, and the series have turned up.
 	cleanStopEnd int64
+	// silentSince is when the series that had been silent longest was last written. Only the stranded series of a patient loss have it.
+	silentSince int64
 }
 
 // holds reports whether the roll keeps its tenant's watermark back. It compares cleanStopEnd in whole seconds, because the
@@ -78,6 +81,10 @@ func (c *rollCall) hasOpenRolls() bool { return c.openRolls > 0 }
 
 func (c *rollCall) hasOpenRoll(tenant string) bool {
 	return c.rolls[tenant] != nil && !c.rolls[tenant].closed
+}
+
+func (c *rollCall) hasStickyRoll(tenant string) bool {
+	return c.rolls[tenant] != nil && c.rolls[tenant].sticky
 }
 
 // openRollCall opens a roll for each tenant that was writing through the lost intake, or would have been if it were not refused.
@@ -147,7 +154,7 @@ func (s *State) callRolls(l *loss, shard Shard) {
 		}
 		// Senders that have met the same node's last loss too have a longer backoff than this stop explains.
 		lostAgain := r.sticky && l.since < l.clock-Recent
-		if answered && l.kind == saidGoodbye && !lostAgain {
+		if answered && l.mayEndEarly() && !lostAgain {
 			r.cleanStopEnd = max(l.retriedBy(l.at), l.at+(s.now-l.at)*3/2)
 		}
 		if answered || s.now >= l.deadline {
@@ -158,8 +165,8 @@ func (s *State) callRolls(l *loss, shard Shard) {
 
 // awaitsRoamingSeries reports whether even series that change intakes are waited for, given those that have not turned up.
 func (s *State) awaitsRoamingSeries(l *loss, left map[string]SeriesCount) bool {
-	// A clean stop has no freeze, so they are until each has had its turn to send, in case they were turned away.
-	if l.kind == saidGoodbye && l.returned == 0 && s.now < l.at+Recent {
+	// Without a freeze, they are until each has had its turn to send, in case they were turned away.
+	if l.mayEndEarly() && l.returned == 0 && s.now < l.at+Recent {
 		return true
 	}
 	// A second member that is away may be the only other address that their senders know, unless most have found a third.
@@ -183,9 +190,9 @@ func (l *loss) closeRoll(r *roll, now int64) {
 }
 
 // markReturned notes that the intake is back, so that its senders need one more retry at most.
-// The rolls of a clean stop stay open a little longer, since their series may turn up well within the horizon.
+// The rolls of a loss that may end early stay open a little longer, since their series may turn up well within the horizon.
 func (s *State) markReturned(l *loss, shard Shard) {
-	if l.kind == saidGoodbye && l.hasOpenRolls() {
+	if l.mayEndEarly() && l.hasOpenRolls() {
 		s.callRolls(l, shard)
 	}
 	l.returned = s.now
@@ -195,7 +202,7 @@ func (s *State) markReturned(l *loss, shard Shard) {
 		case r.closed:
 		case l.kind == stranded && s.now < l.at+Recent: // After so short an absence, the ordinary roll is enough.
 			s.closeStranded(l, tenant)
-		case l.kind == saidGoodbye:
+		case l.mayEndEarly():
 			r.horizonFrom = min(r.horizonFrom, s.now)
 		default:
 			l.closeRoll(r, s.now)

@@ -23,7 +23,8 @@ const zero = 1_800_000_000 * second
 // TestScenarios runs testdata/. Each block starts a partition with intakes 1, 2
 // and 3, and a tenant with 15 s of lateness and a horizon of 90 s, and plays one
 // line after another. Times are seconds from the start. A block that begins with
-// "partition old" is at a cluster version before release.LastingWaits, until the line "finalize".
+// "partition old" is at a cluster version before release.LastingWaits, and one that begins with
+// "partition version3" is at that version. The line "finalize" takes either to the next version that has other rules.
 //
 //	wait S              one tick a second, with a heartbeat from each running intake
 //	gap S               time passes without a tick
@@ -54,6 +55,9 @@ func TestScenarios(t *testing.T) {
 			if d.HasArg("old") {
 				s = newScenarioAt(t, 0)
 			}
+			if d.HasArg("version3") {
+				s = newScenarioAt(t, release.LastingWaits)
+			}
 			for line := range strings.Lines(d.Input) {
 				s.play(strings.Fields(line))
 			}
@@ -82,7 +86,7 @@ type lastWrite struct {
 	roams bool
 }
 
-func newScenario(t testing.TB) *scenario { return newScenarioAt(t, release.LastingWaits) }
+func newScenario(t testing.TB) *scenario { return newScenarioAt(t, release.PatientLosses) }
 
 func newScenarioAt(t testing.TB, version release.Version) *scenario {
 	s := &scenario{
@@ -133,7 +137,7 @@ func (s *scenario) play(words []string) {
 	case "unvisited":
 		s.intakes[id].Unvisited = true
 	case "finalize":
-		s.version = release.LastingWaits
+		s.version = max(s.version+1, release.LastingWaits)
 	case "goodbye":
 		s.intakes[id].Goodbye = true
 	case "write", "roam":
@@ -228,6 +232,9 @@ func (s *scenario) CountSeries(via uint32, since int64) map[string]SeriesCount {
 	var n SeriesCount
 	for _, o := range s.series {
 		if (o.via == via || via == anyAddress) && o.at >= since {
+			if n.All == 0 || o.at < n.Oldest {
+				n.Oldest = o.at
+			}
 			n.All++
 			if !o.roams {
 				n.Sticky++

@@ -226,7 +226,7 @@ func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 		}
 		dueBy := g.dueBy
 		if t.Via != 0 && g.irregular && g.silent() {
-			dueBy = g.after + lookBack // It is on the roll, however seldom it is sent.
+			dueBy = never // It is on the roll, however seldom it is sent.
 		}
 		span := t.Span
 		if queued {

@@ -114,15 +114,15 @@ func (l *loss) toProto() *watermarkpb.Loss {
 		lasting = 1
 	}
 	return &watermarkpb.Loss{
-		Lasting: lasting,
-		Intake:  uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
+		Lasting: lasting, Patient: l.patient,
+		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
 		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
 			return &watermarkpb.Inherited{Tenant: []byte(tenant), Ceiling: c.toProto()}
 		}),
 		Rolls: codec.ConvertMap(l.rolls, func(tenant string, r *roll) *watermarkpb.Roll {
 			return &watermarkpb.Roll{
-				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing),
+				Tenant: []byte(tenant), Series: int64(r.series), Missing: int64(r.missing), SilentSince: r.silentSince,
 				HorizonFrom: r.horizonFrom, CleanStopEnd: r.cleanStopEnd, Sticky: r.sticky, IncludesIdle: r.includesIdle, Closed: r.closed,
 			}
 		}),
@@ -134,7 +134,7 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 		d.fail("a loss of unknown kind %d", m.Kind)
 	}
 	l := &loss{
-		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1,
+		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1, patient: m.Patient,
 		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, last: m.Last, inherited: map[string]ceiling{},
 		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
 	}
@@ -143,7 +143,7 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 	}
 	for _, r := range m.Rolls {
 		l.rolls[string(r.Tenant)] = &roll{
-			series: int(r.Series), missing: int(r.Missing),
+			series: int(r.Series), missing: int(r.Missing), silentSince: r.SilentSince,
 			horizonFrom: r.HorizonFrom, cleanStopEnd: r.CleanStopEnd, sticky: r.Sticky, includesIdle: r.IncludesIdle, closed: r.Closed,
 		}
 	}

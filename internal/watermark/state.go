@@ -37,7 +37,11 @@ type Shard interface {
 }
 
 // A SeriesCount is a number of series, and how many of them are not in the habit of changing intakes.
-type SeriesCount = struct{ All, Sticky int }
+// Oldest is the start of the second in which the one that has been silent longest was last written.
+type SeriesCount = struct {
+	All, Sticky int
+	Oldest      int64
+}
 
 // Intake is what a partition knows of one intake.
 type Intake struct {
@@ -83,6 +87,13 @@ func New() *State {
 
 // Clock returns the partition's clock, which is zero until the first heartbeat.
 func (s *State) Clock() int64 { return s.clock.Load() }
+
+// Version returns the cluster version by whose rules the partition applies its log, or zero before release.LastingWaits.
+func (s *State) Version() release.Version {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.version
+}
 
 // Lasts reports whether the log has switched the partition to the rules of release.LastingWaits.
 func (s *State) Lasts() bool {

@@ -1,22 +1,25 @@
 package watermark
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
-// This file keeps waiting for the senders that know only a lost node, for however long that node stays away.
+// This file keeps waiting for the senders that a loss may have left with nowhere to go.
 //
 // An ordinary loss cannot tell whom it has turned away. So it holds every alert that is in any doubt, and has to end.
-// But a series that has only ever come through the lost node, and has been silent since without a stale marker, is
-// evidence of a sender with nowhere to go. Such series are stranded. They get a second loss beside the ordinary one,
-// whose rolls have no deadline. In return it holds little: see loss.strandedOutlook.
+// But a series that has been silent ever since, without a stale marker, is evidence of a sender that has not got through.
+// It is stranded if it stopped with the loss, or has only ever come through the lost node, however seldom.
+// Such series get a second loss beside the ordinary one, whose rolls have no deadline. In return it holds little: see loss.strandedOutlook.
 //
 // A tenant's roll is closed when its last series has turned up, when the node is back, when the tenant is released, or
-// maxRollCall after the node was removed from the cluster. testdata/scenarios/stranded has an example of each.
+// maxRollCall after the node was removed from the cluster. It then holds for a last horizon. A loss within that horizon
+// may fail the same senders again, and so takes over the series that are still silent.
+// testdata/scenarios/stranded has an example of each.
 
-// lookBack is how lately a series must have been written to count as running when a loss began. It is PromQL's own lookback.
+// lookBack is PromQL's own. Before release.PatientLosses, a series had to be written so lately to be stranded.
 const lookBack = History + 2*second
 
 // recordStranded adds the second loss for the one that has just been recorded, if that has stranded any series.
@@ -24,24 +27,33 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 	l := *of
 	l.kind = stranded
 	l.total = false
-	l.rollCall = rollCall{rolls: map[string]*roll{}, since: min(of.since, of.clock-lookBack), nextCall: of.at, deadline: never}
+	l.rollCall = rollCall{rolls: map[string]*roll{}, since: of.since, nextCall: of.at, deadline: never}
+	idleBefore := of.clock - Recent
+	if !l.patient {
+		l.since = min(l.since, of.clock-lookBack)
+		idleBefore = of.clock - reachBack
+	}
 	for _, earlier := range s.losses {
-		if earlier.kind == stranded && earlier.address == l.address && earlier.last > of.clock-reachBack {
+		sameSenders := earlier.address == l.address || (l.patient && earlier.returned != 0)
+		if earlier.kind == stranded && sameSenders && earlier.last > of.clock-reachBack {
 			l.since = min(l.since, earlier.since) // Its senders may not have had a try since.
 		}
 	}
-	add := func(tenant string, n SeriesCount, includesIdle bool) {
-		if n.Sticky > 0 {
-			l.rolls[tenant] = &roll{series: n.Sticky, missing: n.Sticky, includesIdle: includesIdle, sticky: true, horizonFrom: never, cleanStopEnd: never}
+	c := newCensus(&l, shard)
+	add := func(tenant string, includesIdle bool) {
+		if n := c.count(tenant, includesIdle); n.All > 0 {
+			l.rolls[tenant] = &roll{
+				series: n.All, missing: n.All, includesIdle: includesIdle, sticky: n.Sticky > 0 && of.kind != restarted,
+				silentSince: max(n.Oldest, s.lastSilentSince(tenant)), horizonFrom: never, cleanStopEnd: never,
+			}
 		}
 	}
-	for tenant, n := range shard.CountSeries(l.address, l.since) {
-		add(tenant, n, false)
+	for _, tenant := range c.tenants() {
+		add(tenant, false)
 	}
-	ever := countLazily(shard, l.address, 0)
-	for tenant, c := range l.inherited {
-		if s.isBeingRefused(tenant) && min(c.mark, c.clock) < of.clock-reachBack {
-			add(tenant, ever(tenant), true)
+	for tenant, from := range l.inherited {
+		if s.isBeingRefused(tenant) && min(from.mark, from.clock) < idleBefore {
+			add(tenant, true)
 		}
 	}
 	l.openRolls = len(l.rolls)
@@ -50,18 +62,68 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 	}
 }
 
+// A census counts a loss's stranded series. Each count reads every series of the partition, so it makes only those that it needs.
+type census struct {
+	loss   *loss
+	shard  Shard
+	counts map[selection]map[string]SeriesCount
+}
+
+// A selection is the series that were last written through an address, at or after a time.
+type selection struct {
+	address uint32
+	since   int64
+}
+
+func newCensus(l *loss, shard Shard) *census {
+	return &census{loss: l, shard: shard, counts: map[selection]map[string]SeriesCount{}}
+}
+
+func (c *census) written(address uint32, since int64) map[string]SeriesCount {
+	key := selection{address, since}
+	if _, counted := c.counts[key]; !counted {
+		c.counts[key] = c.shard.CountSeries(address, since)
+	}
+	return c.counts[key]
+}
+
+// tenants returns those that may have stranded series, in no order, and some of them twice.
+func (c *census) tenants() []string {
+	l := c.loss
+	if !l.patient {
+		return slices.Collect(maps.Keys(c.written(l.address, l.since)))
+	}
+	return slices.AppendSeq(slices.Collect(maps.Keys(c.written(l.address, 0))), maps.Keys(c.written(anyAddress, l.since)))
+}
+
+// count returns a tenant's stranded series. Sticky are those that know only the lost node.
+func (c *census) count(tenant string, includesIdle bool) SeriesCount {
+	l := c.loss
+	since := l.since
+	if includesIdle {
+		since = 0
+	}
+	lately := c.written(l.address, since)[tenant]
+	if !l.patient {
+		return SeriesCount{All: lately.Sticky, Sticky: lately.Sticky}
+	}
+	running, own := c.written(anyAddress, since)[tenant], c.written(l.address, 0)[tenant]
+	stopped := running.All - c.written(anyAddress, l.stoppedBy())[tenant].All
+	slow := own.Sticky - lately.Sticky
+	return SeriesCount{All: stopped + slow, Sticky: own.Sticky, Oldest: running.Oldest}
+}
+
+// stoppedBy returns the time before which a series must have fallen silent, to have stopped with the loss.
+func (l *loss) stoppedBy() int64 { return max(l.at, l.returned) + loadBalancerDelay }
+
 // callStranded is callRolls for the rolls of stranded series.
 func (s *State) callStranded(l *loss, shard Shard) {
-	recent := shard.CountSeries(l.address, l.since)
-	ever := countLazily(shard, l.address, 0)
+	c := newCensus(l, shard)
 	for tenant, r := range l.rolls {
 		if r.closed {
 			continue
 		}
-		r.missing = recent[tenant].Sticky
-		if r.includesIdle {
-			r.missing = ever(tenant).Sticky
-		}
+		r.missing = c.count(tenant, r.includesIdle).All
 		if r.missing == 0 || s.now >= l.deadline {
 			s.closeStranded(l, tenant)
 		}
@@ -69,11 +131,58 @@ func (s *State) callStranded(l *loss, shard Shard) {
 }
 
 // closeStranded starts a roll's last horizon, unless the roll of the ordinary loss is still open, and will see to that.
+// Even then, a patient loss keeps the roll while series are missing, for a later loss to take over.
 func (s *State) closeStranded(l *loss, tenant string) {
-	l.closeRoll(l.rolls[tenant], s.now)
-	if slices.ContainsFunc(s.losses, func(other *loss) bool { return l.accompanies(other) && other.hasOpenRoll(tenant) }) {
+	r := l.rolls[tenant]
+	l.closeRoll(r, s.now)
+	switch {
+	case !slices.ContainsFunc(s.losses, func(other *loss) bool { return l.accompanies(other) && other.hasOpenRoll(tenant) }):
+	case l.patient && r.missing > 0:
+		r.sticky = false
+	default:
 		delete(l.rolls, tenant)
 	}
+}
+
+// A run is the losses in a row that strand one tenant's series, each within the last horizon of the one before.
+// A sender may have met one of them at every try, so the first holds for as long as a series that it stranded stays silent.
+type run struct {
+	// began is the clock of the earliest, and silentSince that of the oldest series which they still await in their own right.
+	began, silentSince int64
+}
+
+// with returns the run that an earlier loss begins, given that it holds: by itself, or only for the run's sake.
+func (r run) with(l *loss, t Terms, byItself bool) run {
+	if !l.joinsRuns() {
+		return r
+	}
+	r.began = min(r.began, l.clock)
+	if byItself {
+		r.silentSince = min(r.silentSince, l.rolls[t.Tenant].silentSince)
+	}
+	return r
+}
+
+// keeps reports whether the run keeps an earlier loss from expiring.
+func (r run) keeps(l *loss, t Terms) bool {
+	own := l.rolls[t.Tenant]
+	return l.joinsRuns() && own != nil && r.silentSince-loadBalancerDelay < own.horizonFrom && l.holds(t, r.began)
+}
+
+func (l *loss) joinsRuns() bool { return l.kind == stranded && l.patient }
+
+// continuesARun reports whether a loss has taken over the series of an earlier one.
+func (l *loss) continuesARun() bool { return l.joinsRuns() && l.since < l.clock-Recent }
+
+// lastSilentSince returns silentSince of the tenant's latest stranded series. No later
+// roll has an earlier one, or it could revive a loss that has ended, and move the watermark back.
+func (s *State) lastSilentSince(tenant string) int64 {
+	for _, l := range slices.Backward(s.losses) {
+		if r := l.rolls[tenant]; r != nil && l.joinsRuns() {
+			return r.silentSince
+		}
+	}
+	return 0
 }
 
 // accompanies reports whether a loss is that of the series which the other has stranded.
@@ -103,12 +212,16 @@ func (s *State) releaseRolls(tenant string) {
 	}
 }
 
-// strandedOutlook is outlook for a tenant whose stranded series are still missing. Only the series that last came
-// through the lost node wait, and those that their senders may have gained since.
+// strandedOutlook is outlook for a tenant whose stranded series are still missing. Only those wait,
+// and the series that their senders may have gained since.
 func (l *loss) strandedOutlook(t Terms, clock int64) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
-	awaited := Trouble{Span: Span{From: mark + 1, To: max(l.at, l.returned) + loadBalancerDelay}, Via: l.address, Strangers: true}
-	return Outlook{Tenant: mark, Unseen: clock - t.Lateness, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
+	span := Span{From: mark + 1, To: l.stoppedBy()}
+	awaited := []Trouble{{Span: span, Via: l.address, Strangers: true}}
+	if l.patient {
+		awaited = append(awaited, Trouble{Span: span, NoHoles: true})
+	}
+	return Outlook{Tenant: mark, Unseen: clock - t.Lateness, Limit: clock - t.Lateness, Troubles: awaited}
 }
 
 // Expected returns a test of whether a series that was last written through an address at a time is still being
@@ -127,6 +240,8 @@ func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
 			r := l.rolls[tenant]
 			onRoll := r != nil && r.horizonFrom > lately
 			switch {
+			case l.kind == stranded && l.patient:
+				return onRoll && at < l.stoppedBy() && (address == l.address || r.includesIdle || at+second > l.since)
 			case l.kind == stranded:
 				return onRoll && address == l.address && (r.includesIdle || at+second > l.since)
 			case l.kind == unreachable:

@@ -91,6 +91,8 @@ func (rec *Record) Running() bool { return rec.Via != 0 && rec.Via != Ended }
 // A Tally counts one tenant's series that were last written through one intake.
 type Tally struct {
 	Through int
+	// Oldest is the earliest At among them.
+	Oldest uint32
 	// Of those, notRoaming lack the habit of changing intakes, and unmoved have not changed lately at all.
 	notRoaming, unmoved int
 	// all and roaming count the tenant's series through any intake.
@@ -107,6 +109,9 @@ func (t *Tally) Add(rec *Record, through bool) {
 	}
 	if !through {
 		return
+	}
+	if t.Through == 0 || rec.At < t.Oldest {
+		t.Oldest = rec.At
 	}
 	t.Through++
 	if !rec.Roams() {

@@ -1104,7 +1104,9 @@ type Loss struct {
 	Address         uint32       `protobuf:"fixed32,15,opt,name=address,proto3" json:"address,omitempty"`
 	Since           int64        `protobuf:"varint,16,opt,name=since,proto3" json:"since,omitempty"`
 	// 0 if the loss is from before cluster version 3, 1 if it lasts as long as its sign, and 2 if it has also been narrowed.
-	Lasting       uint32 `protobuf:"varint,17,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Lasting uint32 `protobuf:"varint,17,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// The loss was recorded at cluster version 4 or later.
+	Patient       bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,6 +1260,13 @@ func (x *Loss) GetLasting() uint32 {
 	return 0
 }
 
+func (x *Loss) GetPatient() bool {
+	if x != nil {
+		return x.Patient
+	}
+	return false
+}
+
 // Inherited is what a loss keeps of one tenant's troubles.
 type Inherited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1317,11 +1326,13 @@ type Roll struct {
 	Series  int64                  `protobuf:"varint,2,opt,name=series,proto3" json:"series,omitempty"`
 	Missing int64                  `protobuf:"varint,3,opt,name=missing,proto3" json:"missing,omitempty"`
 	// 2^63-1 means "not yet" in these two.
-	HorizonFrom   int64 `protobuf:"varint,4,opt,name=horizon_from,json=horizonFrom,proto3" json:"horizon_from,omitempty"`
-	CleanStopEnd  int64 `protobuf:"varint,5,opt,name=clean_stop_end,json=cleanStopEnd,proto3" json:"clean_stop_end,omitempty"`
-	Sticky        bool  `protobuf:"varint,6,opt,name=sticky,proto3" json:"sticky,omitempty"`
-	IncludesIdle  bool  `protobuf:"varint,7,opt,name=includes_idle,json=includesIdle,proto3" json:"includes_idle,omitempty"`
-	Closed        bool  `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	HorizonFrom  int64 `protobuf:"varint,4,opt,name=horizon_from,json=horizonFrom,proto3" json:"horizon_from,omitempty"`
+	CleanStopEnd int64 `protobuf:"varint,5,opt,name=clean_stop_end,json=cleanStopEnd,proto3" json:"clean_stop_end,omitempty"`
+	Sticky       bool  `protobuf:"varint,6,opt,name=sticky,proto3" json:"sticky,omitempty"`
+	IncludesIdle bool  `protobuf:"varint,7,opt,name=includes_idle,json=includesIdle,proto3" json:"includes_idle,omitempty"`
+	Closed       bool  `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	// In the stranded series of a patient loss, when the one that had been silent longest was last written.
+	SilentSince   int64 `protobuf:"varint,9,opt,name=silent_since,json=silentSince,proto3" json:"silent_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1421,13 @@ func (x *Roll) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *Roll) GetSilentSince() int64 {
+	if x != nil {
+		return x.SilentSince
+	}
+	return 0
 }
 
 type LateStream struct {
@@ -1595,7 +1613,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xef\x03\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x89\x04\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1615,10 +1633,11 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05rolls\x18\x0e \x03(\v2\x18.tidemark.watermark.RollR\x05rolls\x12\x18\n" +
 	"\aaddress\x18\x0f \x01(\aR\aaddress\x12\x14\n" +
 	"\x05since\x18\x10 \x01(\x03R\x05since\x12\x18\n" +
-	"\alasting\x18\x11 \x01(\rR\alasting\"Z\n" +
+	"\alasting\x18\x11 \x01(\rR\alasting\x12\x18\n" +
+	"\apatient\x18\x12 \x01(\bR\apatient\"Z\n" +
 	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
-	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\xee\x01\n" +
+	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\x91\x02\n" +
 	"\x04Roll\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x16\n" +
 	"\x06series\x18\x02 \x01(\x03R\x06series\x12\x18\n" +
@@ -1627,7 +1646,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x0eclean_stop_end\x18\x05 \x01(\x03R\fcleanStopEnd\x12\x16\n" +
 	"\x06sticky\x18\x06 \x01(\bR\x06sticky\x12#\n" +
 	"\rincludes_idle\x18\a \x01(\bR\fincludesIdle\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"\x92\x01\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\x12!\n" +
+	"\fsilent_since\x18\t \x01(\x03R\vsilentSince\"\x92\x01\n" +
 	"\n" +
 	"LateStream\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +

@@ -276,8 +276,8 @@ func wrongRestarts() []forgery {
 			s.add(2*time.Minute, record.Event{Fault: &record.Fault{ID: 1, Over: true}})
 			s.fail(midway, 0, 0)
 		}), nil},
-		{"a restart costs one evaluation", rolling(late(30 * time.Second)), nil},
-		{"a restart costs more", rolling(late(35 * time.Second)), breaks(check.Disturbed)},
+		{"a restart costs a horizon and one evaluation", rolling(late(120 * time.Second)), nil},
+		{"a restart costs more", rolling(late(125 * time.Second)), breaks(check.Disturbed)},
 	}
 }
 

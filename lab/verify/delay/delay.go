@@ -26,7 +26,7 @@ const (
 	Arrived Class = "arrived"
 	// Doubtful is any other alert: an aggregate, an alert about missing data, or one whose own series were late or irregular.
 	Doubtful Class = "doubtful"
-	// Blocked is an alert that reads a sender that is itself the fault. It has no target.
+	// Blocked is an alert that reads a sender that is itself the fault, or a host that died together with a node. It has no target.
 	Blocked Class = "blocked"
 )
 
@@ -87,9 +87,9 @@ func TargetOf(scenario string) Target {
 	case "abandoning-sender", "bodiless-sender", "unknown-sender", "lagging-sender", "series-limit":
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {Max: 110 * s}}
 	case "quick-restart", "short-pause":
-		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 30 * s, Max: 110 * s}}
-	case "crash-loop":
-		return Target{Arrived: {P99: 25 * s}, Doubtful: {P99: 120 * s}}
+		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 60 * s, Max: 110 * s}}
+	case "crash-loop": // A series that ends in a run of failures is awaited until a horizon after the last.
+		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 120 * s, Max: (600 + 110) * s}}
 	case "node-and-hosts-lost":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P99: 150 * s}}
 	case "link-cut":
@@ -97,7 +97,7 @@ func TargetOf(scenario string) Target {
 	case "alertmanager-unreachable":
 		return Target{Arrived: {P99: 40 * s}, Doubtful: {P99: 40 * s}}
 	case "fault-storm":
-		return Target{Arrived: {P99: 80 * s}, Doubtful: {Max: 360 * s}}
+		return Target{Arrived: {P99: 80 * s}, Doubtful: {P50: 360 * s, Max: (1200 + 110) * s}}
 	}
 	return nil
 }

@@ -30,6 +30,8 @@ type agent struct {
 	deadUntil, busyUntil time.Duration
 	// An agent that has ended scrapes no more, but may first send stale markers.
 	ended, marksStale bool
+	// strandedUntil is the end of the wait for a host that died together with a node.
+	strandedUntil time.Duration
 
 	scraped []model.Point
 	// For each scrape, planned is the timestamp that the next was to have, and acknowledged when it was, or 0.

@@ -23,6 +23,8 @@ type scenario struct {
 	// begin starts the fault. If it is confined to some senders, those belong to the large tenant.
 	begin    func(w *world, large *team, end time.Duration)
 	confined bool
+	// repeated says that nodes fail again and again, so that a pod's first request may always have met a failure.
+	repeated bool
 	sign     sign
 	// forwardedFor says that the load balancer gives each agent's address.
 	forwardedFor bool
@@ -53,7 +55,7 @@ func scenarios() []scenario {
 		}},
 		{name: "quick-restart", lasts: 5 * sec, begin: func(w *world, _ *team, _ time.Duration) { w.nodes[0].bounce(5 * sec) }},
 		{name: "short-pause", lasts: 6 * sec, begin: func(w *world, _ *team, _ time.Duration) { w.nodes[0].freeze(6 * sec) }},
-		{name: "crash-loop", lasts: 10 * minute, begin: func(w *world, _ *team, _ time.Duration) {
+		{name: "crash-loop", lasts: 10 * minute, repeated: true, begin: func(w *world, _ *team, _ time.Duration) {
 			for i := range time.Duration(10) {
 				w.After(i*minute, func() { w.nodes[0].bounce(5 * sec) })
 			}
@@ -63,7 +65,7 @@ func scenarios() []scenario {
 		{name: "alertmanager-unreachable", lasts: 10 * minute, begin: func(w *world, t *team, end time.Duration) {
 			w.logs[t.fleet.owner].leader.pagerLostUntil = end
 		}},
-		{name: "fault-storm", lasts: 20 * minute, begin: func(w *world, _ *team, _ time.Duration) {
+		{name: "fault-storm", lasts: 20 * minute, repeated: true, begin: func(w *world, _ *team, _ time.Duration) {
 			for i := range time.Duration(40) {
 				w.After(i*30*sec, w.briefFault)
 			}
@@ -153,6 +155,9 @@ func (s scenario) play(w *world) map[delay.Class][]time.Duration {
 					continue
 				}
 				class := a.class(spell.start)
+				if s.repeated && class == delay.Arrived && a.reads()[0].isNew(spell.start) {
+					class = delay.Doubtful
+				}
 				if s.confined && t != large {
 					class = delay.Arrived
 				}
@@ -190,7 +195,12 @@ func (a *truth) class(window int64) delay.Class {
 	if slices.ContainsFunc(agents, func(a *agent) bool { return a.blocks(window) }) {
 		return delay.Blocked
 	}
+	// Such a host looks like a sender that keeps trying the node, and may be holding new series for any aggregate.
+	stranded := func(a *agent) bool { return a.w.when(window) < a.strandedUntil }
 	source := agents[0]
+	if stranded(source) || (len(agents) > 1 && slices.ContainsFunc(source.agents, stranded)) {
+		return delay.Blocked
+	}
 	alive := source.measured(0, (source.every + source.jitter).Milliseconds(), window)
 	if a.single && source.jitter < source.every && alive && source.delivered(window) {
 		return delay.Arrived
@@ -208,6 +218,11 @@ func (a *truth) awaitsStrangers(window int64) (wait time.Duration) {
 		}
 	}
 	return wait
+}
+
+// isNew reports whether the agent began within a retry horizon before a window.
+func (a *agent) isNew(window int64) bool {
+	return a.scraped[0].T > window-a.widest.Settings.RetryHorizon().Milliseconds()
 }
 
 func (a *agent) blocks(window int64) bool { return a.faulty() && !a.delivered(window) }
@@ -244,6 +259,7 @@ func loseNodeAndHosts(w *world, _ *team, end time.Duration) {
 	for _, t := range w.teams {
 		for i := 2; i < len(t.agents); i += 3 {
 			t.agents[i].deadUntil = end
+			t.agents[i].strandedUntil = end + t.widest.Settings.RetryHorizon() + 2*scrapeEvery
 		}
 	}
 }

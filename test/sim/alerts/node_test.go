@@ -247,7 +247,8 @@ func await[T any](ctx context.Context, l *life, key string, do func(answer func(
 	case o := <-done:
 		return o.value, o.err
 	case <-ctx.Done():
-		l.post(key, func() { answer(*new(T), ctx.Err()) })
+		// A call that is made at regular intervals may time out just as the next begins, so the two need different keys.
+		l.post(key+" \x00", func() { answer(*new(T), ctx.Err()) })
 	}
 	select {
 	case o := <-done:

@@ -199,15 +199,28 @@ func TestTheOtherHostsOfAStuckRelayAreAwaited(t *testing.T) {
 // The senders have been taking the nodes in turn. Then one node is cut off from the others, and they keep trying only that one.
 func TestSendersThatKeepToANodeWhichIsCutOffAreAwaited(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "P14", "early watermark") {
-		return
-	}
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
 		w.pinned = true
 		for _, other := range w.nodes[1:] {
 			w.cutLink(w.nodes[0], other, w.Now+3*time.Minute)
 		}
 		w.Pass(3 * time.Minute)
+	})
+}
+
+// The same, but they get round that node for 45 s before they keep to it.
+func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F17", "false page|early watermark") {
+		return
+	}
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+5*time.Minute)
+		}
+		w.Pass(45 * sec)
+		w.pinned = true
+		w.Pass(255 * sec)
 	})
 }
 
