@@ -49,6 +49,7 @@ Every flag can also be set in the environment: --peer-listen is TIDEMARK_PEER_LI
 
 func (o *serveOptions) run(cmd *cobra.Command, _ []string) (err error) {
 	cfg := o.cfg
+	cfg.PartitionsGiven, cfg.ReplicasGiven = cmd.Flags().Changed("partitions"), cmd.Flags().Changed("replicas")
 	for _, role := range o.roles {
 		cfg.Roles = append(cfg.Roles, catalog.Role(role))
 	}

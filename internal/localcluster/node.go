@@ -126,7 +126,7 @@ func (n *Node) start(env ...string) error {
 		return err
 	}
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
-	cmd.Env = slices.Concat(os.Environ(), n.cluster.cfg.Env, env)
+	cmd.Env = append(n.environment(), env...)
 	cmd.Stdout = log
 	cmd.Stderr = log
 	cmd.SysProcAttr = dieWithParent()
@@ -141,6 +141,10 @@ func (n *Node) start(env ...string) error {
 	started := make(chan error)
 	go n.tend(cmd, log, lines, started)
 	return <-started
+}
+
+func (n *Node) environment() []string {
+	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.cluster.StateDir()}, n.cluster.cfg.Env)
 }
 
 // tend sees a process from its start to its end.
@@ -236,7 +240,7 @@ func (n *Node) Restart(ctx context.Context) error {
 // It returns what the program has printed.
 func (n *Node) Try(ctx context.Context, binary string) (string, error) {
 	cmd := exec.CommandContext(ctx, binary, n.Command[1:]...)
-	cmd.Env = append(os.Environ(), n.cluster.cfg.Env...)
+	cmd.Env = n.environment()
 	output, err := cmd.CombinedOutput()
 	return strings.TrimSpace(string(output)), err
 }

@@ -46,6 +46,8 @@ type Config struct {
 	TLSCert, TLSKey                     string
 	Insecure                            bool
 
+	// PartitionsGiven and ReplicasGiven say that those flags were not left at their defaults.
+	PartitionsGiven, ReplicasGiven bool
 	// Hangups delivers SIGHUP.
 	Hangups <-chan os.Signal
 	Logger  *slog.Logger

@@ -13,12 +13,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api"
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/backup"
-	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
-	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
@@ -68,45 +64,12 @@ func (n *node) recordLoneWrite() error {
 
 func (n *node) alone() bool { return len(n.catalog.Members()) == 1 }
 
-// peersInBucket returns the members that a node has forgotten, if it began alone and its flags and its disk, which may be
-// empty or old, say that it still is. It returns none if the bucket does not answer, since a node must start without that.
-func (n *node) peersInBucket(ctx context.Context, saved *catalog.Snapshot) (peers []string) {
-	if n.bucket == nil || len(n.cfg.Join) > 0 || n.cfg.Expect > 0 || (saved != nil && !saved.Alone(n.self.ID)) {
-		return nil
-	}
-	var cluster string
-	var known map[rpc.NodeID]catalog.Member
-	if saved != nil {
-		cluster = blockstore.ClusterFolder(saved.InitialCluster.Cluster.ID)
-		known = saved.Members
-	}
-	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
-	defer cancel()
-	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
-		// The founder may have moved since, and its place may have gone to another disk.
-		founders := m.Catalog.InitialCluster.Members
-		_, listed := m.Catalog.MemberAt(n.self.Peer)
-		if !listed && (len(founders) != 1 || founders[0].Peer != n.self.Peer) {
-			return
-		}
-		for id, member := range m.Catalog.Members {
-			if _, listed := known[id]; !listed && !member.State.Gone() && member.Peer != n.self.Peer {
-				peers = append(peers, member.Peer)
-			}
-		}
-	})
-	if err != nil {
-		n.cfg.Logger.Warn("cannot ask the bucket whether this node has had peers, and takes it to be alone", "error", err)
-	}
-	return peers
-}
-
-// warnOfMissingJoin tells the operator, once the cluster has grown, that only the flags can outlive this disk.
+// warnOfMissingJoin tells the operator, once the cluster has grown, that only the flags are sure to outlive this disk.
 func (n *node) warnOfMissingJoin(ctx context.Context) error {
 	for len(n.cfg.Join) == 0 && n.cfg.initialMembers() == 1 && ctx.Err() == nil {
 		changed := n.catalog.Changed()
 		if !n.alone() {
-			n.cfg.Logger.Warn("this node has peers but no --join, so after the loss of its disk it could take itself for a whole cluster; " +
+			n.cfg.Logger.Warn("this node has peers but no --join, so after the loss of its machine it could take itself for a whole cluster; " +
 				"give it a --join that names them")
 			break
 		}

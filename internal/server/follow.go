@@ -79,6 +79,8 @@ type savedCatalog struct {
 	mu sync.Mutex
 	// next is the lowest version that is not on the disk yet.
 	next uint64
+	// peers is what savePeers last went by, or nil.
+	peers map[rpc.NodeID]string
 }
 
 // saveCatalog returns once s, or a newer catalog, is on the disk. It refuses that of a cluster which has moved on
@@ -89,13 +91,15 @@ func (n *node) saveCatalog(s catalog.Snapshot) error {
 	}
 	n.saved.mu.Lock()
 	defer n.saved.mu.Unlock()
-	if s.Version < n.saved.next {
-		return nil
+	if s.Version >= n.saved.next {
+		if err := n.dir.SaveCatalog(s); err != nil {
+			return err
+		}
+		n.saved.next = s.Version + 1
 	}
-	if err := n.dir.SaveCatalog(s); err != nil {
-		return err
+	if s.Version+1 == n.saved.next {
+		n.savePeers(s)
 	}
-	n.saved.next = s.Version + 1
 	return nil
 }
 

@@ -9,6 +9,7 @@
 //   - config.go checks the flags and opens the ports.
 //   - formats.go refuses a data folder that this release cannot use.
 //   - server.go joins or bootstraps the cluster.
+//   - forgotten.go finds the peers that an empty or old disk has forgotten.
 //   - assemble.go creates the components and connects them.
 //   - node.go runs them, reports readiness, and shuts down gracefully.
 //   - olddisk.go follows the check that the disk is not an old one, nor a copy of a running node's.
@@ -329,17 +330,13 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 	cfg := bootstrap.Config{
 		Network: n.network, Self: n.self, Seeds: slices.Clip(n.cfg.Join), Logger: n.cfg.Logger,
 		Expect: n.cfg.initialMembers(), Partitions: n.cfg.Partitions, Replicas: n.cfg.Replicas,
+		PartitionsGiven: n.cfg.PartitionsGiven, ReplicasGiven: n.cfg.ReplicasGiven,
 		Saved: saved, Lost: n.lost, Save: n.saveCatalog, StaysAlone: n.cfg.staysAlone(n.self.Peer),
 		InitialCluster: func(members []catalog.Member) (catalog.InitialCluster, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
 	}
-	if peers := n.peersInBucket(ctx, saved); len(peers) > 0 {
-		n.cfg.Logger.Warn("the bucket says that this address belongs to a cluster with other members, so this node waits for them; "+
-			"if they are gone for good, start it with --expect 1", "members", peers)
-		cfg.Seeds = peers
-		cfg.Expect = 0
-	}
+	n.awaitForgottenPeers(ctx, &cfg)
 	if saved == nil && n.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
 		n.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +

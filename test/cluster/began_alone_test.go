@@ -23,6 +23,7 @@ func TestADashboardSavedAloneIsNotThrownAway(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)
 	c.Kill()
+	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
 	require.NoError(t, c.first.Restart(patiently(t)))
 	m := team{t: t, id: "a", url: c.first.URL}
@@ -43,26 +44,59 @@ func TestADashboardSavedAloneIsNotThrownAway(t *testing.T) {
 	}
 }
 
-// On loopback a node may grow without a --join, and then nothing that outlives its disk says that it has.
+// On loopback a node may grow without a --join, and then only its peers file says that it has.
 func TestAFirstNodeThatHasForgottenGivesNoShortAnswer(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L12", "points in an answer that is marked complete") {
-		return
-	}
 	for name, forget := range forgetfulDisks() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := growFromOne(t)
+			formerID := c.first.ID()
 			c.Kill()
 			require.NoError(t, forget(c))
-			require.NoError(t, c.first.Start())
-			for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
-				if got, complete := countAllOnce(c.first, "cpu.load", "X-Scope-OrgID", "a"); complete {
-					require.Equal(t, len(c.feed.acked)*feedSeries, got, "points in an answer that is marked complete")
-				}
+			c.startFirstAlone(t)
+			for _, n := range c.others {
+				require.NoError(t, n.Start())
 			}
+			askUntilComplete(t, c.feed, c.first)
+			c.awaitRejoin(t, formerID)
 		})
 	}
+}
+
+func TestAFirstNodeOnANewMachineGivesNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L12", "points in an answer that is marked complete") {
+		return
+	}
+	c := growFromOne(t)
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.Wipe())
+	c.startFirstAlone(t)
+}
+
+// startFirstAlone starts the first node while the others are down, and fails if it gives a short answer.
+func (c grownCluster) startFirstAlone(t *testing.T) {
+	require.NoError(t, c.first.Start())
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if got, complete := countAllOnce(c.first, "cpu.load", "X-Scope-OrgID", "a"); complete {
+			require.Equal(t, len(c.feed.acked)*feedSeries, got, "points in an answer that is marked complete")
+		}
+	}
+}
+
+func TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	require.NoError(t, c.first.Wipe())
+	require.NoError(t, c.others[0].Wipe())
+	require.NoError(t, c.first.Start())
+	awaitLog(t, c.first, "members=["+c.others[1].Peer+"]")
+	c.first.Kill()
+	require.NoError(t, c.others[1].Wipe())
+	require.NoError(t, c.first.Restart(patiently(t)))
 }
 
 // A single node listens for peers on loopback by default, so it needs another peer address in order to grow.
@@ -90,6 +124,7 @@ func TestAFirstNodeLearnsFromItsBucketAtAnotherAddress(t *testing.T) {
 	awaitObject(t, root+"/catalogs/*", c.Nodes[2].Peer)
 
 	c.Kill()
+	loseMachines(t, c)
 	require.NoError(t, first.Wipe())
 	require.NoError(t, first.Start())
 	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -122,6 +157,7 @@ func TestAnOldDiskThatListsFormerMembersWaitsForItsJoin(t *testing.T) {
 	f.write(t, n.URL)
 
 	c.Kill()
+	loseMachines(t, c)
 	require.NoError(t, n.RestoreDisk(old))
 	require.NoError(t, n.Start())
 	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
@@ -136,6 +172,7 @@ func TestADashboardSavedOnAnEmptyDiskIsNotThrownAway(t *testing.T) {
 	c := growFromOne(t)
 	formerID := c.first.ID()
 	c.Kill()
+	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.Wipe())
 	require.NoError(t, c.first.Restart(patiently(t)))
 	const path = "/api/v1/dashboards/mine"
@@ -182,6 +219,7 @@ func TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk(t *test
 	require.NoError(t, c.WaitReady(patiently(t)))
 	awaitNoMoves(t, c.Nodes...)
 	c.Kill()
+	loseMachines(t, c)
 	require.NoError(t, first.Wipe())
 	require.NoError(t, first.Start())
 	awaitLog(t, first, "still looking for the cluster")

@@ -47,6 +47,11 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 	return c
 }
 
+// loseMachines takes away what the nodes keep outside their data folders, as if they returned on new machines.
+func loseMachines(t *testing.T, c *localcluster.Cluster) {
+	require.NoError(t, os.RemoveAll(c.StateDir()))
+}
+
 func dropFlags(n *localcluster.Node, flags ...string) {
 	for _, flag := range flags {
 		i := slices.Index(n.Command, flag)
@@ -120,6 +125,7 @@ func TestAWipedFirstNodeRejoinsInsteadOfFoundingACluster(t *testing.T) {
 	formerID := c.first.ID()
 	awaitLog(t, c.first, "give it a --join")
 	c.first.Kill()
+	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.Wipe())
 	require.NoError(t, c.first.Start())
 	askUntilComplete(t, c.feed, c.first)
@@ -135,6 +141,7 @@ func TestAWipedFirstNodeIsCalledThoughItHasBeenDeadForLong(t *testing.T) {
 	require.NoError(t, err)
 	awaitNoMoves(t, c.Nodes[1:]...)
 	time.Sleep(7 * time.Second) // The logs go on calling a former neighbour for five seconds.
+	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.Wipe())
 	require.NoError(t, c.first.Start())
 	askUntilComplete(t, c.feed, c.first)
@@ -148,6 +155,7 @@ func TestAFirstNodeThatIsReachedLateRejoinsIfItTookNoWrites(t *testing.T) {
 			c := growFromOne(t)
 			formerID := c.first.ID()
 			c.Kill()
+			loseMachines(t, c.Cluster)
 			require.NoError(t, forget(c))
 			require.NoError(t, c.first.Restart(patiently(t)))
 			for _, n := range c.others {
@@ -166,6 +174,7 @@ func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) 
 			c, stray := growFromOne(t), &feed{tenant: "a"}
 			formerID := c.first.ID()
 			c.Kill()
+			loseMachines(t, c.Cluster)
 			require.NoError(t, forget(c))
 			require.NoError(t, c.first.Restart(patiently(t)))
 			stray.write(t, c.first.URL)
@@ -243,6 +252,7 @@ func TestAnOldDiskWithJoinWaitsForPeersThatAreDown(t *testing.T) {
 	c := growFromOne(t)
 	formerID := c.first.ID()
 	c.Kill()
+	loseMachines(t, c.Cluster)
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
 	c.first.Command = append(c.first.Command, "--join", c.others[0].Peer+","+c.others[1].Peer)
 	require.NoError(t, c.first.Start())
@@ -288,6 +298,7 @@ func TestAStrangerCannotDisplaceASingleNode(t *testing.T) {
 		t.Parallel()
 		c, f := growFromOne(t, "--cluster-secret", "the-secret-of-the-strangers"), &feed{tenant: "b"}
 		c.first.Kill()
+		loseMachines(t, c.Cluster)
 		require.NoError(t, c.first.Wipe())
 		c.first.Command = append(c.first.Command, "--cluster-secret", "the-secret-of-another-owner")
 		require.NoError(t, c.first.Restart(patiently(t)))
@@ -318,6 +329,7 @@ func TestAFirstNodeLearnsFromItsBucketThatItHasPeers(t *testing.T) {
 	formerID := c.first.ID()
 	awaitObject(t, root+"/catalogs/*", c.others[1].Peer)
 	c.Kill()
+	loseMachines(t, c.Cluster)
 	for name, forget := range forgetfulDisks() {
 		c.first.Kill()
 		require.NoError(t, forget(c))

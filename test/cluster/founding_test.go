@@ -43,6 +43,7 @@ func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 	f.write(t, c.Nodes[0].URL)
 
 	c.Kill()
+	loseMachines(t, c)
 	for _, n := range wiped {
 		require.NoError(t, n.Wipe())
 		require.NoError(t, n.Start())
@@ -65,8 +66,10 @@ func TestAZoneThatReturnsEmptyFoundsNoSecondCluster(t *testing.T) {
 }
 
 // startZoned starts three founders in one zone, and four more nodes in two others, all with the same flags.
-func startZoned(t *testing.T) (c *localcluster.Cluster, f *feed, founders, rest []*localcluster.Node) {
-	zone := func(i int) []string { return []string{"--zone", string("aaabbcc"[i]), "--expect", "3"} }
+func startZoned(t *testing.T, args ...string) (c *localcluster.Cluster, f *feed, founders, rest []*localcluster.Node) {
+	zone := func(i int) []string {
+		return append([]string{"--zone", string("aaabbcc"[i]), "--expect", "3"}, args...)
+	}
 	c, f = clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 16, Args: zone}), &feed{tenant: "a"}
 	for range 4 {
 		_, err := c.Add(patiently(t))
@@ -93,6 +96,7 @@ func TestFoundersThatReturnEmptyRejoinTheirCluster(t *testing.T) {
 	t.Parallel()
 	c, f, founders, rest := startZoned(t)
 	time.Sleep(3 * time.Second)
+	loseMachines(t, c)
 	for _, n := range founders {
 		require.NoError(t, n.Start())
 	}
@@ -102,28 +106,65 @@ func TestFoundersThatReturnEmptyRejoinTheirCluster(t *testing.T) {
 	f.check(t, rest[0])
 }
 
-// foundAgain has the founders return empty while the rest are down, and waits until one is ready or has had time to be.
+// foundAgain has the founders return on new machines while the rest are down, and waits until one is ready or has had time to be.
 func foundAgain(t *testing.T) (f *feed, founders, rest []*localcluster.Node) {
 	c, f, founders, rest := startZoned(t)
 	c.Kill()
+	loseMachines(t, c)
+	startFounders(t, founders)
+	return f, founders, rest
+}
+
+func startFounders(t *testing.T, founders []*localcluster.Node) {
 	for _, n := range founders {
 		require.NoError(t, n.Start())
 	}
 	comesTrue(30*time.Second, func() bool { return call("GET", founders[0].URL+"/-/ready", "").status == http.StatusOK })
-	return f, founders, rest
+}
+
+func requireNoShortAnswer(t *testing.T, n *localcluster.Node) {
+	comesTrue(15*time.Second, func() bool {
+		got, complete := countAllOnce(n, "cpu.load", "X-Scope-OrgID", "a")
+		require.False(t, complete && got < feedSeries, "%d points in an answer that is marked complete", got)
+		return complete
+	})
 }
 
 func TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer(t *testing.T) {
+	t.Parallel()
+	for name, inBucket := range map[string]bool{"on their machines": false, "on new machines with a bucket": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var args []string
+			root := t.TempDir()
+			if inBucket {
+				args = []string{"--bucket", "file://" + root}
+			}
+			c, f, founders, rest := startZoned(t, args...)
+			if inBucket {
+				awaitObject(t, root+"/catalogs/*", rest[len(rest)-1].Peer)
+			}
+			c.Kill()
+			if inBucket {
+				loseMachines(t, c)
+			}
+			startFounders(t, founders)
+			requireNoShortAnswer(t, founders[0])
+			for _, n := range rest {
+				require.NoError(t, n.Start())
+			}
+			askUntilComplete(t, f, founders[0])
+		})
+	}
+}
+
+func TestFoundersOnNewMachinesGiveNoShortAnswer(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "L20", "points in an answer that is marked complete") {
 		return
 	}
 	_, founders, _ := foundAgain(t)
-	comesTrue(15*time.Second, func() bool {
-		got, complete := countAllOnce(founders[0], "cpu.load", "X-Scope-OrgID", "a")
-		require.False(t, complete && got < feedSeries, "%d points in an answer that is marked complete", got)
-		return complete
-	})
+	requireNoShortAnswer(t, founders[0])
 }
 
 func TestASecondClusterStopsWhenTheFirstReturns(t *testing.T) {
@@ -164,19 +205,24 @@ func TestTheLastNodeOfASecondClusterStopsToo(t *testing.T) {
 // A founder is given the address of another cluster's dead member, and starts well before the other two.
 func TestANewClusterIsNotSwallowedByOneThatHadItsAddress(t *testing.T) {
 	t.Parallel()
-	foundOnAddressesOfAnother(t, 1)
+	foundOnAddressesOfAnother(t, 1, "--partitions", "4")
 }
 
 func TestANewClusterIsNotSwallowedByOneThatHadTwoOfItsAddresses(t *testing.T) {
 	t.Parallel()
+	foundOnAddressesOfAnother(t, 2, "--partitions", "4")
+}
+
+func TestANewClusterIsNotSwallowedByItsLikeThatHadTwoOfItsAddresses(t *testing.T) {
+	t.Parallel()
 	if knownbug.Open(t, "K8", "the new cluster has the old one's points") {
 		return
 	}
-	foundOnAddressesOfAnother(t, 2)
+	foundOnAddressesOfAnother(t, 2, "--partitions", "16", "--replicas", "5")
 }
 
 // foundOnAddressesOfAnother founds a cluster of three, of which some have the addresses of a working cluster's dead members.
-func foundOnAddressesOfAnother(t *testing.T, reused int) {
+func foundOnAddressesOfAnother(t *testing.T, reused int, args ...string) {
 	const secret = "a-secret-that-both-clusters-have"
 	size := 2*reused + 1
 	old := start(t, size, "--cluster-secret", secret, "--replicas", strconv.Itoa(size))
@@ -192,7 +238,9 @@ func foundOnAddressesOfAnother(t *testing.T, reused int) {
 		listen := localcluster.FreeAddress()
 		urls = append(urls, "http://"+listen)
 		cmd := exec.Command(clustertest.Binary(t), "serve", "--data", t.TempDir(), "--listen", listen, "--peer-listen", peer,
-			"--join", strings.Join(peers, ","), "--expect", "3", "--partitions", "4", "--cluster-secret", secret)
+			"--join", strings.Join(peers, ","), "--expect", "3", "--cluster-secret", secret)
+		cmd.Args = append(cmd.Args, args...)
+		cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+old.StateDir())
 		var log strings.Builder
 		cmd.Stdout, cmd.Stderr = &log, &log
 		require.NoError(t, cmd.Start())

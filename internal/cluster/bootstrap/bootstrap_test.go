@@ -284,3 +284,18 @@ func TestOneNodeAtATimeIsAskedForItsCatalogAndASilentOneHoldsUpNone(t *testing.T
 		require.EqualValues(t, 5, sent.Load())
 	})
 }
+
+func TestFoundersDenyAClusterOnlyForOtherNumbersAndAStrangerTogether(t *testing.T) {
+	cluster, had := catalog.Cluster{Partitions: 16, Replicas: 3}, []string{"a", "b", "c", "d"}
+	mayHaveFounded := func(cfg Config, seeds ...string) bool {
+		cfg.Self.Peer, cfg.Seeds = "a", seeds
+		return cfg.MayHaveFounded(cluster, had, nil)
+	}
+	same, other := Config{Partitions: 16, PartitionsGiven: true}, Config{Partitions: 4, PartitionsGiven: true}
+	assert.False(t, mayHaveFounded(same, "a", "x", "y"), "only its own address")
+	assert.True(t, mayHaveFounded(same, "a", "b", "x"), "a stranger")
+	assert.True(t, mayHaveFounded(other, "a", "b", "c"), "other numbers")
+	assert.True(t, mayHaveFounded(Config{Partitions: 512, Replicas: 3}, "a", "b", "x"), "a stranger, and the flags have been dropped")
+	assert.False(t, mayHaveFounded(other, "a", "b", "x"))
+	assert.False(t, mayHaveFounded(Config{Replicas: 5, ReplicasGiven: true}, "a", "b", "x"))
+}

@@ -98,8 +98,7 @@ func (k *seeker) caller() (address string, ok bool) {
 	}
 }
 
-// hearClaim asks a caller, if there is one, whether its cluster has had this node's address and another of its seeds.
-// One address alone is no proof, as a new cluster may have been given that of another's dead member.
+// hearClaim asks a caller, if there is one, whether its cluster has had this node's address, and may be its own.
 func (k *seeker) hearClaim(ctx context.Context, seeds []Introduction) {
 	caller, ok := k.caller()
 	if !ok || k.claimant != "" {
@@ -109,15 +108,28 @@ func (k *seeker) hearClaim(ctx context.Context, seeds []Introduction) {
 	if f.Catalog == nil {
 		return
 	}
-	addresses := slices.Clone(k.cfg.Seeds)
-	for _, x := range seeds {
-		addresses = append(addresses, x.Member.Peer)
-	}
+	var had []string
 	for _, m := range f.Catalog.Members {
-		if m.Peer != k.cfg.Self.Peer && slices.Contains(addresses, m.Peer) {
-			k.claimant = caller
-		}
+		had = append(had, m.Peer)
 	}
+	if k.cfg.MayHaveFounded(f.Catalog.InitialCluster.Cluster, had, seeds) {
+		k.claimant = caller
+	}
+}
+
+// MayHaveFounded reports whether this node and its seeds may be members of a cluster that has had this node's address, and
+// the others given. answered are the seeds' introductions so far, since --join may spell their addresses differently.
+//
+// One address is no proof, as a new cluster may have been given that of another's dead member. It takes another of the seeds.
+// Even that is outweighed if the flags say twice that another cluster is meant: they ask for other numbers, and name a stranger.
+func (cfg Config) MayHaveFounded(cluster catalog.Cluster, had []string, answered []Introduction) bool {
+	shared := func(address string) bool { return address != cfg.Self.Peer && slices.Contains(had, address) }
+	if !slices.ContainsFunc(cfg.Seeds, shared) {
+		return slices.ContainsFunc(answered, func(x Introduction) bool { return shared(x.Member.Peer) })
+	}
+	otherNumbers := (cfg.PartitionsGiven && cfg.Partitions != cluster.Partitions) || (cfg.ReplicasGiven && cfg.Replicas != cluster.Replicas)
+	stranger := func(address string) bool { return address != cfg.Self.Peer && !shared(address) }
+	return !otherNumbers || !slices.ContainsFunc(cfg.Seeds, stranger)
 }
 
 // doubtAfter returns why the node may not help to create a cluster, or nil. A node that is to be alone is

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+)
+
+// awaitForgottenPeers has a node wait for the members that its disk may have forgotten, if it would otherwise create a
+// cluster or serve alone. Two things outlive the disk and can name those: the peers file on this machine, and the bucket.
+func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
+	if (cfg.Saved == nil && cfg.Expect == 0) || (cfg.Saved != nil && !cfg.Saved.Alone(n.self.ID)) {
+		return
+	}
+	peers, file := n.peersOnMachine(*cfg)
+	message := "this folder has belonged to a cluster with other members, so this node waits for them; " +
+		"if they are gone for good, delete " + file + " and restart it"
+	if len(peers) == 0 {
+		peers = n.peersInBucket(ctx, *cfg)
+		message = "the bucket says that this address belongs to a cluster with other members, so this node waits for them; " +
+			"if they are gone for good, start it with --expect 1"
+	}
+	if len(peers) == 0 {
+		return
+	}
+	n.cfg.Logger.Warn(message, "members", peers)
+	cfg.Seeds = slices.Concat(cfg.Seeds, peers)
+	// Several founders create no cluster until every seed has answered, and none belongs to one. A lone founder asks nobody.
+	if cfg.Expect == 1 {
+		cfg.Expect = 0
+	}
+}
+
+// forgotten returns the addresses of those members of a cluster that the node's disk and its seeds do not tell it to wait for.
+func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) (peers []string) {
+	var known map[rpc.NodeID]catalog.Member
+	founding := cfg.Saved == nil && cfg.Expect > 1
+	switch {
+	case founding && !cfg.MayHaveFounded(cluster, slices.Collect(maps.Values(members)), nil):
+		return nil
+	case cfg.Saved == nil:
+	case cfg.Saved.InitialCluster.Cluster.ID != cluster.ID:
+		return nil
+	default:
+		known = cfg.Saved.Members
+	}
+	for id, address := range members {
+		if _, listed := known[id]; !listed && !(founding && slices.Contains(cfg.Seeds, address)) {
+			peers = append(peers, address)
+		}
+	}
+	slices.Sort(peers)
+	return peers
+}
+
+// otherMembers returns the peer addresses of a catalog's members, but for this node's.
+func (n *node) otherMembers(s catalog.Snapshot) map[rpc.NodeID]string {
+	others := map[rpc.NodeID]string{}
+	for id, m := range s.Members {
+		if !m.State.Gone() && m.Peer != n.self.Peer {
+			others[id] = m.Peer
+		}
+	}
+	return others
+}
+
+// peersOnMachine returns the forgotten members that the peers file names, and that file's path. It leaves out those on
+// loopback whose folders have been emptied too, so that deleting all the folders of a local cluster is enough to start afresh.
+func (n *node) peersOnMachine(cfg bootstrap.Config) (peers []string, path string) {
+	file, err := datadir.NewPeersFile(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return nil, "" // Then none can have been written.
+	}
+	was, err := file.Load()
+	if err != nil {
+		n.cfg.Logger.Warn("cannot read whether this node has had peers, and takes it to have had none", "file", file.Path(), "error", err)
+		return nil, ""
+	}
+	emptied := func(address string) bool { return loopback(address) && file.Emptied(address, was.Cluster.ID) }
+	return slices.DeleteFunc(forgotten(cfg, was.Cluster, was.Members), emptied), file.Path()
+}
+
+// savePeers keeps the peers file up to date with a catalog that has just been saved. It needs n.saved.mu. Many nodes have
+// nowhere to write but their data folder, so a failure stops nothing, and is logged only if the flags do not make up for it.
+func (n *node) savePeers(s catalog.Snapshot) {
+	others := n.otherMembers(s)
+	if s.Members[n.self.ID].State == catalog.Removed {
+		clear(others)
+	}
+	if n.saved.peers != nil && maps.Equal(others, n.saved.peers) {
+		return
+	}
+	n.saved.peers = others
+	file, err := datadir.NewPeersFile(n.cfg.Data, n.self.Peer)
+	if err == nil {
+		err = file.Save(s.InitialCluster.Cluster, others)
+	}
+	unnamed := func(address string) bool { return !slices.Contains(n.cfg.Join, address) }
+	if err != nil && n.cfg.initialMembers() > 0 && slices.ContainsFunc(slices.Collect(maps.Values(others)), unnamed) {
+		n.cfg.Logger.Warn("cannot note this node's peers outside its data folder, so after the loss of its disk it could create another cluster; "+
+			"set XDG_STATE_HOME to a folder on another disk, or give it a --join and no --expect", "error", err)
+	}
+}
+
+// peersInBucket returns the forgotten members that the bucket's catalogs name. It returns none if the bucket does not answer,
+// since a node must start without that, or if the operator has asked for a cluster of one.
+func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) (peers []string) {
+	if n.bucket == nil || n.cfg.Expect == 1 {
+		return nil
+	}
+	var cluster string
+	if cfg.Saved != nil {
+		cluster = blockstore.ClusterFolder(cfg.Saved.InitialCluster.Cluster.ID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
+		// The founder may have moved since, and its place may have gone to another disk.
+		founders := m.Catalog.InitialCluster.Members
+		_, listed := m.Catalog.MemberAt(n.self.Peer)
+		if listed || (len(founders) == 1 && founders[0].Peer == n.self.Peer) {
+			peers = append(peers, forgotten(cfg, m.Catalog.InitialCluster.Cluster, n.otherMembers(m.Catalog))...)
+		}
+	})
+	if err != nil {
+		n.cfg.Logger.Warn("cannot ask the bucket whether this node has had peers, and takes it to have had none", "error", err)
+	}
+	return peers
+}
