@@ -369,6 +369,14 @@ func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) e
 	return p.store.metrics.request("put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
+// ReadRecord returns what WriteRecord has stored under one of the names that Objects has returned.
+func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	data, err := bucket.ReadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name))
+	return data, p.store.metrics.request("get", err)
+}
+
 // DeleteObject deletes one of the names that Objects has returned.
 func (p *Partition) DeleteObject(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)

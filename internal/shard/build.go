@@ -269,7 +269,7 @@ func (p *periodSource) read(_ context.Context, t *tenant, s *listedSeries, minT,
 	}
 }
 
-// A blockSource reads some of the served blocks from beginning to end.
+// A blockSource reads some blocks from beginning to end.
 type blockSource struct {
 	*compaction
 	inputs  []*sealedBlock
@@ -278,12 +278,16 @@ type blockSource struct {
 }
 
 func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
-	s := &blockSource{compaction: c, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
+	var blocks []*sealedBlock
 	for _, m := range inputs {
 		at := slices.IndexFunc(c.served.Blocks, func(served *block.Meta) bool { return served.Name == m.Name })
-		s.inputs = append(s.inputs, c.served.blocks[at])
+		blocks = append(blocks, c.served.blocks[at])
 	}
-	return s
+	return c.sourceOf(blocks)
+}
+
+func (c *compaction) sourceOf(inputs []*sealedBlock) *blockSource {
+	return &blockSource{compaction: c, inputs: inputs, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
 }
 
 func (s *blockSource) open(ctx context.Context, i int) (_ *table.Table, err error) {

@@ -114,6 +114,12 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 
 // step does the most urgent thing that is to be done. It reports false if there is nothing.
 func (c *compaction) step() (bool, error) {
+	if c.lacksBlocks {
+		c.lacksBlocks = false
+		if err := c.checkBucket(); errors.Is(err, errOvertaken) {
+			return true, err
+		}
+	}
 	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
 		c.next.Blocks = left
 		return true, c.publish(nil)
@@ -192,6 +198,9 @@ var (
 // the partition has gone on from an old copy, and the bucket has later blocks, which may be all that is left
 // of their points. Under the old ID they would look like garbage, and so they would if that were among the predecessors.
 func (c *compaction) fork(predecessors []block.Predecessor) error {
+	if published, err := c.salvage(); published || err != nil {
+		return err
+	}
 	next := *c.served.List
 	next.Version = c.next.Version
 	next.ID = rand.Uint64()
@@ -215,6 +224,12 @@ func (c *compaction) sealAgain(logged *block.List) error {
 		return err
 	}
 	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
+		// A list that is later than the logged one shows that the log itself has gone back.
+		if _, wentBack := logged.LatestSuccessor(c.objects); wentBack {
+			if published, err := c.salvage(); published || err != nil {
+				return err
+			}
+		}
 		return c.rescue(logged)
 	}
 	return c.publish(nil)
@@ -301,7 +316,9 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 			objects = append(objects, b.Name)
 		}
 	}
-	return served.Garbage(objects)
+	garbage, err := served.Garbage(objects)
+	sh.lacksBlocks = err != nil
+	return garbage, err
 }
 
 // DeleteGarbage deletes one of the objects that Garbage has listed, unless a leader has since gone back to a list that names it.

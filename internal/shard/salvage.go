@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/chunk"
+)
+
+// A partition that goes on from an old replica may list blocks that the lost replicas have since merged or purged, and deleted
+// from the bucket. Their points are in the blocks of the last list that those replicas saved. That list cannot simply be
+// adopted: it also has series and tenants that came later, under numbers which this log gives to others. So the points are
+// copied into new blocks. That must happen as the list gets its new ID, since until then all its numbers mean the same in both.
+
+// salvage publishes the served list under a new ID, with new blocks in place of those that a later list has replaced and
+// the bucket lacks. It reports false if there are none, or if their points are lost.
+func (c *compaction) salvage() (published bool, _ error) {
+	later, gone, err := c.findReplaced()
+	if err != nil || len(gone) == 0 {
+		return false, err
+	}
+	source, inputs := c.salvageSource(later, gone)
+	defer inputs.release()
+	next := *c.served.List
+	next.ID = rand.Uint64()
+	next.Version = c.next.Version
+	next.Predecessors = nil // The later blocks are no garbage: they have points that only a restore brings back.
+	c.next = &next
+	c.checked = true // It may have none of the served blocks, but the later list shows that this is the partition's bucket.
+	built, err := c.build("salvage", source)
+	if err != nil {
+		for _, b := range inputs.blocks {
+			if lost, _ := b.bytes.IsLost(c.ctx); lost {
+				return false, c.ctx.Err() // Waiting for it would stop all sealing.
+			}
+		}
+		return false, err
+	}
+	defer built.release()
+	c.next.Blocks = block.Replace(c.next.Blocks, gone, built.Blocks)
+	return true, c.publish(built)
+}
+
+// findReplaced returns the last list that was saved under the served one's ID, and the served blocks that it has replaced
+// and the bucket lacks.
+func (c *compaction) findReplaced() (later *block.List, gone []*block.Meta, err error) {
+	if !c.served.InBucket {
+		return nil, nil, nil
+	}
+	c.objects, err = c.blocks.Objects(c.ctx)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
+	}
+	gone = slices.DeleteFunc(slices.Clone(c.served.Blocks), func(m *block.Meta) bool { return m.LossRecord || c.isListed(m) })
+	name, found := c.served.LatestSuccessor(c.objects)
+	if len(gone) == 0 || !found {
+		return nil, nil, nil
+	}
+	data, err := c.blocks.ReadRecord(c.ctx, name)
+	if err != nil && !errors.Is(err, bucket.ErrDamaged) {
+		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
+	}
+	saved, err := DecodeSavedList(data)
+	if err != nil || !saved.Blocks.MayReplace(c.served.List) {
+		return nil, nil, nil // The blocks stay listed, so answers that need them stay incomplete.
+	}
+	return saved.Blocks, slices.DeleteFunc(gone, func(m *block.Meta) bool { return !saved.Blocks.HasReplaced(m.Name) }), nil
+}
+
+// A salvageSource reads from a later list's blocks what some of the served blocks can have held.
+type salvageSource struct {
+	*blockSource
+	// spans has, by tenant's number, the time that those blocks cover.
+	spans map[uint32]timeSpan
+}
+
+type timeSpan struct{ minT, maxT int64 }
+
+// salvageSource also returns the blocks that it reads, which must be released.
+func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salvageSource, *history) {
+	spans := map[uint32]timeSpan{}
+	for _, m := range gone {
+		for _, share := range m.Tenants {
+			span, seen := spans[share.Tenant]
+			if !seen {
+				span = timeSpan{math.MaxInt64, math.MinInt64}
+			}
+			spans[share.Tenant] = timeSpan{min(span.minT, m.MinT), max(span.maxT, m.MaxT)}
+		}
+	}
+	var inputs block.List
+	for _, m := range later.Blocks {
+		overlaps := func(s block.Share) bool {
+			span, wanted := spans[s.Tenant]
+			return wanted && m.Overlaps(s.Tenant, span.minT, span.maxT)
+		}
+		if !m.LossRecord && slices.ContainsFunc(m.Tenants, overlaps) {
+			// After the last period that is sealed here, the two logs may have different deletions under the same numbers.
+			input := *m
+			input.Purged = min(m.Purged, c.served.Sealed)
+			inputs.Blocks = append(inputs.Blocks, &input)
+		}
+	}
+	h := c.acquire(&inputs)
+	return &salvageSource{blockSource: c.sourceOf(h.blocks), spans: spans}, h
+}
+
+func (s *salvageSource) list(ctx context.Context, t *tenant, into *seriesList) error {
+	if _, wanted := s.spans[t.number]; !wanted {
+		return nil
+	}
+	return s.blockSource.list(ctx, t, into)
+}
+
+func (s *salvageSource) read(ctx context.Context, t *tenant, series *listedSeries, minT, maxT int64, into *chunk.Points) error {
+	span := s.spans[t.number]
+	minT, maxT = max(minT, span.minT), min(maxT, span.maxT)
+	if series.Key.Serial() > s.served.Serial || minT > maxT {
+		return nil
+	}
+	if err := s.blockSource.read(ctx, t, series, minT, maxT, into); err != nil {
+		return err
+	}
+	into.Normalize()
+	into.Clip(minT, maxT)
+	return nil
+}
