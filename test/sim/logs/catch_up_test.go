@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/test/sim"
 )
 
@@ -14,9 +13,6 @@ import (
 // for which it still demands a pace of its own. It is always played for the same seeds.
 func TestReplicasCatchUpThroughTheSmallestMessages(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L18", "no healing") {
-		return
-	}
 	for seed := range uint64(120) {
 		sim.RunSeed(t, seed+1, func(_ *testing.T, seeded *sim.World) {
 			w := &world{World: seeded}
