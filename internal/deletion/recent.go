@@ -2,6 +2,7 @@ package deletion
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -30,8 +31,9 @@ func (s *Service) ForgetRecent(ctx context.Context) error {
 		if len(recent) == 0 || !s.cfg.Leading() {
 			continue
 		}
-		reports := statuspoll.Poll(ctx, s.cfg.Network, c.Members(), statuspoll.Request{})
-		if ids := everywhere(recent, c.Placements(), reports); ids != nil {
+		members := c.Members()
+		reports := statuspoll.Poll(ctx, s.cfg.Network, members, statuspoll.Request{})
+		if ids := everywhere(recent, members, c.Placements(), reports); ids != nil {
 			_ = c.Apply(ctx, catalog.Change{ForgetDeletions: ids}) // The next turn tries again.
 		}
 	}
@@ -40,15 +42,26 @@ func (s *Service) ForgetRecent(ctx context.Context) error {
 
 // everywhere returns the IDs of the deletions that no replica lacks. A leader that is short of a deletion's place has been
 // recovered or reset since, so there it is enough that the replicas have caught up with the leader.
-func everywhere(recent []catalog.RecentDeletion, placements map[multiraft.Group]catalog.Placement, reports statuspoll.Result) (ids []uint64) {
+//
+// A replica that has been rebuilt elsewhere counts for as long as its node may have it, since a recovery may go on from it.
+func everywhere(recent []catalog.RecentDeletion, members []catalog.Member, placements map[multiraft.Group]catalog.Placement,
+	reports statuspoll.Result,
+) (ids []uint64) {
+	for _, m := range members {
+		if _, reported := reports[m.ID]; !reported && m.Has(catalog.Storage) {
+			return nil
+		}
+	}
 	type replica struct {
 		node  rpc.NodeID
 		group multiraft.Group
 	}
 	applied, groups := map[replica]uint64{}, reports.Groups()
+	holders := map[multiraft.Group][]rpc.NodeID{}
 	for node, report := range reports {
 		for _, r := range report.Replicas {
 			applied[replica{node, r.Group}] = r.Applied
+			holders[r.Group] = append(holders[r.Group], node)
 		}
 	}
 	for _, d := range recent {
@@ -58,7 +71,7 @@ func everywhere(recent []catalog.RecentDeletion, placements map[multiraft.Group]
 			if is := groups[g]; is.Leader != 0 && is.Term > at.Term {
 				at.Index = min(at.Index, is.Applied)
 			}
-			for _, node := range placements[g].Holders() {
+			for _, node := range slices.Concat(placements[g].Holders(), holders[g]) {
 				lacking = lacking || applied[replica{node, g}] < at.Index
 			}
 		}

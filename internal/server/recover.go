@@ -106,7 +106,6 @@ func (s *survivor) read() error {
 	if err != nil {
 		return err
 	}
-	origins.DropChanged(replicas)
 	// Without a replica that can be read, the copy is all that this node has to offer.
 	state, err := multiraft.Replay(self, s.logs, catalog.Group, catalog.NewReplica(saved.InitialCluster).Open)
 	if err == nil {
@@ -119,6 +118,7 @@ func (s *survivor) read() error {
 		Members: saved.Members, Placements: saved.Placements, Replicas: replicas, Deletions: recovery.Deletions(s.saved, s.logged),
 		RecentDeletions: slices.Concat(s.saved.RecentDeletions, s.logged.RecentDeletions), Origins: origins,
 	}
+	origins.DropChanged(s.report)
 	return s.readTraces()
 }
 
@@ -227,7 +227,11 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 	if err != nil {
 		return err
 	}
-	return s.dir.SaveOrigins(plan.Origins(s.report, replicas))
+	saved, err := s.dir.Catalog()
+	if err != nil {
+		return err
+	}
+	return s.dir.SaveOrigins(plan.Origins(s.report, recovery.Report{Replicas: replicas, CopyVersion: saved.Version}))
 }
 
 // deletionEntries may repeat a tenant's deletion twice, which does no harm.

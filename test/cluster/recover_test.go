@@ -273,6 +273,32 @@ func TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack(t *testing.T
 	require.Zero(t, countPoints(t, behind, "a", "cpu.load"), "deleted series are back")
 }
 
+// One of five nodes is down while series are deleted, and for so long that its replica is rebuilt. The three replicas are then lost.
+func TestRecoverFromAReplicaThatHadBeenRebuiltBringsBackNoDeletedSeries(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Partitions: 1, Args: func(int) []string { return []string{"--dead-after", "3s"} }})
+	holders := func(asked *localcluster.Node) []*localcluster.Node {
+		replicas := decode[[]partitionStatus](t, call("GET", asked.URL+"/admin/partitions", ""))[0].Replicas
+		return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *localcluster.Node) bool { return !slices.Contains(replicas, n.ID()) })
+	}
+	(&feed{tenant: "a"}).write(t, c.Nodes[0].URL)
+	(&feed{tenant: "b"}).write(t, c.Nodes[0].URL)
+	time.Sleep(2 * time.Second)
+	behind := holders(c.Nodes[0])[0]
+	rest := without(c.Nodes, behind)
+	behind.Kill()
+	team{t: t, id: "b", url: rest[0].URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
+	awaitSettled(t, rest...)
+	time.Sleep(12 * time.Second) // The catalog's leader has looked twice for deletions that it may forget.
+	lost := holders(rest[0])
+	require.NotContains(t, lost, behind)
+	c.Kill()
+
+	recoverWithout(t, lost, without(c.Nodes, lost...))
+	require.Equal(t, feedSeries, countPoints(t, behind, "a", "cpu.load"))
+	require.Zero(t, countPoints(t, behind, "b", "cpu.load"), "deleted series are back")
+}
+
 func TestRecoverBringsBackNoDeletedSeries(t *testing.T) {
 	t.Parallel()
 	n := recoverFromBeforeDeletions(t, false)
@@ -325,6 +351,16 @@ func TestRecoverTakesNoReportThatIsOutOfDate(t *testing.T) {
 // The same, but the other survivor has been recovered by the time this one refuses. The operator does as the refusal says.
 func TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked(t *testing.T) {
 	t.Parallel()
+	recoverAfterOutdatedReports(t, "later")
+}
+
+func TestRecoverKeepsWhatTwoRoundsOfOutdatedReportsLacked(t *testing.T) {
+	t.Parallel()
+	recoverAfterOutdatedReports(t, "later", "latest")
+}
+
+// recoverAfterOutdatedReports has a round of reports for each tenant, which one survivor learns of after that round.
+func recoverAfterOutdatedReports(t *testing.T, tenants ...string) {
 	c := start(t, 5)
 	nodes := slices.SortedFunc(slices.Values(c.Nodes), func(a, b *localcluster.Node) int { return strings.Compare(a.ID(), b.ID()) })
 	first, changed, lost := nodes[0], nodes[1], nodes[2:]
@@ -333,24 +369,28 @@ func TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked(t *testing.T) {
 	m.must("PUT", "/admin/tenants/a", "{}")
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, savedCatalog(t, first).Tenants, "a") })
 	c.Kill()
-	reports := reportsOf(t, nodes[:2])
-	for _, n := range nodes[1:] {
-		require.NoError(t, n.Start())
-	}
-	eventually(t, func(t *assert.CollectT) {
-		require.Equal(t, http.StatusOK, call("PUT", changed.URL+"/admin/tenants/later", "{}").status)
-		require.Contains(t, savedCatalog(t, changed).Tenants, "later")
-	})
-	c.Kill()
+	for _, id := range tenants {
+		reports := reportsOf(t, nodes[:2])
+		for _, n := range nodes[1:] {
+			require.NoError(t, n.Start())
+		}
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusOK, call("PUT", changed.URL+"/admin/tenants/"+id, "{}").status)
+			require.Contains(t, savedCatalog(t, changed).Tenants, id)
+		})
+		c.Kill()
 
-	command := "recover --accept-loss --lost " + lost[0].ID() + "," + lost[1].ID() + "," + lost[2].ID() + reports + " --data "
-	shell{node: first}.run(t, command+first.Data, 0, "Done")
-	shell{node: changed}.run(t, command+changed.Data, 1, "make all reports again")
+		command := "recover --accept-loss --lost " + lost[0].ID() + "," + lost[1].ID() + "," + lost[2].ID() + reports + " --data "
+		shell{node: first}.run(t, command+first.Data, 0, "Done")
+		shell{node: changed}.run(t, command+changed.Data, 1, "make all reports again")
+	}
 	recoverWithout(t, lost, nodes[:2])
 	eventually(t, func(t *assert.CollectT) {
 		require.Len(t, decode[[]nodeStatus](t, call("GET", first.URL+"/admin/nodes", "")), 2)
 	})
-	require.Equal(t, http.StatusOK, call("GET", first.URL+"/admin/tenants/later", "").status, "a tenant that a survivor had is gone")
+	for _, id := range tenants {
+		require.Equal(t, http.StatusOK, call("GET", first.URL+"/admin/tenants/"+id, "").status, "a tenant that a survivor had is gone")
+	}
 }
 
 // keepCatalogCopy returns a function that puts a stopped node's copy of the catalog back to what it is now, as if
@@ -405,9 +445,6 @@ func recoverWithout(t *testing.T, lost, left []*localcluster.Node) {
 // and the partition is recovered from that replica. The bucket has every point all the time.
 func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "S6", "the replica had acknowledged these itself") {
-		return
-	}
 	root := t.TempDir()
 	// With this duration a "day" is 48 s, and is merged 8 s after its end.
 	const day, rounds = 48 * time.Second, 4
@@ -438,6 +475,7 @@ func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing
 	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
 	writeHosts(t, behind, "a", "later", 1, time.Now())
 	time.Sleep(30 * time.Second)
+	require.Equal(t, 10*rounds, pointsIn(t, behind, "a", "m[1h]"), "before any restore")
 
 	restore := func(into *localcluster.Node) error {
 		out, err := exec.CommandContext(patiently(t), into.Command[0], "restore", "--from-bucket", "file://"+root, "--url", into.URL).CombinedOutput()

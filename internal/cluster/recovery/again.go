@@ -19,31 +19,47 @@ type Origin struct {
 	Version uint64 `json:"version,omitempty"`
 	// Revived is the replica as the recovery left it.
 	Revived multiraft.Remains `json:"revived"`
+	// Copy is the version of the node's copy of the catalog as the recovery left it. That has leapt too, and outlives the replica.
+	Copy uint64 `json:"copy,omitempty"`
 }
 
 // Origins has the groups that were revived on one node.
 type Origins map[multiraft.Group]Origin
 
-// Origins returns what the node of a report should save once it has done its part, and has those replicas.
-func (p Plan) Origins(before Report, after map[multiraft.Group]multiraft.Remains) Origins {
+// Origins returns what a node should save once it has done its part, given its reports from before and after that.
+// What an earlier recovery has left, and has not run since, keeps its first origin.
+func (p Plan) Origins(before, after Report) Origins {
 	origins := Origins{}
+	maps.Copy(origins, before.Origins)
 	for g, c := range p.Choices {
+		_, earlier := origins[g]
 		switch {
-		case c.Node != before.Node || c.Reset:
+		case g != catalog.Group && (c.Node != before.Node || c.Reset):
+			delete(origins, g)
+		case earlier || c.Node != before.Node:
 		case g != catalog.Group:
-			origins[g] = Origin{LastTerm: before.Replicas[g].LastTerm, Last: before.Replicas[g].Last, Revived: after[g]}
+			origins[g] = Origin{LastTerm: before.Replicas[g].LastTerm, Last: before.Replicas[g].Last}
 		case c.FromCopy:
-			origins[g] = Origin{Version: before.CopyVersion, Revived: after[g]}
+			origins[g] = Origin{Version: before.CopyVersion}
 		default:
-			origins[g] = Origin{Version: before.LogVersion, Revived: after[g]}
+			origins[g] = Origin{Version: before.LogVersion}
 		}
+	}
+	for g, o := range origins {
+		o.Revived = after.Replicas[g]
+		if g == catalog.Group {
+			o.Copy = after.CopyVersion
+		}
+		origins[g] = o
 	}
 	return origins
 }
 
 // DropChanged forgets the replicas that have run since, as they may have taken writes.
-func (o Origins) DropChanged(now map[multiraft.Group]multiraft.Remains) {
-	maps.DeleteFunc(o, func(g multiraft.Group, origin Origin) bool { return !reflect.DeepEqual(origin.Revived, now[g]) })
+func (o Origins) DropChanged(now Report) {
+	maps.DeleteFunc(o, func(g multiraft.Group, origin Origin) bool {
+		return !reflect.DeepEqual(origin.Revived, now.Replicas[g]) || (origin.Copy != 0 && origin.Copy != now.CopyVersion)
+	})
 }
 
 // origin returns how much a node has of a group, apart from the leap of a revival that has not run yet.

@@ -135,9 +135,9 @@ func TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom(t *testing.T)
 	before := holder(2, 5, 0, all, 2, 9)
 	revived := holder(2, 5, 0, all, 0, 0)
 	revived.Replicas[0] = multiraft.Remains{Life: 1, LastTerm: 1<<20 + 2, Last: 10, Members: quorum.Members{Index: 10, Voters: ids{2}}}
-	revived.Origins = Plan{Choices: map[multiraft.Group]Choice{0: {Node: 2}}}.Origins(before, revived.Replicas)
+	revived.Origins = Plan{Choices: map[multiraft.Group]Choice{0: {Node: 2}}}.Origins(before, revived)
 	keeper := func(lastTerm, last uint64) rpc.NodeID {
-		revived.Origins.DropChanged(revived.Replicas)
+		revived.Origins.DropChanged(revived)
 		plan, err := Decide([]Report{holder(1, 5, 0, all, lastTerm, last), revived}, ids{3, 4, 5}, nil)
 		require.NoError(t, err)
 		return plan.Choices[0].Node
@@ -149,4 +149,23 @@ func TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom(t *testing.T)
 	ran.Last++
 	revived.Replicas[0] = ran
 	require.EqualValues(t, 2, keeper(3, 12), "the revived replica has taken a write")
+}
+
+func TestARevivedReplicaKeepsItsOriginThroughLaterRecoveries(t *testing.T) {
+	all := ids{1, 2, 3, 4, 5}
+	revive := func(before Report) Report {
+		after, was := holder(2, 5, 0, all, 0, 0), before.Replicas[0]
+		after.Replicas[0] = multiraft.Remains{Life: was.Life + 1, LastTerm: was.LastTerm + 1<<20, Last: was.Last + 1, Members: quorum.Members{Index: 10, Voters: ids{2}}}
+		after.Origins = Plan{Choices: map[multiraft.Group]Choice{0: {Node: 2}}}.Origins(before, after)
+		return after
+	}
+	leftAlone := revive(holder(2, 5, 0, all, 2, 9))
+	again := revive(leftAlone)
+	leftAlone.Origins = Plan{}.Origins(leftAlone, leftAlone)
+	for name, revived := range map[string]Report{"revived again": again, "left alone": leftAlone} {
+		revived.Origins.DropChanged(revived)
+		plan, err := Decide([]Report{holder(1, 5, 0, all, 3, 12), revived}, ids{3, 4, 5}, nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, plan.Choices[0].Node, name)
+	}
 }
