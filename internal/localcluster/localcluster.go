@@ -229,9 +229,6 @@ func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.It
 
 func (c *Cluster) file() string { return filepath.Join(c.cfg.Dir, "cluster.json") }
 
-// StateDir returns the folder in which the nodes keep what is to outlive their disks, in place of the user's.
-func (c *Cluster) StateDir() string { return filepath.Join(c.cfg.Dir, "state") }
-
 // WaitReady waits until every running node is ready, and writes cluster.json.
 func (c *Cluster) WaitReady(ctx context.Context) error {
 	waits, ctx := errgroup.WithContext(ctx)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -67,6 +68,9 @@ func (n *Node) PID() int {
 
 // Log returns the path of the file that the node logs to.
 func (n *Node) Log() string { return n.Data + ".log" }
+
+// StateDir returns the folder in which the cluster's nodes keep what is to outlive their disks, in place of the user's.
+func (n *Node) StateDir() string { return filepath.Join(n.cluster.cfg.Dir, "state") }
 
 // Exited returns a channel that is closed when the process of the latest start has ended.
 func (n *Node) Exited() <-chan struct{} {
@@ -144,7 +148,7 @@ func (n *Node) start(env ...string) error {
 }
 
 func (n *Node) environment() []string {
-	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.cluster.StateDir()}, n.cluster.cfg.Env)
+	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.StateDir()}, n.cluster.cfg.Env)
 }
 
 // tend sees a process from its start to its end.

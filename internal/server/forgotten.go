@@ -74,17 +74,17 @@ func (n *node) otherMembers(s catalog.Snapshot) map[rpc.NodeID]string {
 // peersOnMachine returns the forgotten members that the peers file names, and that file's path. It leaves out those on
 // loopback whose folders have been emptied too, so that deleting all the folders of a local cluster is enough to start afresh.
 func (n *node) peersOnMachine(cfg bootstrap.Config) (peers []string, path string) {
-	file, err := datadir.NewPeersFile(n.cfg.Data, n.self.Peer)
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	if err != nil {
 		return nil, "" // Then none can have been written.
 	}
-	was, err := file.Load()
+	was, err := state.Peers()
 	if err != nil {
-		n.cfg.Logger.Warn("cannot read whether this node has had peers, and takes it to have had none", "file", file.Path(), "error", err)
+		n.cfg.Logger.Warn("cannot read whether this node has had peers, and takes it to have had none", "file", state.PeersFile(), "error", err)
 		return nil, ""
 	}
-	emptied := func(address string) bool { return loopback(address) && file.Emptied(address, was.Cluster.ID) }
-	return slices.DeleteFunc(forgotten(cfg, was.Cluster, was.Members), emptied), file.Path()
+	emptied := func(address string) bool { return loopback(address) && state.Emptied(address, was.Cluster.ID) }
+	return slices.DeleteFunc(forgotten(cfg, was.Cluster, was.Members), emptied), state.PeersFile()
 }
 
 // savePeers keeps the peers file up to date with a catalog that has just been saved. It needs n.saved.mu. Many nodes have
@@ -98,9 +98,9 @@ func (n *node) savePeers(s catalog.Snapshot) {
 		return
 	}
 	n.saved.peers = others
-	file, err := datadir.NewPeersFile(n.cfg.Data, n.self.Peer)
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	if err == nil {
-		err = file.Save(s.InitialCluster.Cluster, others)
+		err = state.SavePeers(s.InitialCluster.Cluster, others)
 	}
 	unnamed := func(address string) bool { return !slices.Contains(n.cfg.Join, address) }
 	if err != nil && n.cfg.initialMembers() > 0 && slices.ContainsFunc(slices.Collect(maps.Values(others)), unnamed) {

@@ -54,7 +54,7 @@ type node struct {
 	bootstrappedAlone bool
 	saved             savedCatalog
 	lone              loneWrites
-	// copied says that the data folder's files are copies, which may be old.
+	// copied says that the data folder's files are copies, which may be old, or that its volume has been rolled back.
 	copied bool
 	// superseded has the IDs of the members at whose address an empty node has been found.
 	superseded sync.Map

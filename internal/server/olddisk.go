@@ -24,8 +24,8 @@ func (n *node) gone(id rpc.NodeID) bool {
 	return m.State == catalog.Removed || slices.Contains(n.lost, id) || (replaced && !n.copied)
 }
 
-// followDiskCheck runs until the peers have confirmed that this disk is not an old one. It says what the node waits for,
-// and afterwards marks a copied folder as the original.
+// followDiskCheck says what the node waits for, until the peers have confirmed that this disk is not an old one.
+// Afterwards it marks a copied folder as the original, and keeps the evidence for the next start.
 func (n *node) followDiskCheck(ctx context.Context) error {
 	if !n.copied {
 		n.markOriginal()
@@ -45,7 +45,29 @@ func (n *node) followDiskCheck(ctx context.Context) error {
 		}
 		n.findSuperseded(ctx, check.Awaited)
 	}
+	n.noteProgress(ctx)
 	return nil
+}
+
+// progress returns how far this node's log had got in its last run, if that was noted outside the data folder.
+func (n *node) progress() uint64 {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return 0
+	}
+	return state.Progress(n.self.ID)
+}
+
+// noteProgress keeps that note until ctx ends. Without it, a volume that was rolled back can look like one that lost power.
+// Only a peer can have what such a volume lacks, so a node that is alone keeps none.
+func (n *node) noteProgress(ctx context.Context) {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	for noted := uint64(0); err == nil && ctx.Err() == nil; clock.Sleep(ctx, diskCheckEvery) {
+		if syncSeq := n.host.SyncSeq(); syncSeq != noted && !n.alone() {
+			_ = state.SaveProgress(n.self.ID, syncSeq) // Many nodes have nowhere to write but their data folder.
+			noted = syncSeq
+		}
+	}
 }
 
 // findSuperseded notes the members whose address an empty node has taken. The catalog can record that only with

@@ -49,7 +49,7 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 
 // loseMachines takes away what the nodes keep outside their data folders, as if they returned on new machines.
 func loseMachines(t *testing.T, c *localcluster.Cluster) {
-	require.NoError(t, os.RemoveAll(c.StateDir()))
+	require.NoError(t, os.RemoveAll(c.Nodes[0].StateDir()))
 }
 
 func dropFlags(n *localcluster.Node, flags ...string) {

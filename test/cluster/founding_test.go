@@ -240,7 +240,7 @@ func foundOnAddressesOfAnother(t *testing.T, reused int, args ...string) {
 		cmd := exec.Command(clustertest.Binary(t), "serve", "--data", t.TempDir(), "--listen", listen, "--peer-listen", peer,
 			"--join", strings.Join(peers, ","), "--expect", "3", "--cluster-secret", secret)
 		cmd.Args = append(cmd.Args, args...)
-		cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+old.StateDir())
+		cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+old.Nodes[0].StateDir())
 		var log strings.Builder
 		cmd.Stdout, cmd.Stderr = &log, &log
 		require.NoError(t, cmd.Start())

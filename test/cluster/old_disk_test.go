@@ -40,6 +40,15 @@ func snapshotVolume(t *testing.T, n *localcluster.Node) (rollBack func()) {
 	}
 }
 
+// snapshotMachine is snapshotVolume for a node that has nothing left outside the volume.
+func snapshotMachine(t *testing.T, n *localcluster.Node) (rollBack func()) {
+	rollBackVolume := snapshotVolume(t, n)
+	return func() {
+		rollBackVolume()
+		require.NoError(t, os.RemoveAll(n.StateDir()))
+	}
+}
+
 // restoreWhileOneLags has one node lag while the other two acknowledge a write. One of those returns with an old disk while
 // the other is down. A second write is offered, and then that node returns too.
 func restoreWhileOneLags(t *testing.T, save func(*localcluster.Node) (restore func())) (c *localcluster.Cluster, f *feed) {
@@ -108,10 +117,21 @@ func TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits(t *testing.T) {
 	f.check(t, c.Nodes...)
 }
 
+// The volume is saved just as the lagging node leaves, so only the note of progress outside it shows that it is old.
+func TestAVolumeSavedAsANodeLeftLosesNothingOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	c, f := restoreWhileOneLags(t, func(n *localcluster.Node) func() { return snapshotVolume(t, n) })
+	f.check(t, c.Nodes...)
+	require.NoError(t, c.WaitReady(patiently(t)))
+	settle(t, 3, c.Nodes...)
+	f.write(t, c.Nodes[1].URL)
+	f.check(t, c.Nodes...)
+}
+
 // Nothing shows that a volume was rolled back, so the log may fork. But then a replica must halt.
 func TestAVolumeThatWasRolledBackForksNothingUnnoticed(t *testing.T) {
 	t.Parallel()
-	c, f := restoreWhileOneLags(t, func(n *localcluster.Node) func() { return snapshotVolume(t, n) })
+	c, f := restoreWhileOneLags(t, func(n *localcluster.Node) func() { return snapshotMachine(t, n) })
 	halted := 0
 	for _, n := range decode[[]struct{ Halted int }](t, call("GET", c.Nodes[0].URL+"/admin/nodes", "")) {
 		halted += n.Halted
@@ -142,7 +162,7 @@ func TestAVolumeSavedWhileANodeWasAwayLosesNothing(t *testing.T) {
 		require.NoError(t, n.Restart(patiently(t)))
 		time.Sleep(5 * time.Second)
 		n.Kill()
-		return snapshotVolume(t, n)
+		return snapshotMachine(t, n)
 	})
 	f.check(t, c.Nodes...)
 	require.NoError(t, c.WaitReady(patiently(t)))

@@ -1,0 +1,102 @@
+package datadir
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+// Peers says which cluster a data folder belonged to when it was last served at an address.
+type Peers struct {
+	// Data is the folder's absolute path, and Address the node's peer address.
+	Data    string          `json:"data"`
+	Address string          `json:"address"`
+	Cluster catalog.Cluster `json:"cluster"`
+	// Members has the peer addresses of the other members.
+	Members map[rpc.NodeID]string `json:"members"`
+}
+
+// State is what a node keeps outside its data folder, since an empty or old folder cannot say that it is one. Its files
+// belong to one data folder and one peer address. A node works without them.
+type State struct {
+	folder        string
+	data, address string
+}
+
+const peersKind, progressKind = "peers", "progress"
+
+// StateOf returns the State of a data folder and a peer address. It is in the user's folder for state.
+func StateOf(data, address string) (State, error) {
+	folder := os.Getenv("XDG_STATE_HOME")
+	if folder == "" {
+		home, err := os.UserHomeDir()
+		if err != nil {
+			return State{}, err
+		}
+		folder = filepath.Join(home, ".local", "state")
+	}
+	data, err := filepath.Abs(data)
+	return State{folder: filepath.Join(folder, "tidemark"), data: data, address: address}, err
+}
+
+func (s State) dir() Dir { return Dir{FS: vfs.OS(s.folder)} }
+
+func namePrefix(kind, address string) string {
+	return fmt.Sprintf("%s-%.8x-", kind, sha256.Sum256([]byte(address)))
+}
+
+func (s State) name(kind string) string {
+	return fmt.Sprintf("%s%.8x", namePrefix(kind, s.address), sha256.Sum256([]byte(s.data)))
+}
+
+// PeersFile returns the path of the file that has the Peers.
+func (s State) PeersFile() string { return filepath.Join(s.folder, s.name(peersKind)) }
+
+// Peers returns what SavePeers has saved, or the zero value.
+func (s State) Peers() (p Peers, err error) {
+	err = s.dir().load(s.name(peersKind), &p)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Peers{}, nil
+	}
+	return p, err
+}
+
+// SavePeers sets what Peers returns. A node that has never had peers gets no file.
+func (s State) SavePeers(cluster catalog.Cluster, members map[rpc.NodeID]string) error {
+	if _, err := os.Stat(s.PeersFile()); err != nil && len(members) == 0 {
+		return nil
+	}
+	if err := s.dir().FS.MkdirAll("."); err != nil {
+		return err
+	}
+	return s.dir().save(s.name(peersKind), Peers{Data: s.data, Address: s.address, Cluster: cluster, Members: members})
+}
+
+// Emptied reports whether another address has been served from this machine, and none of the data folders that it was
+// served from belongs to the cluster any more. A file or folder that cannot be read proves nothing.
+func (s State) Emptied(address string, cluster uint64) (emptied bool) {
+	names, _ := s.dir().FS.List(".")
+	for _, name := range names {
+		if !strings.HasPrefix(name, namePrefix(peersKind, address)) || strings.HasSuffix(name, ".tmp") {
+			continue
+		}
+		var p Peers
+		if s.dir().load(name, &p) != nil {
+			return false
+		}
+		saved, err := Dir{FS: vfs.OS(p.Data)}.Catalog()
+		if err != nil || (saved != nil && saved.InitialCluster.Cluster.ID == cluster) {
+			return false
+		}
+		emptied = true
+	}
+	return emptied
+}
