@@ -147,7 +147,8 @@ func (s *snapshotSender) verify() {
 	r := s.r
 	folder := r.folder
 	manifest := s.manifest
-	if manifest == nil {
+	// A read may outlast its transfer, whose files a later snapshot is then free to delete.
+	if manifest == nil || !slices.Contains(r.n.senders, s) {
 		return
 	}
 	s.manifest = nil
