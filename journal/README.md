@@ -163,7 +163,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 
 ### Joining, replacing and recovering
 
-- [K8](bug-k8-a-new-cluster-is-swallowed.md) **(partly open)**: a new cluster is swallowed by one that has had two of its addresses. One used to be enough.
+- [K8](bug-k8-a-new-cluster-is-swallowed.md) **(partly open)**: a new cluster is swallowed by one that has had two of its addresses, and is like it. One address used to be enough.
 - [L1](bug-l1-a-second-cluster-is-founded.md): a zone that returned with empty disks founded a second cluster.
 - [L2](bug-l2-ready-before-it-counts.md): a node that was still being filled said that it was ready after 10 s.
 - [L3](bug-l3-a-half-full-disk-never-refills.md): a damaged or old disk that was over half full never refilled.
@@ -173,15 +173,15 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L9](bug-l9-recover-keeps-the-worse-replica.md): `recover` kept the survivor with the lowest ID, and deleted the better replica.
 - [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
 - [L11](bug-l11-recover-brings-back-deletions.md) **(partly open)**: `recover` brings back deleted data, unless a survivor knows of the deletion.
-- [L12](bug-l12-a-node-that-began-alone.md) **(open)**: a node that began alone serves an empty or old disk as complete.
+- [L12](bug-l12-a-node-that-began-alone.md) **(partly open)**: a node that began alone serves an empty or old disk as complete, if it has lost its whole machine.
 - [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
 - [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
 - [L15](bug-l15-a-catalog-without-replicas.md): `recover` said "Done", but could not revive a catalog whose replicas were all lost.
 - [L16](bug-l16-a-halted-partition-cannot-be-reset.md): the runbook's last resort for a halted partition was refused.
 - [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
-- [L18](bug-l18-the-smallest-messages-never-catch-up.md) **(open)**: with the smallest limits, a replica in the log's simulation may never catch up.
-- [L19](bug-l19-volume-saved-as-a-node-left.md) **(open)**: a volume that was saved just as another node left can be rolled back unnoticed.
-- [L20](bug-l20-founders-return-empty.md) **(open)**: founders that all return empty while the rest are down serve as a new cluster for a time.
+- [L18](bug-l18-the-smallest-messages-never-catch-up.md): with the smallest limits, a replica in the log's simulation might never catch up.
+- [L19](bug-l19-volume-saved-as-a-node-left.md) **(partly open)**: a volume that was saved just as another node left can be rolled back unnoticed, if nothing outside it is left.
+- [L20](bug-l20-founders-return-empty.md) **(partly open)**: founders that all return on new machines while the rest are down serve as a new cluster for a time.
 - [L21](bug-l21-recover-brings-back-exemplars.md): `recover` brought back the exemplars of deleted series.
 - [L22](bug-l22-a-refused-copy-runs-on.md): a copy that its peers refused ran on, and lost writes or answered short.
 - [L23](bug-l23-a-survivor-without-storage-is-passed-over.md): `recover` passed over a survivor without storage, and its newer catalog.
@@ -194,11 +194,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L30](bug-l30-a-node-is-syncing-for-ever.md): with more than three replicas, a node could be `syncing` for ever.
 - [L31](bug-l31-the-last-founder-never-stops.md): the last node of a second cluster never stopped.
 - [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md): a node that could not read its disk exited if it started before its peers.
+- [L33](bug-l33-a-second-recovery-forgets-the-first.md): a second round of `recover` forgot what the first had been made from, so a third kept the older data.
+- [L34](bug-l34-an-ended-transfer-finds-damage.md): a read that outlasted its snapshot's transfer marked a sound replica as damaged.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
 - [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
-- [S6](bug-s6-a-recovery-from-before-a-merge.md) **(open)**: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable.
+- [S6](bug-s6-a-recovery-from-before-a-merge.md): with a bucket, a recovery from a replica that missed a merge left its older points unreadable.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
 
 ### Old copies of the catalog, and late calls

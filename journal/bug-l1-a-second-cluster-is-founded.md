@@ -14,7 +14,7 @@ A node helps to found a cluster only when every address of its `--join` has answ
 
 If a second cluster is founded all the same, because every other node was down, its nodes stop serving and keep their disks once the first calls them. The first must have a majority for that, so that a stray node of a cluster that was given up cannot stop its successor.
 
-The Helm chart now expects all its nodes, so no zone is enough. With other flags, [L20](bug-l20-founders-return-empty.md) is left.
+The Helm chart now expects all its nodes, so no zone is enough. For other flags, see [L20](bug-l20-founders-return-empty.md).
 
 ## The tests
 

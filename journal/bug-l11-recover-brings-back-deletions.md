@@ -14,21 +14,29 @@ A deletion that was complete lived only in the partitions' logs, and nothing rep
 
 The survivors' [reports](bug-l4-recover-splits-a-partition.md) list the deletions that they know of. `recover` appends those that the kept replica lacks to its log, so they are applied before anything is read.
 
-The catalog already knew when each name was deleted. It now also keeps each deletion, with its place in each partition's log, until every replica has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
+The catalog already knew when each name was deleted. It now also keeps each deletion, with its place in each partition's log, until every replica has it. A replica that has been rebuilt elsewhere counts too, for as long as its node is silent or still has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
 
 ## The tests
 
 `TestRecoverGivesALaterTenantNothingOfTheDeletedOne` and `TestRecoverBringsBackNoDeletedSeries` are the case that first showed it. Each half was seen to fail before its fix, and passes. `TestOnlyTheDeletionsThatTheKeptReplicaLacksAreRepeated` and `TestADeletionIsForgottenOnceNoReplicaLacksIt` test the two decisions.
+`TestRecoverFromAReplicaThatHadBeenRebuiltBringsBackNoDeletedSeries` was seen to fail on 16d2cac, and passes.
 
 ## What it cost
 
 A deletion makes one more change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
 
-What no survivor knows of is lost as any acknowledged write is, which is always so when a cluster of three loses two. Nor is a deletion of series repeated once 4 MiB of later ones have pushed it out, or for a replica that had already been rebuilt elsewhere.
+While any storage node is silent and has not been removed, the catalog forgets no deletion, up to 4 MiB of them.
 
 ## What failed first
 
 By reading, repeating every tenant's deletion would be wrong: a partition that was reset since has forgotten it, and would delete the later tenant. So those that the node had seen finished are left out. The first fix also left the exemplars, which is [L21](bug-l21-recover-brings-back-exemplars.md).
+
+## What is left, and why
+
+`TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack` is expected to fail. One node of three is down, and the other two are then lost. In one history they had deleted some series meanwhile, and in the other they had not. The survivor's disk is the same in both, so `recover` does the same. In the second it must keep the points, which are acknowledged and have no other copy. So it keeps them in the first.
+The deletion is lost just as a write of that time is, which is what `--accept-loss` accepts. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. A bucket could remember deletions, for the clusters that have one, which has not been built.
+
+Nor is a deletion of series repeated once 4 MiB of later ones have pushed it out of the catalog. That has no test. Closing it would take a catalog without a bound, or refusing deletions while a node is down.
 
 ## How it was attacked
 
@@ -36,4 +44,4 @@ The tests write to the same names afterwards, and require those points.
 
 A second reader showed that a later tenant still read the earlier one's points if only the replica had lagged, and its node had heard of the deletion. The catalog now keeps the places of a tenant's deletion in the logs too. `TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed` was seen to fail without that.
 
-`TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack` shows what is left, and is expected to fail. No recovery can repeat what no surviving disk holds. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. The other two cases have no test, and would need the catalog to keep deletions without a bound.
+Replicas that had been rebuilt elsewhere were covered later. No second reader has attacked it yet.

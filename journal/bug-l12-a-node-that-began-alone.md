@@ -1,25 +1,46 @@
-# L12: a node that began alone serves an empty or old disk as complete
+# L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open.**
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
 
-## How it shows
+## How it showed
 
-A single node has grown into a cluster, and has no `--join`. It returns with an empty disk, or one from when it was alone, while the others are down, and answers as complete without their points. It was also found as P13. **This is now left only where the cluster grew on loopback,** or under an earlier release, or where the flag has been taken away again.
+A single node had grown into a cluster, and had no `--join`. It returned with an empty disk, or one from when it was alone, while the others were down, and answered as complete without their points. It was also found as P13.
 
 ## The cause
 
-Nothing that outlives the disk says that the node has had peers. An empty folder and no flags are also what a first `tidemark serve` has, and that must work at once.
+Nothing that outlived the disk said that the node had had peers. An empty folder and no flags are also what a first `tidemark serve` has, and that must work at once.
 
-## The test
+## The fix
 
-`TestAFirstNodeThatHasForgottenGivesNoShortAnswer` in `test/cluster`.
+Three things can outlive the disk, and each is now used.
 
-## What was tried, and what is planned
+1. **The flags.** A lone node whose peer address is not a loopback one lets nobody join until it has a `--join` that names another node, and no `--expect 1`. A disk that lists only former members waits for its `--join` too.
+2. **The bucket,** which is matched by any member's present address.
+3. **The machine.** Every node that has peers lists them in a [peers file](../docs/formats/data-folder.md#outside-the-folder) outside its data folder, before it answers a newcomer. A node that would found a cluster, or serve alone, waits for the members there that its disk lacks. This covers growth on loopback, growth under an earlier release, and a `--join` that was taken away again.
 
-Three of its four ways are closed, each with a test that was seen to fail on 18c2b0d:
+A file belongs to one data path and one peer address, so a first start elsewhere is not affected. Somebody who deletes all the folders of a cluster on loopback expects a fresh start. Those folders are on the same machine and their nodes' files name them, so a peer on loopback is awaited only while its folder still holds the cluster.
 
-- A lone node whose peer address is not a loopback one lets nobody join until it has a `--join` that names another node, and no `--expect 1`. It has to be restarted to listen beyond loopback anyway. `TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk`.
-- The bucket is matched by any member's present address, and not only the founder's first. `TestAFirstNodeLearnsFromItsBucketAtAnotherAddress`.
-- A disk that lists only former members waits for its `--join`. So a node that is alone after a recovery waits at its next start, until its seeds answer or the flag is taken away. `TestAnOldDiskThatListsFormerMembersWaitsForItsJoin`.
+## The tests
 
-The first rule would close the rest if it applied on loopback too. We did not do that, because a single node could then never grow without a restart, which is promised and tested. No second reader has attacked these yet.
+All are in `test/cluster`. `TestAFirstNodeThatHasForgottenGivesNoShortAnswer` is the case that first showed it. On 16d2cac it gives 0 and 100 of 300 points as complete. It passes, and now also requires that the node rejoins. `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` rejects waiting for too much.
+
+The first two parts have `TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk`, `TestAnOldDiskThatListsFormerMembersWaitsForItsJoin` and `TestAFirstNodeLearnsFromItsBucketAtAnotherAddress`, which were seen to fail on 18c2b0d.
+
+## What it cost
+
+A node writes outside its `--data`, if it can: one small file, with a sync at each change of members. Nothing deletes it. To found a new cluster with the path and address of a former member whose peers were on other machines, the operator must delete that file, as the log says. Until then the node waits, or joins the former cluster if that answers.
+
+## What failed first
+
+Applying the first rule on loopback too was rejected, since a single node could then never grow without a restart, which is promised and tested.
+
+## What is left, and why
+
+`TestAFirstNodeOnANewMachineGivesNoShortAnswer` takes the peers file away too, and is expected to fail. A container that has nowhere to write but its volume is in the same position.
+
+Take a first `tidemark serve` on a new machine, and the return of a grown node on a new machine while its peers are down. Both have the same flags and no file, and get no message. So they do the same. The first must serve complete answers within seconds, and so the second does.
+Likewise, if all the folders of a cluster on loopback are missing at once because a mount is late, that looks the same as their deletion.
+
+## How it was attacked
+
+No second reader has attacked it yet.

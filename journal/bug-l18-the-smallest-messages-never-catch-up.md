@@ -1,19 +1,31 @@
-# L18: with the smallest limits, a replica in the log's simulation may never catch up
+# L18: with the smallest limits, a replica in the log's simulation might never catch up
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-One of 9,000 seeds ended with "no healing": a learner stayed about 100 entries behind, so a move never ended. No check of safety failed. It needs messages of 128 bytes, where a node's are 512 KiB.
+One of 9,000 seeds ended with "no healing": a learner stayed about 100 entries behind, so a move never ended. No check of safety failed. It needed messages of 128 bytes, where a node's are 512 KiB.
 
 ## The cause
 
-We first suspected that the test's estimate of capacity counts a replica as behind only beyond 100 entries. Lowering that to 20 changed nothing. A trace showed the leader reading back two to six entries at a time, one read after another, five times a second. That is about what the clients send at the least pace, which the test demands whatever its estimate says.
+A leader reads old entries back from its log one read at a time, for all a group's followers in turn, and each read fetched one message's worth. A small read takes as long as a larger one. A trace showed two to six entries a read, five times a second, which is about what the clients send.
 
-## The test
+## The fix
 
-`TestReplicasCatchUpThroughTheSmallestMessages` in `test/sim/logs`, which gives every seed such limits. Four of its first 60 fail. The original seed no longer does, as other fixes have shifted its timing.
+Such a read now fetches at least 4 KiB, however small the messages are. The test's limits, pace and seeds are unchanged.
 
-## What was tried, and what is planned
+## The tests
 
-Reading further ahead was [rejected before](changed-fault-tests.md) for its memory, and so was a lower pace in the test. Neither was tried again. Seed 3589, which did not heal either, ended with a group's only voter marked as damaged. It passes now.
+`TestReplicasCatchUpThroughTheSmallestMessages` in `test/sim/logs` gives every seed such limits. It failed at seed 41 without the fix, and passes. The original seed had stopped failing earlier, as other fixes had shifted its timing.
+
+## What it cost
+
+Nothing on a real node, whose reads were larger already.
+
+## What failed first
+
+We first suspected that the test's estimate of capacity counts a replica as behind only beyond 100 entries. Lowering that to 20 changed nothing. Reading four messages ahead was [rejected](changed-fault-tests.md) for its memory on real nodes.
+
+With the fix, seed 754 of this story still did not heal. That was another bug, [L34](bug-l34-an-ended-transfer-finds-damage.md).
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1,19 +1,41 @@
-# L19: a volume that was saved just as another node left can be rolled back unnoticed
+# L19: a volume that was saved just as another node left could be rolled back unnoticed
 
-**This bug is open.**
+**This bug is open** for a node whose whole machine is rolled back, or that can write nowhere but to its volume.
 
-## How it shows
+## How it showed
 
-One node leaves. Within about three seconds of that, a second node's volume is saved. Later it is rolled back to that snapshot while the third node is down. The first two then go on, and their complete answers lack what the second and third had acknowledged. When the third returns its replicas halt, and an operator must choose a side. The same goes for a snapshot of a stopped node, if the first node is cut off before that one restarts, and for any snapshot from the first node's absence if the third returns with an empty disk.
+One node left. Within about three seconds of that, a second node's volume was saved. Later it was rolled back to that snapshot while the third node was down. The first two then went on, and their complete answers lacked what the second and third had acknowledged. When the third returned its replicas halted, and an operator had to choose a side. The same went for a snapshot of a stopped node, if the first node was cut off before that one restarted, and for any snapshot from the first node's absence if the third returned with an empty disk.
 
 ## The cause
 
-It cannot be told from a power cut. Suppose that all three nodes lose power at the moment of the snapshot, and the third stays down. The first two then start from the very same bytes, and exchange the very same messages, as after the rollback. After the power cut they are a live majority with all that was acknowledged, and must go on. So any rule that lets them do that also lets the rollback go on.
+The two nodes start from the same bytes as after a power cut at the moment of the snapshot. The fix of [P3](bug-p3-old-disk-forks-the-log.md) had narrowed this from the first node's whole absence to those seconds.
 
-## The test
+## The fix
 
-`TestAVolumeSavedAsANodeLeftLosesNothing` in `internal/multiraft`.
+We had taken this for impossible to fix, but that argument holds only for what is on the volume. A node now copies its log's durable sync sequence number to a [progress file](../docs/formats/data-folder.md#outside-the-folder) outside its data folder, five times a second. A folder that has less than that file has been rolled back. It is treated as a copied folder is: it waits for the silent voters, and an empty node at their address does not end the wait.
 
-## What was tried, and what is planned
+The file is never ahead of a good folder, so a power cut makes nobody wait. For the same reason it needs no sync.
 
-The fix of [P3](bug-p3-old-disk-forks-the-log.md) narrowed this from the first node's whole absence to those seconds. Closing it takes a counter that survives a power cut and is not on the volume. One in `/dev/shm` was tried, and is lost at every reboot. Nothing more is planned.
+## The tests
+
+`TestAVolumeSavedAsANodeLeftLosesNothingOnTheSameMachine` in `test/cluster` is the story on real processes. It was seen to fail on 16d2cac, and passes. The tests beside it, in which nodes restart while another is dead, pass unchanged.
+
+## What it cost
+
+Five writes a second of 85 bytes, with no sync. The systemd unit has a second folder for them.
+
+## What failed first
+
+A counter in `/dev/shm`, which is lost at every reboot.
+
+## What is left, and why
+
+`TestAVolumeSavedAsANodeLeftLosesNothing` in `internal/multiraft` has no such file, and is expected to fail. So it is for a pod of the Helm chart, and for a virtual machine that is restored with all its disks.
+
+Suppose that all three nodes lose power at the moment of the snapshot, and the third stays down. The first two then start from the very same bytes on all their disks, and exchange the very same messages, as after the rollback. After the power cut they are a live majority with all that was acknowledged, and must answer within ten seconds. So any rule that lets them do that also lets the rollback go on.
+
+The file also misses a rollback of only the last third of a second before the node ended, or of what its machine had not yet written out when it lost power. A sync before each acknowledgement would close that, and double the syncs of every write. That was not tried.
+
+## How it was attacked
+
+No second reader has attacked it yet.

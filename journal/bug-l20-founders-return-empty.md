@@ -1,19 +1,36 @@
-# L20: founders that all return empty while the rest are down serve as a new cluster for a time
+# L20: founders that all returned empty while the rest were down served as a new cluster for a time
 
-**This bug is open.**
+**This bug is open** for founders that have all lost their whole machines, and have no bucket.
 
-## How it shows
+## How it showed
 
-Every node that `--join` names returns with an empty disk, they are at least `--expect`, and all other members are down. They found a new cluster, and answer as complete without the old points. Once the real cluster has a majority again they stop serving, and keep their disks.
+Every node that `--join` names returned with an empty disk, they were at least `--expect`, and all other members were down. They founded a new cluster, and answered as complete without the old points. Once the real cluster had a majority again they stopped serving, by the fix of [L1](bug-l1-a-second-cluster-is-founded.md).
 
 ## The cause
 
-Their disks, their flags and all that they hear are the same as at the first founding.
+Their disks, their flags and all that they heard were the same as at the first founding.
 
-## The test
+## The fix
 
-`TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer` in `test/cluster`.
+A founder now asks its [peers file](bug-l12-a-node-that-began-alone.md) and its bucket for a cluster that has had its address and another of its `--join`. It adds that cluster's members to its seeds. No cluster is founded until every seed has answered and none belongs to one, so the founders wait for the rest, and then rejoin. If the rest return empty too, a new cluster forms as before.
 
-## What was tried, and what is planned
+## The tests
 
-The fix of [L1](bug-l1-a-second-cluster-is-founded.md) ends the second cluster, and the Helm chart is not affected. For flags that are given by hand, only something outside the disks can tell the two cases apart. Asking the bucket, as a lone node does, has not been built.
+`TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer` in `test/cluster` is the first case, once with the files and once with only a bucket. Both give 0 points as complete on 16d2cac. They pass, and now also require the whole answer once the rest are back.
+
+## What it cost
+
+After the loss of every disk, a smaller cluster at the same addresses waits for the members that are missing. The log says what to do: delete the peers file, or with the old bucket, start one node with `--expect 1` and let the others join it. A founder whose bucket does not answer starts up to ten seconds later.
+
+## What failed first
+
+Nothing.
+
+## What is left, and why
+
+`TestFoundersOnNewMachinesGiveNoShortAnswer` is expected to fail. Those founders have the flags of the first founding, no file and no bucket, and hear only each other. At the first founding they must form a cluster and answer, so they do here. An operator can make the two differ by taking `--expect` away once the cluster has formed.
+The same holds if the bucket does not answer, since a cluster must be able to start without it, or if `--join` spells no other founder as that one advertises itself.
+
+## How it was attacked
+
+No second reader has attacked it yet.

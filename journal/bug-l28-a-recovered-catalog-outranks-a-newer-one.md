@@ -16,7 +16,7 @@ The rule covers partitions too, since their terms leap as the catalog's version 
 
 ## The tests
 
-`TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked` in `test/cluster` is the first case. It is unchanged, was seen to fail without the fix, and passes. `TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom` in `internal/cluster/recovery` checks the plan for a partition. No test on real processes counts a partition's points in this case.
+`TestRecoverWithNewReportsKeepsWhatTheOutdatedOneLacked` in `test/cluster` is the first case. It was seen to fail without the fix, and passes. `TestARevivedReplicaThatHasNotRunIsComparedByWhatItWasMadeFrom` in `internal/cluster/recovery` checks the plan for a partition. No test on real processes counts a partition's points in this case.
 
 ## What it cost
 
@@ -30,4 +30,4 @@ Nothing.
 
 A second reader ran the first case on five real nodes with five replicas, and with points written after the reports were made. The second recovery moved all four partitions to the survivor that had them, and both survivors returned every point.
 
-Only from reading: each `recover` replaces `node/origins`, and records a replica that it revives again with its leap. So if the second round of reports is outdated too, a third may meet this bug again. That case was not run.
+The reader also suspected that a third round of reports could meet this bug again. It could, which is [L33](bug-l33-a-second-recovery-forgets-the-first.md).

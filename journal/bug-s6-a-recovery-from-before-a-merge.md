@@ -1,19 +1,33 @@
-# S6: with a bucket, a recovery from a replica that missed a merge leaves its older points unreadable
+# S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-A replica is down while the others merge a day's blocks and delete the inputs from the bucket. They are then lost. After `recover`, the points that this replica had itself acknowledged are missing from answers, which are marked incomplete.
+A replica was down while the others merged a day's blocks and deleted the inputs from the bucket. They were then lost. After `recover`, the points that this replica had itself acknowledged were missing from answers, which were marked incomplete until an operator had restored from the bucket and given up the missing blocks.
 
 ## The cause
 
-The survivor's list names blocks that are gone. Their points are in the merged block, which only the lost replicas' list names.
+The survivor's list named blocks that were gone. Their points were in the merged block, which only the lost replicas' list named.
 
-## The test
+## The fix
 
-`TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad` in `test/cluster`.
+A leader that finds blocks missing from the bucket now looks there for a later list of its own ID. It copies the points out of that list's blocks into new ones, and publishes those in place of the missing, in the same step in which its list gets a new ID. The code is `internal/shard/salvage.go`.
 
-## What was tried, and what is planned
+It takes only the tenants and times of the missing blocks, and only series that its own list had sealed. It applies again every deletion after its last sealed period, since the two logs may number those differently. If the later blocks are lost too, the missing ones stay listed, and answers stay marked.
 
-`restore --from-bucket` now goes on past the missing blocks, so the points can be brought back. The answers stay marked until an operator has [given up](../docs/storage.md#giving-up-a-lost-block) those blocks. We ran both steps after the test's story, and the answer was then complete, with all 40 points. Dropping them without being asked would make answers complete before the restore. The plan is for the survivor to adopt the merged block, which has not been tried.
+## The tests
+
+`TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad` in `test/cluster` is the first case. It now requires all 40 points before any restore. It was seen to fail on 16d2cac, and passes.
+
+`internal/shard/salvage_test.go` has the copy itself, series and tenants whose numbers have been given again, a deletion after the recovery, and the loss of the merged block.
+
+## What it cost
+
+Answers about that time are marked until the copy is done, which begins within about ten seconds of the start and takes as long as a merge. The bucket then holds those points twice. No format changed.
+
+## What failed first
+
+The first plan was to adopt the merged block as it is. By reading, that would give points to the wrong series and tenants, since the survivor hands out again the numbers that the lost replicas gave after it stopped.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -915,5 +915,12 @@ The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-sho
 The simulation now orders a call that times out after a like one that begins at the same moment. They had been in no order, so a seed with a cut link and a watched load balancer did not replay.
 
 The watermark's scenarios that show the earlier rules are unchanged, and now run at cluster version 3. The others only changed their wording, or list one more cause or trouble.
+## Nodes that lose their machines
+
+A node now keeps its peers and its progress outside its data folder, for [L12](bug-l12-a-node-that-began-alone.md), [L20](bug-l20-founders-return-empty.md) and [L19](bug-l19-volume-saved-as-a-node-left.md). With those files, a wiped node waits where some tests in `test/cluster` need it to run alone, and other tests would pass without the protection that they are about.
+
+So the tests in `displaced_test.go`, `began_alone_test.go` and `founding_test.go` that take a grown node's or a founder's disk away now delete those files too, with `loseMachines`. The two earlier tests of a rolled-back volume in `old_disk_test.go` do so with `snapshotMachine`. That gives each the fault that it had before. Their timing and assertions are unchanged.
+
+The marked tests of L12, L20 and K8 pass with their faults as they were, and the first two assert more. Each has a new, marked neighbour for what is left. The test of S6 has one more assertion. That of L28 became a helper that takes the number of rounds, and is the same with one.
 
 No second reader has checked this yet.

@@ -288,7 +288,8 @@ func TestRecoverFromAReplicaThatHadBeenRebuiltBringsBackNoDeletedSeries(t *testi
 	rest := without(c.Nodes, behind)
 	behind.Kill()
 	team{t: t, id: "b", url: rest[0].URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
-	awaitSettled(t, rest...)
+	settle(t, 3, rest...)
+	eventually(t, func(t *assert.CollectT) { require.Len(t, savedCatalog(t, rest[0]).Placements[0].Holders(), 3) })
 	time.Sleep(12 * time.Second) // The catalog's leader has looked twice for deletions that it may forget.
 	lost := holders(rest[0])
 	require.NotContains(t, lost, behind)
