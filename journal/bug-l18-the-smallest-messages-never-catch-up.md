@@ -10,7 +10,7 @@ A leader reads old entries back from its log one read at a time, for all a group
 
 ## The fix
 
-Such a read now fetches at least 4 KiB, however small the messages are. The test's limits, pace and seeds are unchanged.
+Such a read now fetches at least 4 KiB, however small the messages are. So does a read of a snapshot for another replica, whose rest is kept for the next chunks. The test's limits, pace and seeds are unchanged.
 
 ## The tests
 
@@ -24,7 +24,7 @@ Nothing on a real node, whose reads were larger already.
 
 We first suspected that the test's estimate of capacity counts a replica as behind only beyond 100 entries. Lowering that to 20 changed nothing. Reading four messages ahead was [rejected](changed-fault-tests.md) for its memory on real nodes.
 
-With the fix, seed 754 of this story still did not heal. That was another bug, [L34](bug-l34-an-ended-transfer-finds-damage.md).
+With the floor on reads of the log alone, two of 2,000 seeds of this story still did not heal. Seed 754 was another bug, [L34](bug-l34-an-ended-transfer-finds-damage.md). In seed 852 a snapshot took 19 s to fetch, one read for each 256 bytes, and the log had turned over by then. That led to the floor for snapshots.
 
 ## How it was attacked
 

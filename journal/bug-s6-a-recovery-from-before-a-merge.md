@@ -12,7 +12,7 @@ The survivor's list named blocks that were gone. Their points were in the merged
 
 A leader that finds blocks missing from the bucket now looks there for a later list of its own ID. It copies the points out of that list's blocks into new ones, and publishes those in place of the missing, in the same step in which its list gets a new ID. The code is `internal/shard/salvage.go`.
 
-It takes only the tenants and times of the missing blocks, and only series that its own list had sealed. It applies again every deletion after its last sealed period, since the two logs may number those differently. If the later blocks are lost too, the missing ones stay listed, and answers stay marked.
+It takes only the tenants and times of the missing blocks, and only series that its own list had sealed. It applies again every deletion after its last sealed period, since the two logs may number those differently. If the later blocks are lost too, the missing ones stay listed, and answers stay marked. By reading, the same goes if the lost replicas had given their list a new ID and deleted the last list of the old one. `restore --from-bucket` and [giving up the blocks](../docs/storage.md#giving-up-a-lost-block) then still bring the points back.
 
 ## The tests
 

@@ -27,6 +27,10 @@ type snapshotSender struct {
 	manifest   *snapshot.Manifest // nil until it is written
 	used       ticks
 	reading    bool
+	// ahead is what the last read fetched beyond its chunk, and begins at aheadOffset of the file aheadFile.
+	ahead       []byte
+	aheadFile   uint64
+	aheadOffset int64
 }
 
 // serveSnapshot handles a message from the receiver of a snapshot. r is nil if this node has no such
@@ -122,17 +126,21 @@ func (s *snapshotSender) read(file uint64, offset int64) {
 	if s.reading {
 		return
 	}
+	if len(s.ahead) > 0 && s.aheadFile == file && s.aheadOffset == offset {
+		s.sendChunk(file, offset, s.ahead)
+		return
+	}
 	var (
 		folder     = s.r.folder
 		generation = s.manifest.Generation
-		data       = make([]byte, min(files[file].Size-offset, 2*n.cfg.Limits.MessageBytes))
+		data       = make([]byte, min(files[file].Size-offset, max(s.chunkBytes(), minCatchUpRead)))
 		err        error
 	)
 	s.reading = true
 	n.startJob(QueueTransfer, func() { err = folder.ReadAt(generation, files[file].Name, data, offset) }, func() {
 		s.reading = false
 		if err == nil {
-			s.send(&corepb.Transfer{Kind: corepb.Transfer_CHUNK, File: file, Offset: uint64(offset), Data: data})
+			s.sendChunk(file, offset, data)
 			return
 		}
 		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) {
@@ -140,6 +148,17 @@ func (s *snapshotSender) read(file uint64, offset int64) {
 		}
 		s.refuse()
 	})
+}
+
+func (s *snapshotSender) chunkBytes() int64 { return 2 * s.r.n.cfg.Limits.MessageBytes }
+
+// sendChunk sends as much of some data as fits, and keeps the rest for the next request.
+func (s *snapshotSender) sendChunk(file uint64, offset int64, data []byte) {
+	size := min(int64(len(data)), s.chunkBytes())
+	s.send(&corepb.Transfer{Kind: corepb.Transfer_CHUNK, File: file, Offset: uint64(offset), Data: data[:size]})
+	s.ahead = append([]byte(nil), data[size:]...) // An empty slice of data would keep all of it alive.
+	s.aheadFile = file
+	s.aheadOffset = offset + size
 }
 
 // verify checks whether a file that arrived damaged is damaged here too, and ends the transfer.
