@@ -28,6 +28,8 @@ Answers about that time are marked until the copy is done, which begins within a
 
 The first plan was to adopt the merged block as it is. By reading, that would give points to the wrong series and tenants, since the survivor hands out again the numbers that the lost replicas gave after it stopped.
 
+The first case then failed once more, because a replica had meanwhile been made to wait until another has seen a new block in the bucket. A sole survivor waited for the lost nodes, and so never used any new block. Nodes that are gone for good are no longer asked.
+
 ## How it was attacked
 
 No second reader has attacked it yet.

@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -288,8 +289,10 @@ func TestRecoverFromAReplicaThatHadBeenRebuiltBringsBackNoDeletedSeries(t *testi
 	rest := without(c.Nodes, behind)
 	behind.Kill()
 	team{t: t, id: "b", url: rest[0].URL}.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=cpu.load", "")
-	settle(t, 3, rest...)
-	eventually(t, func(t *assert.CollectT) { require.Len(t, savedCatalog(t, rest[0]).Placements[0].Holders(), 3) })
+	eventually(t, func(t *assert.CollectT) {
+		placed := savedCatalog(t, rest[0]).Placements[0].Holders()
+		require.False(t, slices.ContainsFunc(placed, func(id rpc.NodeID) bool { return id.String() == behind.ID() }))
+	})
 	time.Sleep(12 * time.Second) // The catalog's leader has looked twice for deletions that it may forget.
 	lost := holders(rest[0])
 	require.NotContains(t, lost, behind)
