@@ -273,6 +273,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H14](bug-h14-a-late-voucher-skipped-a-transition.md): a series that vouched late made an early pass skip a transition.
 - [H15](bug-h15-a-sample-of-tenants-that-have-left.md): once all sampled tenants had left, an outage of the load balancer was missed.
 - [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
+- [H17](bug-h17-a-sender-that-is-always-late.md): a sender that was always a little too late paged for good.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that kept to a node which was cut off paged after one horizon.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.

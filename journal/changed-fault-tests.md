@@ -924,3 +924,16 @@ So the tests in `displaced_test.go`, `began_alone_test.go` and `founding_test.go
 The marked tests of L12, L20 and K8 pass with their faults as they were, and the first two assert more. Each has a new, marked neighbour for what is left. The test of S6 has one more assertion. That of L28 became a helper that takes the number of rounds, and is the same with one.
 
 No second reader has checked this yet.
+
+## A sender that is always late
+
+These demanded that the watermark pass the points of a sender whose lateness is steady and known, which is [H17](bug-h17-a-sender-that-is-always-late.md).
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `TestFaults`, half of the agents 20 s or 60 s behind | A delay of at most 20 s after the fault, and excused the newest points of slow clocks | At most 20 s more than the clocks are slow, in the tenants that have such agents. No point is excused in any window from a minute after the clocks went slow, and 90 s of good health come before the same fault |
+| Two scenarios in `late-requests` | With a horizon of 40 s, that a steady age of 40 s hold nothing, and that other series of that age do | The same, with a horizon of 39 s. A new one has an age within the horizon |
+
+The rows with clocks that are 3 minutes slow are unchanged.
+
+No second reader has checked this yet.

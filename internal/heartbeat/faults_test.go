@@ -78,6 +78,8 @@ type trial struct {
 	marks     []int64
 	delays    []time.Duration // by tenant, the longest
 	lastDelay time.Time
+	// trailingFrom, if set, is the time from which windows must have the points of slow clocks too.
+	trailingFrom int64
 	// floor, if set, is the least that a tenant's watermark may be now.
 	floor func(*tenant.Tenant) int64
 	verdict
@@ -110,6 +112,9 @@ func (w *trial) evaluate(i int) {
 				// A clock that is slow by more than slowAtMost misses its newest points in good health too.
 				from, _ := slices.BinarySearch(a.scraped, end-noDataFor+1)
 				to, _ := slices.BinarySearch(a.scraped, end+1+min(a.skew+slowAtMost, 0).Milliseconds())
+				if w.trailingFrom != 0 && end >= w.trailingFrom {
+					to, _ = slices.BinarySearch(a.scraped, end+1)
+				}
 				to = max(from, to)
 				there := len(slices.DeleteFunc(slices.Clone(a.scraped[from:to]), func(t int64) bool { return !a.acknowledged[t] }))
 				short = short || there < to-from
@@ -137,7 +142,13 @@ func (w *trial) watch(i int) {
 	w.marks[i] = mark
 	delay := time.Since(time.UnixMilli(mark))
 	w.delays[i], w.longest = max(w.delays[i], delay), max(w.longest, delay)
-	if delay <= 20*sec {
+	usual := 20 * sec
+	for _, a := range w.agents[i] {
+		if w.trailingFrom != 0 && a.skew < 0 {
+			usual = 20*sec - a.skew
+		}
+	}
+	if delay <= usual {
 		return
 	}
 	w.lastDelay = time.Now()
@@ -448,6 +459,12 @@ func clockFaults() []fault {
 			then(w)
 		}
 	}
+	// Clocks that are slow by less than the horizon are waited for, once that has proved steady.
+	trailed := func(w *trial) {
+		w.trailingFrom = time.Now().UnixMilli()
+		w.pass(90 * sec)
+		w.stallFor(90 * sec)
+	}
 	return []fault{
 		{name: "all clocks 10 min ahead, 5 s", within: oneFreeze, script: stepAll(10*time.Minute, 5*sec)},
 		{name: "all clocks 10 min back, 100 s", within: healthy, script: stepAll(-10*time.Minute, 100*sec)},
@@ -468,8 +485,8 @@ func clockFaults() []fault {
 			w.slowReplay = true
 			w.stallFor(300 * sec)
 		})},
-		{name: "half of agents 60 s behind", needs: holds, script: slow(60*sec, func(w *trial) { w.stallFor(90 * sec) })},
-		{name: "half of agents 20 s behind", needs: holds, script: slow(20*sec, func(w *trial) { w.stallFor(90 * sec) })},
+		{name: "half of agents 60 s behind", needs: holds, script: slow(60*sec, trailed)},
+		{name: "half of agents 20 s behind", needs: holds, script: slow(20*sec, trailed)},
 		{name: "half of agents 5 s behind", needs: holds, script: slow(5*sec, func(w *trial) { w.stallFor(90 * sec) })},
 		{name: "a tenth of agents 3 min ahead", needs: holds, script: func(w *trial) {
 			w.oneAgentIn(10, func(a *agent) { a.skew = 3 * time.Minute })

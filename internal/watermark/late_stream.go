@@ -1,6 +1,11 @@
 package watermark
 
-import "maps"
+import (
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/release"
+)
 
 const (
 	// maxLateStreams bounds the streams that are remembered for one tenant. Others hold as any backlog does.
@@ -16,9 +21,10 @@ type Stream struct {
 }
 
 // A lateStream is a stream that has come behind the watermark. If it keeps coming
-// at one age, its clock is slow or its path long: a backlog would gain. Such
-// points hold nothing in good health, so they hold nothing after an outage
-// either, or the watermark would never get past them. At any other age they do.
+// at one age, its clock is slow or its path long: a backlog would gain.
+//
+// Its next points will be as late, so the watermark waits for them if that age is within the retry horizon. Older ones hold
+// nothing, in good health or after an outage, or one wrong clock would stop its tenant's alerts. At any other age they do.
 type lateStream struct {
 	usual            int64 // the age that has proved steady, or zero
 	candidate, since int64 // another age at which it has been coming, or zero, and since when
@@ -42,6 +48,15 @@ func (s *State) isUsuallyLate(h *Hold, mark int64) bool {
 		}
 	}
 	return len(h.Streams) > 0
+}
+
+// trails reports whether the watermark is to stay behind a hold's points, because some always come late, but within a horizon.
+func (s *State) trails(h *Hold) bool {
+	known := s.lateStreams[h.Tenant]
+	return s.version >= release.TrailingWatermarks && slices.ContainsFunc(h.Streams, func(stream Stream) bool {
+		usual := known[stream.ID].usual
+		return usual <= h.Horizon && h.sameAge(stream.Age, usual)
+	})
 }
 
 // observeStream returns what a sighting makes of a stream's record, and whether that is news.

@@ -67,9 +67,10 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 	}
 	current := s.ceiling(h.Terms)
 	mark := current.watermark(h.Terms)
-	// Points behind the watermark hold nothing, or a slow clock would stop alerts. A
-	// failure is different: whatever its points, the sender's later ones wait behind it.
-	if !h.Kind.isFailure() && (h.To <= mark || s.isUsuallyLate(&h, mark)) {
+	// Points behind the watermark hold nothing, or a wrong clock would stop alerts. A failure is different: whatever its
+	// points, the sender's later ones wait behind it. So is a sender that keeps coming a little late.
+	trails := s.trails(&h)
+	if !h.Kind.isFailure() && !trails && (h.To <= mark || s.isUsuallyLate(&h, mark)) {
 		return trouble{}, false
 	}
 	t := trouble{
@@ -83,6 +84,9 @@ func (s *State) troubleFor(h Hold) (trouble, bool) {
 	}
 	if h.Longest != 0 {
 		t.backlog = backlog{series: h.BacklogSeries, since: s.Clock(), longest: h.Longest}
+		if trails { // It is not catching up, so its next request may be a whole interval away.
+			t.backlog.longest = h.Seen + h.Horizon
+		}
 	}
 	return t, true
 }

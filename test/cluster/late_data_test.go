@@ -50,6 +50,24 @@ func TestARefusedSeriesIsAwaitedInAJoin(t *testing.T) {
 	assert.NotContains(t, r.pages(), "Over resolved", "a false resolution")
 }
 
+// A sender's points always take 12 s to arrive, where its tenant allows 3. Its host is alive until 45 s.
+func TestASenderThatIsAlwaysLatePagesOnlyOnceItsHostDies(t *testing.T) {
+	t.Parallel()
+	const late, dies = 12_000, 45_000
+	r := startScrapeRig(t, 1, `{"lateness_seconds": 3, "retry_horizon_seconds": 20}`)
+	r.sender(0, func(at int64) []prompb.TimeSeries {
+		if at-late >= dies {
+			return []prompb.TimeSeries{r.point(at, 1, "load", "host", "b")}
+		}
+		return []prompb.TimeSeries{r.point(at-late, 1, "load", "host", "a")}
+	})
+	r.until(25)
+	r.put(`{name: g, interval: 1s, rules: [{alert: NoData, expr: 'absent_over_time(load{host="a"}[5s])'}]}`)
+	r.until((dies + late) / 1000)
+	require.Empty(t, r.pages(), "a false page")
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.pages(), "NoData fires") })
+}
+
 // An exporter that gives its own timestamps freezes at 10 s. Its scraper goes on sending the last point, and every request is accepted.
 func TestAPointThatIsSentAgainAndAgainHoldsNothing(t *testing.T) {
 	t.Parallel()
