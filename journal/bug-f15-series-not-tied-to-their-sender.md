@@ -20,7 +20,7 @@ The [promise check](promise-check-after-the-fixes.md) met the third. A host had 
 ## The fix
 
 1. An address no longer rules out a series that fell silent as the sender got stuck. It still rules out one that went on, since that would have come from the new address.
-2. A stuck sender explains any later silence of a scraped series that could be its own. So does a backlog that is over a horizon behind, or the other queues would be given up the moment that the first began to move.
+2. A stuck sender explains any later silence of a scraped series that could be its own, or of a host at its address. So does a backlog that is over a horizon behind, or the other queues would be given up the moment that the first began to move.
 3. A request that names a target holds all of that target's series until it is stored. And in a silence that a trouble explains, only the rhythm of a timer is trusted, whose intervals agree within a fiftieth.
 4. A host's aggregate also waits for a request from its address, unless that names another host.
 
@@ -37,7 +37,7 @@ These pages now wait until a stuck sender is mended:
 
 - that of a host which dies as the sender gets stuck, even with addresses;
 - without addresses, that of any scraped series which falls silent meanwhile without a stale marker;
-- those of the target that the request named, even if a second agent on it delivers. Behind one shared address, a request that was never read holds every host's own aggregates.
+- those of the target that the request named, even if a second agent on it delivers. Behind one shared address, a request that was never read holds every host's own aggregates and absences.
 
 A series whose intervals wander waits for its next point during a fault. The scenarios of `make test-sim` still meet their targets.
 
@@ -50,7 +50,7 @@ The first demands the page on time, because that alert's own series have arrived
 That was tried for case 4 in [W14](bug-w14-new-series-of-a-known-host.md): pages whose points had arrived took 102 s. With a stuck sender they would not come at all.
 
 Three narrower cases have a weak sign that is not used, for the same cost. A request of several targets is known only as that, and a refusal by Tidemark keeps no identity, so both count as naming nobody.
-And a host that has always come alone is taken to have one queue, or every host that died would wait for any unknown sender.
+And a host that has always come alone is taken to have one queue unless the request has its name or address, or every host that died would wait for any unknown sender.
 
 ## How it was attacked
 

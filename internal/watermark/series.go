@@ -248,10 +248,10 @@ func (t Trouble) stoppedIn(e Evidence, horizon int64) Span {
 		return Span{To: never}
 	case e.Sender.SelfReported() && !t.mayConcern(e) && t.Identity.Targets == OneTarget:
 		return t.Span
-	case e.Sender.SelfReported() || !t.mayConcern(e): // The sender may have been down just before its trouble began.
+	case (e.Sender.SelfReported() && !t.Identity.pointsTo(e)) || !t.mayConcern(e): // The sender may have been down just before its trouble began.
 		return Span{From: t.From - horizon, To: t.To}
 	}
-	// A sender of several targets may have several queues, which all stop whenever the first is full.
+	// A sender may have several queues, which all stop whenever the first is full.
 	return Span{From: t.From - horizon, To: never}
 }
 

@@ -40,12 +40,13 @@ func selfReporting() model.SenderTag {
 func TestEverySeriesThatAFailingSenderMayHoldIsAwaited(t *testing.T) {
 	here, before := model.TagAddress("10.0.0.7"), model.TagAddress("10.0.0.8")
 	for name, c := range map[string]stuckCase{
-		"its address changed as it got stuck":               {Identity{Address: here, Targets: SeveralTargets}, before, stuckSince, false},
-		"it was down for a minute, and has a new address":   {Identity{Address: here}, before | selfReporting(), stuckSince - minute, false},
-		"another of its queues filled minutes later":        {Identity{Targets: SeveralTargets}, 0, stuckSince + 4*minute, false},
-		"the same, and the request was never read":          {Identity{}, 0, stuckSince + 4*minute, false},
-		"the request had a point out of the series' rhythm": {Identity{Targets: OneTarget, Target: 7}, 0, stuckUntil, false},
-		"it had a new series of the host with that address": {Identity{Address: here}, here | selfReporting(), stuckUntil, true},
+		"its address changed as it got stuck":                {Identity{Address: here, Targets: SeveralTargets}, before, stuckSince, false},
+		"it was down for a minute, and has a new address":    {Identity{Address: here}, before | selfReporting(), stuckSince - minute, false},
+		"another of its queues filled minutes later":         {Identity{Targets: SeveralTargets}, 0, stuckSince + 4*minute, false},
+		"the same, and the request was never read":           {Identity{}, 0, stuckSince + 4*minute, false},
+		"the same, of a host that has the request's address": {Identity{Address: here}, here | selfReporting(), stuckSince + 4*minute, false},
+		"the request had a point out of the series' rhythm":  {Identity{Targets: OneTarget, Target: 7}, 0, stuckUntil, false},
+		"it had a new series of the host with that address":  {Identity{Address: here}, here | selfReporting(), stuckUntil, true},
 	} {
 		assert.Less(t, c.watermark(), int64(stuckUntil), "%s: taken for complete", name)
 	}
