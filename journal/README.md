@@ -274,6 +274,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H15](bug-h15-a-sample-of-tenants-that-have-left.md): once all sampled tenants had left, an outage of the load balancer was missed.
 - [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
 - [H17](bug-h17-a-sender-that-is-always-late.md): a sender that was always a little too late paged for good.
+- [H18](bug-h18-a-full-accept-queue.md): senders that a flood of connections kept out were not awaited.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that kept to a node which was cut off paged after one horizon.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
@@ -471,6 +472,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 ### Checking the fixes
 
 - [The promise check after the fixes](promise-check-after-the-fixes.md): every run of both checkers, and what broke.
+- [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.

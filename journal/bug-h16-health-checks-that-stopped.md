@@ -23,7 +23,8 @@ A write must be enough, since a checker is known by its `User-Agent`, which may 
 
 ## What it cost
 
-If a tenant's hosts all die just as some program stops checking the nodes, alerts wait as in an outage, and that tenant's until it is released. The second case needs cluster version 4.
+If a tenant's hosts all die just as some program stops checking the nodes, alerts wait as in an outage, and that tenant's until it is released. A tenant can do that on purpose, with health checks of its own, and so delay everyone's alerts about missing data by ten minutes and a horizon. An `--external-url` that answers prevents it.
+The second case needs cluster version 4.
 
 ## What failed first
 

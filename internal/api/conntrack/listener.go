@@ -49,7 +49,7 @@ const (
 type Listener struct {
 	*net.TCPListener
 	// Missed, if it is set before the first Accept, is told when senders may be failing unseen: the system has no
-	// room for a connection, or TLS handshakes wait too long or are turned away.
+	// room for a connection, the accept queue stays full, or TLS handshakes wait too long or are turned away.
 	Missed func(how string)
 	// Overflowed, if it is set, is told by CatchUp of a tenant that opens connections so fast that the kernel may be turning some away.
 	Overflowed func(tenant string)
@@ -65,6 +65,8 @@ type Listener struct {
 	// draining is the round that Accept is working on, and ahead is how many connections it has yet to accept for it.
 	draining uint64
 	ahead    int
+	// fullRounds counts the latest rounds in a row at whose end the accept queue was all but full.
+	fullRounds int
 
 	// open counts the connections, and identified those that have a tenant. charged is their memory beyond the fixed cost.
 	open, identified, charged atomic.Int64
@@ -152,7 +154,22 @@ func (in *Listener) noteProgress() {
 	}
 	if length == 0 || (in.ahead <= 0 && capacity > 1) {
 		in.backlogHigh.Store(length > 0 && length >= capacity/2)
+		in.noteFullness(length, capacity)
 		in.drained.Store(round)
+	}
+}
+
+// noteFullness reports an accept queue that stays full, whoever fills it. The kernel then drops any sender's attempts
+// to connect. A moment of that harms nobody, since they are repeated after one second, and again after three.
+func (in *Listener) noteFullness(length, capacity int) {
+	const lastingRounds = 3
+	if length == 0 || length < capacity-capacity/8 {
+		in.fullRounds = 0
+		return
+	}
+	in.fullRounds++
+	if in.fullRounds >= lastingRounds && in.Missed != nil {
+		in.Missed("its accept queue stays full, so senders may be unable to connect")
 	}
 }
 

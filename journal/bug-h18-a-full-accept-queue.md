@@ -1,0 +1,29 @@
+# H18: senders that a flood of connections kept out were not awaited
+
+## How it showed
+
+This is the part of [exception X1](exceptions-for-senders.md) that has a sign. Anonymous clients kept a listener's accept queue full, so that the kernel had no room for a sender, and the node reported nothing. We saw that in a test of the listener, and did not go on to a false page.
+
+## The cause
+
+A queue that strangers or one tenant had filled held no other tenant, [so that a stranger could not stop alerts](connections.md). But the kernel drops anyone's attempts to connect.
+
+## The fix
+
+If the queue is seven eighths full at three heartbeats in a row, the node reports that it may have missed senders, as it does when TLS handshakes wait. A shorter burst harms nobody, since a sender's kernel tries again after one second, and after three.
+
+## The test
+
+`TestAnAcceptQueueThatStaysFullIsReportedAsMissed`. It fails without the fix.
+
+## What it cost
+
+A stranger who keeps the queue full delays every tenant's alerts about missing data, by about a horizon. Alerts whose series arrive page on time. It is the cost that [X6](bug-x6-handshake-flood-holds-all.md) describes for handshakes, and for the same reason: nothing in a dropped packet says whose it was.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
