@@ -22,6 +22,8 @@ We did not make the merge wait some time after each outage, because that would c
 
 `TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape` in `internal/query` is the first case. It was marked as failing, and now passes. `TestAPairIsNoWorseThanItsHalfThatMissesNothing` has random misses and failures, at intervals from 1 s to 2 minutes and across a resharding. It requires the count of one server, within one, and a `rate` over two intervals at every moment. One assertion of a fuzz test [had to change](changed-fault-tests.md#short-runs-of-the-preferred-half-are-left-out).
 
+Both tests with two real Prometheus servers in `test/e2e` pass. `tidemark-lab verify --pairs --panels --seed 4127` kept every promise through 90 s of mixed faults, with a resharding.
+
 ## What it cost
 
 A pair is read twice, the second time with 31 minutes on either side, if the preferred half has had an outage near the range. So is a short range that is not at the present, or whose interval is over 40 s. `BenchmarkPairs` has neither, and was within the noise in three alternating runs: 13 to 15 ms for a graph and 7 to 8 for a rule, before and after.

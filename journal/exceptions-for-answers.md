@@ -26,7 +26,7 @@ A query over seven days or more was estimated from hourly points, though nobody 
 
 Marking each estimate as incomplete would have kept the speed. But every panel of a week would then carry the warning that means an outage, and people would learn to overlook it.
 
-**The test.** `TestAnEstimateSaysSoToWhoeverReadsIt` in `test/cluster` requires the true minimum from a request without the parameter, and from the command. It failed with the program of 16d2cac. [Three tests changed](changed-fault-tests.md#estimates-are-made-only-on-request).
+**The test.** `TestAnEstimateSaysSoToWhoeverReadsIt` in `test/cluster` requires the true minimum from a request without the parameter, and from the command. It failed with the program of 16d2cac. `TestAnEstimateSaysSoOnThePages` passes in a real browser. [Three tests changed](changed-fault-tests.md#estimates-are-made-only-on-request).
 
 **What it cost.** A long range reads raw points unless its client sends the parameter. We did not measure that again. [A month of 10,000 series](history.md) is 1.7 billion points, which at 13 ns each is over 20 s of processor time, where the estimate took 3.5. A little more passes the default `max_query_points`, and fails with that limit's error. Grafana users should add the parameter to their data source.
 
