@@ -16,7 +16,7 @@ The question comes after the replica's own look in the bucket. Otherwise a leade
 
 ## The tests
 
-`TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint` in `shard` is the first case. It failed without the fix, and passes.
+`TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint` in `shard` is the first case. It failed without the fix, and passes. In a trial on three real processes, the node with the copy logged why it did not adopt its blocks, and answered with every point. Once it had the right bucket again, a restore from that had them all.
 
 ## What it cost
 
@@ -25,6 +25,8 @@ A new call, `blocks.witness`, from cluster version 4: one to each other replica 
 A partition with one replica has nobody to ask. Two replicas that share one copy vouch for each other.
 
 ## What failed first
+
+The first fix also asked nodes that were gone for good, so the only survivor of a recovery sealed nothing. A test of S6 showed that, and so did following the backup guide on real processes. Those nodes are no longer asked. `TestTheOnlySurvivorOfARecoverySealsIntoItsBucket` in `test/cluster` fails with that fix, and passes now.
 
 Two tests' fixtures knew of only one call between replicas. [The changed tests](changed-fault-tests.md) have them.
 

@@ -420,6 +420,20 @@ func TestARecoveryFromAReplicaThatWasBehindOverwritesNothingNewerInTheBucket(t *
 	require.Contains(t, a.call("GET", dashboardPath, "").body, "newer")
 }
 
+// The survivor has no other replica to ask whether it has seen a block.
+func TestTheOnlySurvivorOfARecoverySealsIntoItsBucket(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	args := func(int) []string { return []string{"--block-duration", "1s", "--bucket", "file://" + root} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
+	survivor := c.Nodes[2]
+	c.Kill()
+	shell{node: survivor}.run(t, "recover --accept-loss --data "+survivor.Data+" --lost "+c.Nodes[0].ID()+","+c.Nodes[1].ID(), 0, "Done")
+	require.NoError(t, survivor.Restart(patiently(t)))
+	writeHosts(t, survivor, "a", "m", 10, time.Now())
+	awaitSealed(t, survivor)
+}
+
 func TestABackupTakesNothingFromADamagedFile(t *testing.T) {
 	t.Parallel()
 	blocks := func(int) []string { return []string{"--block-duration", "2s"} }
