@@ -37,6 +37,9 @@ A pod that is hot from its start now waits for up to a horizon there, which is t
 The first version compared the silence with the time of the node's return, which changes when the node returns. That revived a loss which had ended, and the watermark went back in 2 of the simulation's first 100 seeds.
 It now goes by when the roll was closed. `TestLossesInARowNeverMoveTheWatermarkBack` tries random runs.
 
+Next, each refusal during a run reached back to its first loss, and so held every host that had missed a scrape since. In `fault-storm`, alerts whose series had arrived took 207 s at the 99th percentile, and up to 19 minutes.
+A loss that only a run keeps now passes nothing on. In the first 20 minutes of that scenario, the alert `Hot` then took 283 s at the 99th percentile of all its pages, late series included, against 282 s before any of this. We did not run it to its end again.
+
 ## How it was attacked
 
 No second reader has attacked it yet.

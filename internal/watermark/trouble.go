@@ -122,9 +122,9 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 			c = c.lower(t.passedOn(s.Clock()))
 		}
 	}
-	for l := range s.lossesHolding(terms) {
-		if l.kind == stranded && l.hasOpenRoll(terms.Tenant) {
-			continue // Its senders cannot have made the request.
+	for l, extended := range s.lossesHolding(terms) {
+		if l.kind == stranded && (l.hasOpenRoll(terms.Tenant) || (l.patient && extended)) {
+			continue // It goes on waiting for its own series, and need not hold any others.
 		}
 		c = c.lower(clockCeiling(l.clock)).lower(l.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
 	}
