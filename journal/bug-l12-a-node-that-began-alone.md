@@ -22,7 +22,7 @@ A file belongs to one data path and one peer address, so a first start elsewhere
 
 ## The tests
 
-All are in `test/cluster`. `TestAFirstNodeThatHasForgottenGivesNoShortAnswer` is the case that first showed it. On 16d2cac it gives 0 and 100 of 300 points as complete. It passes, and now also requires that the node rejoins. `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` rejects waiting for too much.
+All are in `test/cluster`. `TestAFirstNodeThatHasForgottenGivesNoShortAnswer` is the case that first showed it. On 16d2cac it gives 0 and 100 of 300 points as complete. It passes, and now also requires that the node rejoins. `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` rejects waiting for too much. The story `alone` of the second checker, which showed P13, now keeps every promise.
 
 The first two parts have `TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatOutliveItsDisk`, `TestAnOldDiskThatListsFormerMembersWaitsForItsJoin` and `TestAFirstNodeLearnsFromItsBucketAtAnotherAddress`, which were seen to fail on 18c2b0d.
 

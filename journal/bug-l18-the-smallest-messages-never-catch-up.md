@@ -16,6 +16,8 @@ Such a read now fetches at least 4 KiB, however small the messages are. So does 
 
 `TestReplicasCatchUpThroughTheSmallestMessages` in `test/sim/logs` gives every seed such limits. It failed at seed 41 without the fix, and passes. The original seed had stopped failing earlier, as other fixes had shifted its timing.
 
+That story also passed for 2,000 seeds. Of seeds 1 to 3,500 of the whole simulation, one did not heal for another reason, which was [a mistake in the test](changed-fault-tests.md#a-snapshot-cannot-come-faster-than-its-limit).
+
 ## What it cost
 
 Nothing on a real node, whose reads were larger already.

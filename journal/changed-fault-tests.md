@@ -937,3 +937,13 @@ These demanded that the watermark pass the points of a sender whose lateness is 
 The rows with clocks that are 3 minutes slow are unchanged.
 
 No second reader has checked this yet.
+
+## A snapshot cannot come faster than its limit
+
+Seed 2206 of the log's simulation failed with "no healing", with and without the fixes of [L18](bug-l18-the-smallest-messages-never-catch-up.md). A new node needed four snapshots of about 80 KB each, and might receive 64 KiB a second. Each was out of date when it arrived, as a log of 48 KiB turned over about once a second.
+
+No system can heal within those limits at that pace. The test holds its clients to an estimate of what the limits carry, and that estimate left out the limit on snapshots. It now counts it, where it is the slower of the two ways in which a fetch takes time. The least pace, the time to heal and all checks are unchanged.
+
+Of the 2,000 calms of the first 500 seeds, 524 are now held below their full pace, where 516 were. Those seeds and seed 2206 pass.
+
+No second reader has checked this yet.
