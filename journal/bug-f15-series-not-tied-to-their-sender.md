@@ -31,6 +31,8 @@ Only readers have changed, so there is no new format.
 `TestEverySeriesThatAFailingSenderMayHoldIsAwaited`, `TestOnlyATimersRhythmIsTrustedInASilence` and `TestAQueueThatStoppedLaterIsAwaitedWhileTheFirstCatchesUp` fail without the fix. The first has cases 1 and 2 as they first showed.
 `TestASeriesThatHasArrivedDoesNotWaitForAStuckSender` guards the other side. [Two tests that demanded the guess](changed-fault-tests.md#a-stuck-senders-address-and-an-observers-past) were replaced.
 
+The run that met the third case, `tidemark-lab verify --scenario balancer-down-no-url --seed 270209`, was played once more at true speed, and kept every promise. A seed does not repeat the timing, so that is weaker evidence than the tests.
+
 ## What it cost
 
 These pages now wait until a stuck sender is mended:

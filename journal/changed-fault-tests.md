@@ -885,6 +885,9 @@ The first two rows demanded a page that is false if the stuck sender has just go
 | One outlook in the watermark's scenarios | | The same, with a backlog that is "stuck" |
 | `TestEverySeriesThatAFailingSenderMayHoldIsAwaited` | Four cases, marked as failing | Two of them, and four new ones. The other two are unchanged and still marked, in `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` |
 | `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bug-f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
+
+No second reader has checked this yet.
+
 ## Handshakes that are turned away
 
 `TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt` and the marked `TestAConnectionThatIsTurnedAwayIsReportedAsMissed` wasted one handshake after another at an idle listener, and expected to be turned away. That is the cause of [X17](bug-x17-throttled-with-a-stranger.md): a node that had time for a handshake refused what may have been a sender.
