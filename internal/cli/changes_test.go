@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 )
 
 // runAt runs a command line against a server, and returns what it prints.
@@ -59,6 +63,21 @@ func TestADeletionThatCouldNotLookItsTenantUpIsNoSuccess(t *testing.T) {
 			out := runAt(t, node, line)
 			require.Equal(t, succeeds, strings.Contains(out, " deleted."), out)
 		}
+	}
+}
+
+func TestApplyWaitsForRoomButForNothingElse(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("n.yml", []byte(`groups: [{name: g, rules: [{alert: A, expr: up}]}]`), 0o600))
+	for refusal, succeeds := range map[error]bool{catalog.ErrRevisionsKept: true, catalog.ErrUnavailable: false} {
+		var posts atomic.Int32
+		node := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost && posts.Add(1) < 3 {
+				http.Error(w, refusal.Error(), http.StatusServiceUnavailable)
+			}
+		})
+		out := runAt(t, node, "rules apply n.yml")
+		require.Equal(t, succeeds, strings.Contains(out, "created"), out)
 	}
 }
 

@@ -7,15 +7,22 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/aymanbagabas/go-udiff"
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/harborlight/tidemark/internal/client"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
-const rulesPath = "/prometheus/config/v1/rules"
+const (
+	rulesPath = "/prometheus/config/v1/rules"
+	// roomTimeout is how long one group waits for room. Unless its tenant is held, that comes within the lateness and a few minutes.
+	roomTimeout = 15 * time.Minute
+)
 
 func rulesCommand(c *invocation) *cobra.Command {
 	list := func([]string) error { return c.listRules() }
@@ -142,14 +149,23 @@ func pathSegment(name string) string {
 	return url.PathEscape(name)
 }
 
-func (c *invocation) applyChange(change ruleChange) (err error) {
+// applyChange waits for room if the tenant's is full of earlier definitions, since a large apply fills it by itself.
+func (c *invocation) applyChange(change ruleChange) error {
 	path := rulesPath + "/" + pathSegment(change.Namespace)
 	if change.After == "" {
-		_, err = c.send(http.MethodDelete, path+"/"+pathSegment(change.Group), nil)
-	} else {
-		_, err = c.send(http.MethodPost, path, []byte(change.After))
+		_, err := c.send(http.MethodDelete, path+"/"+pathSegment(change.Group), nil)
+		return err
 	}
-	return err
+	waiting := func(error) {
+		fmt.Fprintf(c.log, "%s/%s waits for room, until the groups that were edited before it are on time\n", change.Namespace, change.Group)
+	}
+	return client.Retry(c.ctx, roomTimeout, waiting, func() error {
+		_, err := c.send(http.MethodPost, path, []byte(change.After))
+		if err != nil && !strings.Contains(err.Error(), catalog.ErrRevisionsKept.Error()) {
+			return client.Permanent{Err: err}
+		}
+		return err
+	})
 }
 
 func (c *invocation) deleteRules(names []string) error {

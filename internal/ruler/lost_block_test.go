@@ -91,6 +91,61 @@ func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroupAndLosesNoOtherPage(t *
 	}
 }
 
+// A ratio of 0.5 becomes 50 percent, and the same edit gives its reader the threshold to match. Neither is ever breached.
+func TestAnOldThresholdDoesNotJudgeWhatANewExpressionRecords(t *testing.T) {
+	for _, sameGroup := range []bool{true, false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-300=0.5 300-1000=0.95`)
+			define := func(expr, threshold string) {
+				recorder, reader := `{record: busy, expr: '`+expr+`'}`, `{alert: Busy, expr: 'busy > `+threshold+`'}`
+				if sameGroup {
+					w.loadRules(recorder + ", " + reader)
+					return
+				}
+				w.load(`{name: reader, interval: 10s, rules: [`+reader+`]}`, 1)
+				w.loadRules(recorder)
+			}
+			define("max by (host) (load and count_over_time(load[1w]))", "0.9")
+			w.runTo(60)
+			w.fail("block", true)
+			w.runTo(200)
+			define("100 * max by (host) (load)", "90")
+			assert.Empty(t, w.runTo(290), "a false page")
+			assert.Regexp(t, ` 12\ds=50 `, w.points("busy"))
+			assert.Regexp(t, `^a: Busy{host="a"} fires from 3[01]\ds\n$`, w.runTo(350))
+		})
+	}
+}
+
+// The block is put back, as when the bucket's folder was only unmounted. The reader is made afterwards.
+func TestTheHoleThatALostBlockLeavesInARecordedSeriesPagesNobody(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := withoutABlock(t, "block", weeklyRecorder)
+		w.runTo(400)
+		w.fail("block", false)
+		w.runTo(420)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: Few, expr: 'count_over_time(weekly[5m]) < 20'}]}`, 1)
+		assert.Empty(t, w.runTo(900), "a false page")
+		assert.NotContains(t, w.status(), "fails")
+	})
+}
+
+// The last point that was recorded is a breach, which ends 10 s later. The recorder is taken out while its reader stays.
+func TestAReaderIsNotJudgedByTheLastPointOfARecorderThatNeedsALostBlock(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const reader = `{alert: Busy, expr: busy > 5, for: 1m}`
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-20=1 20-70=9 70-1000=1`)
+		w.loadRules(`{record: busy, expr: 'max by (host) (load and count_over_time(load[1w]))'}, ` + reader)
+		w.runTo(60)
+		w.fail("block", true)
+		w.runTo(200)
+		w.loadRules(reader)
+		assert.Empty(t, w.runTo(600), "a false page")
+	})
+}
+
 func TestARuleThatIsDeletedWhileTheBucketIsDownStillPages(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := withoutABlock(t, "bucket", weeklyAlert)

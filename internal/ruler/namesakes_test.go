@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -85,4 +86,71 @@ func TestARepeatedResolutionSparesTheAlertOfARuleThatHasMoved(t *testing.T) {
 		require.Regexp(t, `resolved.*\n.*fires from 41\ds\n$`, w.runTo(440))
 		assert.Empty(t, w.runTo(1400))
 	})
+}
+
+// The breach lasts for 20 minutes before the rename and for 6 after it, all within a hold. The Alertmanager may take 15 to page.
+func TestARenamedGroupsLatePageOutlastsALongGroupInterval(t *testing.T) {
+	for oldOwner := range partitions {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.routes = `{"config": {"original": "route: {group_interval: 15m}"}}`
+			w.send(`load{host="a"} 0-100=1 100-1660=9 1660-4000=1`)
+			w.load(`{name: old, `+highLoad, oldOwner)
+			w.runTo(60)
+			w.fail("agents", true)
+			w.runTo(1300)
+			w.load(`{name: new, `+highLoad, 1-oldOwner)
+			w.delete("old")
+			w.runTo(1800)
+			w.fail("a", true) // So both pages reach it within a few seconds.
+			w.fail("agents", false)
+			w.runTo(1830)
+			w.elect(1-oldOwner, nodes, false)
+			w.fail("a", false)
+			w.runTo(1840)
+			w.elect(1-oldOwner, 2, false)
+			assert.NotRegexp(t, `High.* resolved`, w.runTo(2700), "it is resolved before its group's turn")
+			assert.Regexp(t, `High.* resolved`, w.runTo(2800))
+		})
+	}
+}
+
+// Holds, changes of leader, restarts and outages of either Alertmanager come at random, while the alert flaps and its rule moves.
+func TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager(t *testing.T) {
+	for seed := range uint64(12) {
+		bubble.Test(t, func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			w := newWorld(t, "http://a", "http://b")
+			load := `load{host="a"}`
+			for from := 0; from < 600; from += 50 {
+				load += fmt.Sprintf(" %d-%d=%d", from, from+50, 3+3*random.IntN(3))
+			}
+			w.send(load + " 600-1500=9 1500-2100=1")
+			group := 0
+			w.load(`{name: g0, `+highLoad, 0)
+			for at := 20; at < 700; at += 1 + random.IntN(30) {
+				w.runTo(at)
+				switch random.IntN(6) {
+				case 0, 1:
+					group++
+					w.load(fmt.Sprintf(`{name: g%d, %s`, group, highLoad), random.IntN(partitions))
+					w.delete(fmt.Sprint("g", group-1))
+				case 2:
+					w.elect(random.IntN(partitions), random.IntN(nodes), false)
+				case 3:
+					w.restart(random.IntN(nodes))
+				default:
+					part := []string{"agents", "agents", "a", "b"}[random.IntN(4)]
+					w.fail(part, !w.fails(part))
+				}
+			}
+			for _, part := range []string{"agents", "a", "b"} {
+				w.fail(part, false)
+			}
+			w.runTo(1400)
+			assert.Empty(t, w.runTo(1500), "seed %d", seed)
+			assert.Len(t, w.RuleRevisions(""), 1, "seed %d", seed)
+			assert.Regexp(t, `^a: High{host="a"} resolved at 15[01]\ds\nb: High{host="a"} resolved at 15[01]\ds\n$`, w.runTo(2100), "seed %d", seed)
+		})
+	}
 }

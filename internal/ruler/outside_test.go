@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -180,6 +181,8 @@ func (w *world) Write(_ context.Context, _ *tenant.Tenant, batch []model.Series,
 // alertmanagers remember each alert's latest word, as the real one does, and note what changes.
 type alertmanagers struct {
 	destinations []string
+	// routes is what they answer when they are asked for their routes, or empty if they do not show those.
+	routes string
 
 	heardMu sync.Mutex
 	remedy  string // of the latest TidemarkAlertsDelayed
@@ -192,8 +195,11 @@ type alertmanagers struct {
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost && w.routes == "" {
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
+	}
 	if r.Method != http.MethodPost {
-		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil // They do not show their routes.
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(w.routes))}, nil
 	}
 	if w.fails("bug-in-delivery") {
 		panic("a bug")

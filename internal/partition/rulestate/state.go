@@ -92,7 +92,8 @@ type Rule struct {
 // A Gap spans the windows in which a rule's output lacked series, or was computed from an output that did.
 type Gap struct {
 	From, To int64
-	// Cause is the latest window in which the series at the root of it were left out.
+	// Cause is the latest window in which the series at the root of it were left out. After a lost block it
+	// is put before To, by which readers know that what the rule did store is not to be judged either.
 	Cause int64
 }
 

@@ -28,7 +28,8 @@ type Namesake struct {
 	External model.Labels `json:"external,omitempty"`
 	// Taken says that the destination has had it as firing.
 	Taken bool `json:"taken,omitempty"`
-	// ShownUntil is when its resolution is due, by the default routes. It is 0 while it fires.
+	// ShownUntil is when it will have been shown for as long as it really fired. It is 0 while it fires.
+	// A page that is resolved sooner has been shown for long enough to page, and so has every namesake with it.
 	ShownUntil int64 `json:"shown_until,omitempty"`
 }
 
@@ -55,7 +56,7 @@ func namesakeOf(page *rulestate.Page, to uint64) Namesake {
 	delivery, taken := page.Delivery(to)
 	n := Namesake{Group: page.Rule.Group, Labels: page.Labels, External: page.External, Taken: taken}
 	if taken && page.EndsAt != 0 {
-		n.ShownUntil = delivery.At + leastShown(page, maxShown).Milliseconds()
+		n.ShownUntil = delivery.At + max(page.EndsAt-page.StartsAt, 0)
 	}
 	return n
 }

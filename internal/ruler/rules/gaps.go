@@ -35,6 +35,11 @@ type ShortOutput struct {
 	derived bool
 }
 
+// onlyLacksSeries reports whether all that the rule did store is right. A gap whose cause lies before its end is not of series that the rule left out.
+func (o ShortOutput) onlyLacksSeries() bool {
+	return o.recording && !o.derived && o.gap.Cause == o.gap.To
+}
+
 // ShortOutputs names the gaps of a group's rules.
 func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap) (short []ShortOutput) {
 	if len(gaps) == 0 {
@@ -104,7 +109,7 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 		if !slices.ContainsFunc(r.reads, func(s selector) bool { return o.affects(s, w.state.Next) }) {
 			return
 		}
-		onlyLacksSeries = onlyLacksSeries && o.recording && !o.derived
+		onlyLacksSeries = onlyLacksSeries && o.onlyLacksSeries()
 		if worst.name == "" || cmp.Or(cmp.Compare(o.gap.Cause, worst.gap.Cause), cmp.Compare(worst.name, o.name)) > 0 {
 			worst = o
 		}

@@ -19,10 +19,13 @@ func (w *Window) SetSuccession(s Succession) { w.succession = s }
 
 // queryAlone queries a rule by itself. A recording rule that needs a lost block goes by its new expression if it has one, since a
 // hole in what it records could page. An alert does not, because its new threshold must not judge the past.
+// Nor may the old thresholds of the rule's readers judge the new values, so those are held for just these windows.
 func (w *Window) queryAlone(ctx context.Context, store Store, r *Rule) (promql.Vector, error) {
 	vector, err := instant(ctx, store, r.Expr, w.state.Next)
 	if expr := w.succession.Replaced[r.Key]; errors.Is(err, ErrLost) && r.Recording && expr != nil {
-		return instant(ctx, store, expr, w.state.Next)
+		if vector, err = instant(ctx, store, expr, w.state.Next); err == nil {
+			w.noteGap(r, w.state.Next-longestHold.Milliseconds())
+		}
 	}
 	return vector, err
 }
@@ -31,9 +34,10 @@ func (w *Window) queryAlone(ctx context.Context, store Store, r *Rule) (promql.V
 func (w *Window) lostError(r *Rule) error {
 	expr, replaced := w.succession.Replaced[r.Key]
 	switch {
-	case r.Recording && !w.out.graph.isRead(r), !r.Recording && replaced:
-	case replaced && expr == nil:
-		w.noteGap(r, w.state.Next) // Its readers must not take the hole for an absence.
+	case !r.Recording && replaced:
+	case r.Recording && !w.out.graph.isRead(r), replaced && expr == nil:
+		// Its readers, even those yet to be made, must neither take the hole for an absence nor go on by its last points.
+		w.noteGap(r, w.state.Next-1)
 	default:
 		return ErrLost
 	}
