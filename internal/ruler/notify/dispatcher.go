@@ -136,7 +136,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 				continue
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
-			repeat := state.repeatAt <= mono && len(state.dueRepeats(p, stillRepeated, mono)) > 0
+			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
 			if state.askAgainAt > mono {
 				next = min(next, state.askAgainAt-mono)
 			}
@@ -195,6 +195,7 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
+	state.learnAt = 0 // A destination that was down could not show its routes either.
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
@@ -211,7 +212,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()
-		notifications = append(notifications, state.dueRepeats(p, d.stillRepeated(pages, d.Now(), mono), mono)...)
+		notifications = append(notifications, state.dueRepeats(r.destination, p, d.stillRepeated(pages, d.Now(), mono), mono)...)
 	}
 	state.keepRefusalsOf(pages)
 	for queue := state.batchesToTry(notifications, d.Clock.Mono()); len(queue) > 0; {

@@ -35,9 +35,13 @@ func (t *repeatTimer) noteSent(batch []notification, mono time.Duration) {
 }
 
 // dueRepeats returns those of a plan's pages that the destination has taken as they are, and should now be sent again.
-func (t *repeatTimer) dueRepeats(p plan, stillRepeated func(*rulestate.Page) bool, mono time.Duration) (due []notification) {
+func (t *repeatTimer) dueRepeats(destination string, p plan, stillRepeated func(*rulestate.Page) bool, mono time.Duration) (due []notification) {
 	maps.DeleteFunc(t.sentAt, func(_ uint64, at time.Duration) bool { return mono-at >= repeatEvery })
-	for _, page := range p.repeats {
+	firing := p.repeats
+	if !IsPager(destination) {
+		firing = slices.Concat(firing, p.lingering) // An Alertmanager that restarts forgets those too.
+	}
+	for _, page := range firing {
 		if _, recent := t.sentAt[page.ID]; !recent {
 			due = append(due, notification{Page: page, purpose: asRepeat})
 		}

@@ -2,11 +2,15 @@ package notify
 
 import (
 	"encoding/json"
+	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -33,7 +37,20 @@ func (c configured) RoundTrip(r *http.Request) (*http.Response, error) {
 	return answer.Result(), err
 }
 
-// A breach of 20 minutes is over before it is sent.
+// sendLatePage starts a dispatcher for a breach of 20 minutes, which is over before it is sent.
+func sendLatePage(t *testing.T, r *recorder, alertmanager http.RoundTripper) {
+	now := func() int64 { return time.Now().UnixMilli() }
+	start, end := now()-time.Hour.Milliseconds(), now()-40*time.Minute.Milliseconds()
+	labels := model.FromStrings("alertname", "A")
+	_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
+		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}},
+		rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+	go NewDispatcher(DispatcherConfig{
+		Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a/prefix" + alertsPath} }, Transport: alertmanager}),
+		State:  r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now, Expr: func(rulestate.RuleID) string { return "" },
+	}).Run(t.Context())
+}
+
 func TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed(t *testing.T) {
 	for config, want := range map[string]time.Duration{
 		"":                                     maxShown,
@@ -44,22 +61,44 @@ func TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed(t *testing.T) {
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			r := &recorder{state: rulestate.New(), began: time.Now()}
-			now := func() int64 { return time.Now().UnixMilli() }
-			start, end := now()-time.Hour.Milliseconds(), now()-40*time.Minute.Milliseconds()
-			labels := model.FromStrings("alertname", "A")
-			_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
-				rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}},
-				rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
-			go NewDispatcher(DispatcherConfig{
-				Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a/prefix" + alertsPath} }, Transport: configured{r, config}}),
-				State:  r.state, Log: r, Clock: clock.System(), Now: now, Expr: func(rulestate.RuleID) string { return "" },
-			}).Run(t.Context())
+			sendLatePage(t, r, configured{r, config})
 			time.Sleep(time.Hour)
 
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			require.NotEmpty(t, r.resolved)
 			require.Equal(t, want, r.resolved[0]-r.firing[0], config)
+		})
+	}
+}
+
+// A restarting Alertmanager answers nothing for 20 s, and then has no alerts.
+type restarting struct {
+	configured
+	at time.Duration
+}
+
+func (a restarting) RoundTrip(r *http.Request) (*http.Response, error) {
+	if since := time.Since(a.began); since >= a.at && since < a.at+20*time.Second {
+		return nil, errors.New("connection refused")
+	}
+	return a.configured.RoundTrip(r)
+}
+
+// The second restart comes just as the routes are first asked for.
+func TestALatePageIsSentAgainToAnAlertmanagerThatRestarts(t *testing.T) {
+	for _, at := range []time.Duration{10 * time.Second, maxShown - time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			sendLatePage(t, r, restarting{configured{r, "route: {group_interval: 15m}"}, at})
+			time.Sleep(time.Hour)
+
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			assert.True(t, slices.ContainsFunc(r.firing, func(sent time.Duration) bool { return sent > at && sent < at+2*time.Minute }), "it is not sent again")
+			require.NotEmpty(t, r.resolved)
+			assert.Greater(t, r.resolved[0], 15*time.Minute, "it is resolved before its group's turn")
+			assert.Less(t, slices.Max(r.firing), r.resolved[0])
 		})
 	}
 }
