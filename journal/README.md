@@ -324,6 +324,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 - [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
 - [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) **(open)**: a rule that reads left-out series goes on for the others, though promise R12 says that it stops.
+- [W31](bug-w31-an-old-threshold-judges-a-new-expression.md): after a lost block, an old threshold judged what a new expression recorded.
+- [W32](bug-w32-the-hole-of-a-lost-block-pages.md): the hole that a lost block left in a recorded series paged.
+- [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md): a renamed group's short page cut short one that a long `group_interval` needed.
+- [W34](bug-w34-a-large-apply-stops-halfway.md): a large `tidemark rules apply` stopped halfway, with no fault.
+- [W35](bug-w35-a-late-page-is-not-repeated.md): an Alertmanager that restarted lost a late page.
 
 ### Storage, backups and imports
 

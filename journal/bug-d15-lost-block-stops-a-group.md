@@ -34,7 +34,7 @@ but for the one that a deleted rule still pages after an outage of the bucket.
 ## What it cost
 
 A new field in a scan's reply and one in a group's progress, which older nodes ignore. A recording rule that no rule reads has a hole for as long as the block is lost, also if it is then put back, or if every node's bucket folder is empty for a while.
-A breach of the rule that was taken out or changed does not page. The readers of a recording rule that was taken out are suspended for those windows, with the error that speaks of `max_series`.
+A breach of the rule that was taken out or changed does not page. The readers of a recording rule that was taken out or changed are suspended for those windows, with the error that speaks of `max_series`.
 
 ## What failed first
 
@@ -42,4 +42,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the tests fail without the fix, and found that it made false pages: an old threshold judged what a new expression recorded ([W31](bug-w31-an-old-threshold-judges-a-new-expression.md)),
+and readers took a recorder's hole for data ([W32](bug-w32-the-hole-of-a-lost-block-pages.md)). Both were shown with a simulated lost block, and not on real nodes.

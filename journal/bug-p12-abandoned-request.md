@@ -28,4 +28,5 @@ Nothing: the first version passed.
 
 Only by reading. A proxy that keeps its connection open after its own client has gone looks like a client that still waits, and so does one whose hanging up is lost in a cut link.
 
-No second reader has attacked it yet.
+A second reader left other changes at a paused node of three: an edit and a deletion of a rule group, settings, a pager's configuration, and a dashboard with a small body and one of 20 kB.
+Each came with a length and, if it had a body, in chunks, and the connections were closed or reset. In three rounds none undid the later change. They did not try TLS, or the proxy above.

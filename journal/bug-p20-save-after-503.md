@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 The test leaves it to chance which node leads as the majority wakes. We tried nothing else.
 
-No second reader has attacked it yet.
+A second reader ran the test, and left abandoned saves at a paused node, as [P12](bug-p12-abandoned-request.md) tells. None replaced a later one. They tried no other way to hold up a call between nodes.

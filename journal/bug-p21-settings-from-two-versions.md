@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 The same gap was in `_default`, whose settings are now made from the one reading of its overrides.
 
-No second reader has attacked it yet.
+A second reader ran the test, and read that the list of overrides now comes from the same immutable value as the settings. They tried no new case.

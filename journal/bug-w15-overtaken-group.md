@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 We checked that the version is the same after a restart, and after the name is used again.
 
-No second reader has attacked it yet.
+A second reader saw the catalog's test fail without the fix. They read how the last deletion is worked out from a snapshot and after a name is used again, and found nothing. They ran no new case.

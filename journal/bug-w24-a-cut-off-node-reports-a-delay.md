@@ -24,3 +24,5 @@ A refused connection does show that a process is down. But paging only on that w
 
 A real Alertmanager can also be read, so it could be a witness: the majority would keep a silence there that matches nothing, and a node that finds a fresh one would keep quiet. That has not been built.
 It would have Tidemark write into the silences of an Alertmanager that it does not own, and would not help a tenant that has only its own pager.
+
+A second reader checked the two histories, found no way to tell them apart, and did not build the witness either.

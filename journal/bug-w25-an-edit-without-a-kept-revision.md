@@ -24,7 +24,7 @@ Nothing was tried for a recovered catalog. `TestAnEditDuringAHoldLosesNoPageEven
 ## The tests
 
 `TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished` and `TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom`, in `internal/cluster/catalog`, fail if an entry's `keep_all` is ignored.
-The ruler's tests of W19 show what a kept revision is good for. No case with a full catalog and a hold has been run on real nodes.
+The ruler's tests of W19 show what a kept revision is good for.
 
 ## What it cost
 
@@ -37,4 +37,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw both tests fail when `keep_all` is ignored. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` holds a tenant on three real nodes, and raises its threshold until an edit is refused.
+The earlier breach pages, with its true start and end. They also found that a large `tidemark rules apply` now stopped halfway with no fault at all, which is [W34](bug-w34-a-large-apply-stops-halfway.md).

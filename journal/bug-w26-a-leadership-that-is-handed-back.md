@@ -29,4 +29,5 @@ At first every node had half a second for each answer, so a busy old leader coun
 ## How it was attacked
 
 A second reader read the first version, and found that half second. The log now says who handed a leadership over, and that takes its place. An old leader that is voted out, and is also slow over its first answer, still counts as down.
-No second reader has attacked it yet.
+Another saw the second test fail with half a second for every node. On three real nodes they froze the pager's leader 20, 100 and 400 ms into a clean stop, and posted an alert of 8 seconds.
+Each time it paged once and was resolved once. In one run that took 21 seconds, which is the cost above: the alert was over by then, and still paged.

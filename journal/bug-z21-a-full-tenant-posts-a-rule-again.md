@@ -27,4 +27,4 @@ The test's first form paged for another reason, since it made the rule before th
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the test with the program from before the fix, which paged, and with the fix. Their other attacks were on [W25](bug-w25-an-edit-without-a-kept-revision.md), whose fix this is.

@@ -901,6 +901,10 @@ No second reader has checked this yet.
 - `TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager` gave the plan no way to know the Alertmanager's `group_interval`. It is now given it, and `TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed` checks that the dispatcher finds it out.
 - The Alertmanagers of the alert simulation and of the ruler's world answer 404 to a `GET`, which they never got before.
 - `TestADamagedReplicaCostsOnlyItsPartitionAndNoTime` compares a whole `Coverage`, and now also expects its new field `Lost`.
+
+A second reader agrees with all three. The first could have passed only by assuming a long interval for everyone. Alone it is now weaker, but its neighbour demands the exact time through a dispatcher, and they saw that fail when the routes are ignored.
+The 404 keeps the default bound, which is the shortest, so no check on missed pages is eased. The third demands all that it did, and one thing more.
+
 ## Series that stop with a lost node
 
 The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-short-absence-short-wait.md) and [F14](bug-f14-failure-at-every-try.md) wait where these checks demanded giving up. No check on false pages, missed pages or early watermarks has changed, nor any seed or load, but for the one script that is named.
