@@ -76,5 +76,7 @@ func TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom(t *te
 	release := time.AfterFunc(5*time.Second, func() { call("PUT", r.node.URL+"/admin/tenants/default", `{"max_series": 1000}`) })
 	defer release.Stop()
 	sh.run(t, "rules apply n.yml", 0, "updated")
-	eventually(t, func(t *assert.CollectT) { require.Regexp(t, `^High fires from [89] s\nHigh resolved at 1[23] s$`, r.pages()) })
+	eventually(t, func(t *assert.CollectT) {
+		require.Regexp(t, `^High fires from [89] s\nHigh resolved at 1[23] s$`, r.pages())
+	})
 }
