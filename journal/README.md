@@ -457,6 +457,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q15](bug-q15-restore-drops-a-half.md): a restore lost the points of a pair's other half.
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
 - [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
+- [Q18](bug-q18-long-dashboards-were-refused.md): making long ranges exact refused dashboards that had been answered.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.

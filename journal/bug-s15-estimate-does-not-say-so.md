@@ -12,8 +12,6 @@ The only sign was `"resolution":"1h"` in the answer, which neither the command n
 
 An estimated answer has an entry in `infos`. The command prints it, Explore shows it as a note, and a panel says "an estimate". Many answers from downsampled points are exact, and get no such entry. The coordinator can tell which from its own tasks, so the protocol is as it was.
 
-Since then, an answer is [estimated only on request](exceptions-for-answers.md#x17-estimates-that-call-themselves-complete), and the command makes none.
-
 ## The tests
 
 `TestAnEstimateSaysSoToWhoeverReadsIt` in `test/cluster` is the first case, and `TestAnEstimateSaysSoOnThePages` in `test/e2e` looks at the UI. Both failed with the old program.

@@ -710,11 +710,11 @@ But the old counts did state something that users rely on, and it is lost. It no
 
 No second reader has checked this yet.
 
-## Estimates are made only on request
+## Estimates were made only on request, for a while
 
-`TestAnEstimateSaysSoToWhoeverReadsIt`, `TestAnEstimateDoesNotInventAReset` and `TestAnEstimateSaysSoOnThePages` relied on an estimate being the default. They now ask for one with `resolution=auto`. The first also required the command to print that its answer was an estimate. It now requires the exact answer, of the command and of a request without the parameter.
+`TestAnEstimateSaysSoToWhoeverReadsIt`, `TestAnEstimateDoesNotInventAReset` and `TestAnEstimateSaysSoOnThePages` were changed to ask for an estimate with `resolution=auto`, when that ceased to be the default.
 
-No second reader has checked this yet.
+A second reader disagreed. The old tests were not wrong: they stated what a client gets that sends no parameter, and the change [refused such a client's long dashboards](bug-q18-long-dashboards-were-refused.md). It was undone, and the three tests are as they were.
 
 ## Old copies of the catalog, and late calls
 

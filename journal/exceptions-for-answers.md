@@ -20,17 +20,9 @@ For a selector that does not name the label, no fix is possible. With both halve
 
 ## X17: estimates that call themselves complete
 
-A query over seven days or more was estimated from hourly points, though nobody had asked for that. Since [S15](bug-s15-estimate-does-not-say-so.md) it said so in `infos`, but a client that looked only at `complete` still took a wrong value for the right one.
+A query over seven days or more is estimated from hourly points. Since [S15](bug-s15-estimate-does-not-say-so.md) it says so in `infos`, in the command and in the UI, and `resolution=raw` gives the exact answer. A client that looks only at `complete`, which says whether a partition was missing, still takes the estimate for exact.
 
-**The fix.** An answer is estimated only if its request has `resolution=auto`. Any other is exact. It still uses hourly points where those give the same bits. The UI sends the parameter, since it says on each graph that it is an estimate. So an estimate is now always the answer to a request for one. It says `"complete": true` if no partition was missing, and `estimate:` in `infos`.
-
-Marking each estimate as incomplete would have kept the speed. But every panel of a week would then carry the warning that means an outage, and people would learn to overlook it.
-
-**The test.** `TestAnEstimateSaysSoToWhoeverReadsIt` in `test/cluster` requires the true minimum from a request without the parameter, and from the command. It failed with the program of 16d2cac. `TestAnEstimateSaysSoOnThePages` passes in a real browser. [Three tests changed](changed-fault-tests.md#estimates-are-made-only-on-request).
-
-**What it cost.** A long range reads raw points unless its client sends the parameter. We did not measure that again. [A month of 10,000 series](history.md) is 1.7 billion points, which at 13 ns each is over 20 s of processor time, where the estimate took 3.5. A little more passes the default `max_query_points`, and fails with that limit's error. Grafana users should add the parameter to their data source.
-
-No second reader has attacked it yet.
+**This exception stays.** We tried to estimate only on request, with `resolution=auto`. That refused dashboards which had been answered, and was undone. [The page of Q18](bug-q18-long-dashboards-were-refused.md) has the measurements, and the other ways that we weighed.
 
 ## X25: a line without a timestamp is stored twice if it is retried
 

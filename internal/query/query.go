@@ -73,8 +73,6 @@ type Options struct {
 	Lookback time.Duration
 	// Raw forbids reading downsampled points. Background work never reads them.
 	Raw bool
-	// Exact forbids it only where the answer would be an estimate.
-	Exact bool
 	// NoCache has every step computed, and the answer not kept for the next refresh.
 	NoCache bool
 	// HoldMemory counts the answer's memory against the tenant until the query's context ends. It is for a caller

@@ -396,7 +396,6 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
 	}
-	q.Raw = q.Raw || (r.options.Exact && q.Estimates())
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
 	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel

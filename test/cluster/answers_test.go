@@ -56,11 +56,8 @@ func TestAnEstimateSaysSoToWhoeverReadsIt(t *testing.T) {
 	ask := func(expr, more string) string {
 		return call("GET", n.URL+"/api/v1/query?query="+url.QueryEscape(expr)+more, "").body
 	}
-	require.Contains(t, ask(expr, "&resolution=auto"), `"infos":["estimate: `)
-
-	require.Zero(t, instantValue(t, n.URL, expr), "nobody has asked for an estimate")
-	require.NotContains(t, ask(expr, ""), "estimate")
-	require.Regexp(t, `\s0\s*$`, shell{node: n}.run(t, "query "+expr, 0))
+	require.Contains(t, ask(expr, ""), `"infos":["estimate: `)
+	shell{node: n}.run(t, "query "+expr, 0, "estimate: ")
 
 	require.Zero(t, instantValue(t, n.URL, expr, "resolution=raw"))
 	require.NotContains(t, ask(expr, "&resolution=raw"), "estimate")
@@ -91,7 +88,7 @@ func TestAnEstimateDoesNotInventAReset(t *testing.T) {
 	awaitSealed(t, n)
 	const expr = "increase(x[8d:21m])"
 	at := fmt.Sprint("time=", end.Unix())
-	raw, estimate := instantValue(t, n.URL, expr, at, "resolution=raw"), instantValue(t, n.URL, expr, at, "resolution=auto")
+	raw, estimate := instantValue(t, n.URL, expr, at, "resolution=raw"), instantValue(t, n.URL, expr, at)
 	require.InEpsilon(t, raw, estimate, 0.02, "%s is %v, and its estimate %v", expr, raw, estimate)
 }
 

@@ -210,7 +210,7 @@ func TestAnEstimateSaysSoOnThePages(t *testing.T) {
 	callAs(t, "default", "POST", node+"/api/v2/write?precision=s", lines.String())
 	const expr = "min_over_time(cpu_load[8d:20m])"
 	await(t, "downsampled points", func() bool {
-		return strings.Contains(callAs(t, "default", "GET", node+"/api/v1/query?resolution=auto&query="+expr, ""), `"resolution"`)
+		return strings.Contains(callAs(t, "default", "GET", node+"/api/v1/query?query="+expr, ""), `"resolution"`)
 	})
 	callAs(t, "default", "PUT", node+"/api/v1/dashboards/d", `{"title": "d", "range": 691200, "rows": [{"panels": [
 		{"type": "timeseries", "width": 12, "height": 4, "queries": [{"expr": "cpu_load"}]}]}]}`)

@@ -15,7 +15,7 @@ import (
 )
 
 const estimated = "estimate: a range this long is read from a few points of each hour, so short events may be missing; " +
-	"for exact values, ask the API without resolution=auto, or for under seven days"
+	"for exact values, ask with resolution=raw, or for under seven days"
 
 func disputed(label string) string {
 	return "merged: some series that differ only in " + label + " have different values at one time, and count as one because that is the tenant's ha_replica_label; " +

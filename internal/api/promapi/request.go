@@ -141,7 +141,7 @@ func (q *request) options() query.Options {
 	}
 	return query.Options{
 		Timeout: q.duration("timeout"), Lookback: q.duration("lookback_delta"), HoldMemory: true,
-		Raw: resolution == "raw", Exact: resolution != "auto", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
+		Raw: resolution == "raw", NoCache: strings.Contains(q.Header.Get("Cache-Control"), "no-store"),
 	}
 }
 

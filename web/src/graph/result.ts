@@ -81,9 +81,7 @@ export async function ask(
   signal: AbortSignal,
 ): Promise<Result> {
   const [path, when] = instant ? ["query", { time: grid.end }] : ["query_range", grid];
-  // A long range may be estimated, since every page that draws it says so.
-  const parameters = { query, limit: most + 1, resolution: "auto", ...when };
-  const answer = await inTurn(() => call<Answer<Data>>(`/api/v1/${path}`, signal, parameters));
+  const answer = await inTurn(() => call<Answer<Data>>(`/api/v1/${path}`, signal, { query, limit: most + 1, ...when }));
   const { data } = answer;
   const series =
     data.resultType === "vector" || data.resultType === "matrix"
