@@ -28,4 +28,4 @@ We also tried beginning with the most preferred half. With six senders, 8 of 9,9
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader did not attack this way of merging, which is gone, but [the one that replaced it](bug-q8-pair-depends-on-the-range.md#how-it-was-attacked).

@@ -40,4 +40,4 @@ We ran the random test with 300 hosts for each of eight intervals, where it has 
 
 A second reader ran the first cases again, and they passed. They compared 23 expressions, over native histograms too, with and without two reshardings that were from 7 s to four hours apart, and found no difference. Four senders were enough to make the range matter, which was [Q14](bug-q14-four-senders.md).
 
-The merge of more than two senders has been written again since. No second reader has attacked it yet.
+The merge of more than two senders has been written again since. A second reader gave it and the old merge 1,500 random histories for each of 3, 4, 6 and 20 senders, at 15 s and at a minute, with true and with skewed clocks. One sender missed nothing, and the others came and went, with and without stale markers. The new merge showed no reset, no stale marker and no 0 of `up` in any. The old one had each of those, in up to 1,252, 859 and 76 histories. Both left gaps, which was [Q19](bug-q19-a-gap-among-three-senders.md).

@@ -10,6 +10,8 @@ type candidate struct {
 	preferred, other []Point
 	at               int // its place in other
 	next             int // the first of preferred that is later
+	// all has the points of every half, if there are more than two.
+	all []place
 }
 
 func (c *candidate) point() Point { return c.other[c.at] }
@@ -54,7 +56,7 @@ func (c candidate) view(horizon int64) (_ candidate, interval int64) {
 	t := c.point().T
 	preferred, skippedPreferred := within(c.preferred, t, horizon)
 	other, skippedOther := within(c.other, t, horizon)
-	c = candidate{preferred: preferred, next: c.next - skippedPreferred, other: other, at: c.at - skippedOther}
+	c = candidate{preferred: preferred, next: c.next - skippedPreferred, other: other, at: c.at - skippedOther, all: c.all}
 	return c, min(intervalAt(preferred, c.next-1), intervalAt(preferred, c.next), intervalAt(other, c.at))
 }
 
@@ -102,7 +104,16 @@ func (c *candidate) isNeeded(interval int64) bool {
 	followed := c.at+1 < len(c.other) && c.other[c.at+1].T-t < min(after, interval*3/2)
 	preceded := c.at > 0 && t-c.other[c.at-1].T < min(before, interval*3/2)
 	onlyOneMissed := before+after < interval*5/2 && min(before, after) > interval*45/100
-	return followed || preceded || onlyOneMissed
+	return followed || preceded || onlyOneMissed || c.leadsToAThird(interval)
+}
+
+// leadsToAThird reports whether some half goes on into the gap where the candidate's own does not. The candidate keeps
+// that half's nearest scrape out, so it must be shown itself.
+func (c *candidate) leadsToAThird(interval int64) bool {
+	before, after := c.distances()
+	t := c.point().T
+	return anyBetween(c.all, max(t, t-before+interval*11/10), t+min(after, interval*3/2)) ||
+		anyBetween(c.all, t-min(before, interval*3/2), min(t, t+after-interval*11/10))
 }
 
 // isNeededForNow reports whether the preferred half is overdue, while the candidate's own may yet go on. To wait for

@@ -31,6 +31,12 @@ func inOrder(halves []Series) []place {
 	return places
 }
 
+// anyBetween reports whether one of some places, which are in order, is after one time and before another.
+func anyBetween(places []place, after, before int64) bool {
+	i := sort.Search(len(places), func(i int) bool { return places[i].t > after })
+	return i < len(places) && places[i].t < before
+}
+
 // spells divides the points of all halves, in order, into stretches that are from one half.
 type spells struct {
 	// halves has the half of each spell. With no more than two halves it only lists them, and starts is empty.
@@ -92,7 +98,7 @@ func (m *Merger) fillGapsOfMany(halves []Series) {
 		for _, nearest := range sides {
 			for n, j := 0, nearest[i]; admitted && n < mostCompared && j >= 0 && max(places[j].t-p.t, p.t-places[j].t) <= horizon; n, j = n+1, nearest[j] {
 				preferred := halves[places[j].half].Points
-				c := candidate{preferred: preferred, next: countUntil(preferred, p.t), other: own, at: p.at}
+				c := candidate{preferred: preferred, next: countUntil(preferred, p.t), other: own, at: p.at, all: places}
 				admitted = m.admits(&c, places[j].half, p.half)
 			}
 		}

@@ -236,6 +236,29 @@ func TestManyHalvesThatRunAtOnceCountOnce(t *testing.T) {
 	}
 }
 
+// One half misses nothing. The others come and go, and may be more preferred or less.
+func TestManyHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
+	const interval, scrapes = 15 * second, 100
+	r := rand.New(rand.NewPCG(11, 12))
+	for range 1000 {
+		halves := make([]Series, 3+r.IntN(6))
+		whole := r.IntN(len(halves))
+		for i := range halves {
+			offset, staysFor := r.Int64N(interval), []int{3, 12, 80}[r.IntN(3)]
+			running := true
+			for at := offset; at < scrapes*interval; at += interval {
+				if running = running != (r.IntN(staysFor) == 0); running || i == whole {
+					halves[i].Points = append(halves[i].Points, Point{T: at, V: float64(at), Index: i})
+				}
+			}
+		}
+		merged := between(new(Merger).Merge(halves).Points, 3*interval, (scrapes-3)*interval)
+		for i := 1; i < len(merged); i++ {
+			require.LessOrEqual(t, merged[i].T-merged[i-1].T, int64(interval), "after %v, among %d halves", merged[i-1], len(halves))
+		}
+	}
+}
+
 func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
 	f.Add([]byte{1, 40, 2, 80, 3, 7, 130, 9})
 	f.Fuzz(func(t *testing.T, steps []byte) {
