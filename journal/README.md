@@ -458,6 +458,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
 - [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
 - [Q18](bug-q18-long-dashboards-were-refused.md): making long ranges exact refused dashboards that had been answered.
+- [Q19](bug-q19-a-gap-among-three-senders.md): with three senders or more, a series had a gap that one of them did not have.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.
@@ -469,6 +470,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [U12](bug-u12-draft-discarded-unasked.md): Back, or the tenant picker, discarded a dashboard's draft without asking.
 - [U13](bug-u13-silence-form-misreads.md): the UI and `silence add` still misread some matchers as one that mutes every alert.
 - [U14](bug-u14-stray-brace-in-a-silence.md): a stray brace or curly quotes made a silence mute every alert.
+- [Q20](bug-q20-quotes-around-a-matcher.md): so did curly quotes or brackets around the whole matcher.
 - [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.

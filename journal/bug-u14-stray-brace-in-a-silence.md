@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried twelve more spellings on the parser. Marks around the whole matcher still muted every alert, which was [Q20](bug-q20-quotes-around-a-matcher.md).

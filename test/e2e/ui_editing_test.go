@@ -227,7 +227,10 @@ func TestTheSilenceFormRefusesMatchersThatItWouldMisread(t *testing.T) {
 	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 8}).Nodes[0].URL
 	callAs(t, "default", "POST", node+"/alertmanager/config", pagerConfigOf("team"))
 	b := startBrowser(t, node)
-	for _, text := range []string{`env!=prod alertname=Slow`, `{env!="prod"`, `Slow{env!=prod}`, `env!==prod`, `env != 'prod'`, `env!=prod}`, `env!=“prod”`} {
+	for _, text := range []string{
+		`env!=prod alertname=Slow`, `{env!="prod"`, `Slow{env!=prod}`, `env!==prod`, `env != 'prod'`, `env!=prod}`, `env!=“prod”`,
+		`“env!=prod”`, `'env!=prod'`, `'env'!=prod`, `env!=prod”`, `env!=«prod»`,
+	} {
 		b.open("/silences", "matchers", text)
 		b.sees(".form .affected, .form p.bad", "")
 		assert.Empty(t, b.texts(".affected"), "%s is taken", text)

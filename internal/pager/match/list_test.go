@@ -24,6 +24,15 @@ func TestAListIsReadAsItWasMeantOrRefused(t *testing.T) {
 		`env!=“prod”`:                     "",
 		`env!='prod'`:                     "",
 		"env != `prod`":                   "",
+		`“env!=prod”`:                     "",
+		`'env!=prod'`:                     "",
+		"`env!=prod`":                     "",
+		`'env'!=prod`:                     "",
+		`(env!=prod)`:                     "",
+		`k8s.io/größe-2=a`:                `k8s.io/größe-2 false false "a";`,
+		`env!=prod”`:                      "",
+		`env!=«prod»`:                     "",
+		`team=Bob's own`:                  `team false false "Bob's own";`,
 		`{}`:                              "",
 	} {
 		matchers, err := ParseList(text)

@@ -104,9 +104,10 @@ func Parse(text string) (*pagerstate.Matcher, error) {
 	return &pagerstate.Matcher{Name: m.Name, Value: m.Value, Regex: strings.HasSuffix(parts[2], "~"), Negated: parts[2][0] == '!'}, nil
 }
 
-// listed finds the first matcher of a list. A value without double quotes must not look like further matchers, hold a brace,
-// or begin with another kind of quote, which would become part of it. web/src/alerting/matchers.ts has the same rule.
-var listed = regexp.MustCompile(`^\s*((?:"(?:[^"\\]|\\.)*"|[^\s=!~",{}]+)\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|[^\s",=~{}'\x60“”„‘’][^",=~{}]*|))\s*(?:,\s*|$)`)
+// listed finds the first matcher of a list. A name without double quotes has only letters, digits and _.:/- in it, so that
+// nothing that was put around the matcher becomes part of it. A value without them must not look like further matchers, hold
+// a brace or a curly double quote, or begin with any kind of quote. web/src/alerting/matchers.ts has the same rule.
+var listed = regexp.MustCompile(`^\s*((?:"(?:[^"\\]|\\.)*"|[\pL\pN_.:/-]+)\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|[^\s",=~{}'\x60“”„«»‘’][^",=~{}“”„«»]*|))\s*(?:,\s*|$)`)
 
 // ParseList reads one or more matchers with commas between them, such as {env!="prod", job=~"api.*"}. The braces may be left out.
 func ParseList(text string) (matchers []*pagerstate.Matcher, _ error) {

@@ -24,9 +24,10 @@ export function parseMatchers(text: string) {
     .trim()
     .replace(/^\{(.*)\}$/s, "$1")
     .trim();
-  // A value without double quotes must not look like further matchers, hold a brace, or begin with another quote.
+  // A name without double quotes must be plain. A value without them must not look like further matchers, hold a brace
+  // or a curly double quote, or begin with any quote.
   const one =
-    /\s*("(?:[^"\\]|\\.)*"|[^\s"=!~,{}]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^\s",=~{}'`“”„‘’][^",=~{}]*?|)\s*(?:,|$)/gy;
+    /\s*("(?:[^"\\]|\\.)*"|[\p{L}\p{N}_.:/-]+)\s*(=~|!~|!=|=)\s*("(?:[^"\\]|\\.)*"|[^\s",=~{}'`“”„«»‘’][^",=~{}“”„«»]*?|)\s*(?:,|$)/guy;
   const found = [...list.matchAll(one)];
   if (found.length === 0 || found.map(([whole]) => whole).join("") !== list) return undefined;
   return found.map(([, name, operator, value]): Matcher => ({
