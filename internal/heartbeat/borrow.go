@@ -19,11 +19,33 @@ type toldTime struct {
 	Now int64 `json:"now"`
 	// Proven says that the node destroys by this time.
 	Proven bool `json:"proven"`
+	// WallAhead is how far the machine's clock is ahead of Now.
+	WallAhead int64 `json:"wall_ahead,omitempty"`
+	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
+	OnTrial bool  `json:"on_trial,omitempty"`
+	Tried   int64 `json:"tried,omitempty"`
+	// Overtaken says that the node has taken points that go by the stepped clock, and are later than Now.
+	Overtaken bool `json:"overtaken,omitempty"`
+}
+
+func (t *NodeTime) tell() toldTime {
+	now, mono := t.Now().UnixMilli(), t.mono()
+	told := toldTime{Now: now, Proven: t.isProven(), WallAhead: t.wallAhead(), Overtaken: t.overtaken.Load() > now}
+	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
+	if at := t.steppedAt.Load(); at != 0 {
+		told.Tried = mono - at
+	}
+	return told
+}
+
+func askTime(ctx context.Context, network rpc.Caller, other rpc.NodeID) (toldTime, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeTimeout)
+	defer cancel()
+	return rpc.CallJSON[toldTime](ctx, network, other, rpc.Control, methodTime, struct{}{})
 }
 
 func (p *Proposer) tellTime(context.Context, rpc.NodeID, struct{}) (toldTime, error) {
-	t := p.cfg.Time
-	return toldTime{Now: t.Now().UnixMilli(), Proven: t.isProven()}, t.Doubt()
+	return p.cfg.Time.tell(), p.cfg.Time.Doubt()
 }
 
 // borrowTime asks one other node for the time in each round. An intake learns the time from its acks, so it asks only after
@@ -45,9 +67,7 @@ func (p *Proposer) borrowTime(ctx context.Context, hasReplicas bool) {
 	if other == p.cfg.Network.Self() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeTimeout)
-	defer cancel()
-	told, err := rpc.CallJSON[toldTime](ctx, p.cfg.Network, other, rpc.Control, methodTime, struct{}{})
+	told, err := askTime(ctx, p.cfg.Network, other)
 	if err != nil {
 		return // The last answer stands.
 	}

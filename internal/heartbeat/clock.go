@@ -84,9 +84,12 @@ func (s *steadyClock) voteTooNew(mono int64) (unanimous bool) {
 	return s.rejections > manyRejections && mono-s.rejectedSince >= stepTrial
 }
 
-// isBorneOut reports whether more of the requests that could be stored have agreed with the time than were ahead of it. One that
-// agrees is not enough: if the clock stood still while the node was off, each sender's backlog begins at just the time that it shows.
-func (s *steadyClock) isBorneOut() bool { return s.agreeing > s.ahead-s.tooNew }
+// isOutrun reports whether many of the requests that could be stored were ahead of the time, and no fewer than agreed with it. That is
+// what a clock sees that stood still while the node was off: each sender's backlog begins at just the time that it shows, and runs on.
+func (s *steadyClock) isOutrun() bool {
+	stored := s.ahead - s.tooNew
+	return stored > manyRejections && stored >= s.agreeing
+}
 
 func (s *steadyClock) testimony() testimony {
 	switch {

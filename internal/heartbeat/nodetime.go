@@ -24,7 +24,7 @@ var (
 	errSetBack       = errors.New("this node's clock is behind what its logs have recorded, and no sender agrees with it; set it right")
 	errRanLater      = errors.New("this node has run with a later date than its clock now shows; check the clock")
 	errBeforeRelease = errors.New("this node's clock shows a date from before Tidemark was released; set it right")
-	errMayHaveStood  = errors.New("too few senders have agreed with this node's clock since it was started; check the clock, and the senders' timestamps")
+	errMayHaveStood  = errors.New("most senders have been ahead of this node's clock since it was started; check the clock, and the senders' timestamps")
 	errAllAhead      = errors.New("every sender is far ahead of this node's clock; check the clock, and the unit of the senders' timestamps")
 )
 
@@ -46,6 +46,10 @@ type NodeTime struct {
 	hasIntake atomic.Bool
 	// unvouched says that the node hears intakes, and that the senders of none agree with the time.
 	unvouched atomic.Bool
+	// steppedAt is that of the intake's clock while a step is on trial, and otherwise zero.
+	steppedAt atomic.Int64
+	// overtaken is the newest timestamp that the intake has taken by a step forwards which it did not believe.
+	overtaken atomic.Int64
 	// restarted says that the node has run before.
 	restarted bool
 

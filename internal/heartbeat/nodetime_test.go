@@ -209,7 +209,7 @@ func TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint(t *testing.T) {
 				}
 				c.run(10 * sec)
 				n := c.nodes[0]
-				require.ErrorContains(t, n.sender.CheckRejection(true), "too few senders")
+				require.NoError(t, n.sender.CheckRejection(true), "nothing speaks against the clock yet")
 
 				// A sender catches up, as far as its points can be stored.
 				for age := off; age >= max(stood-10*time.Minute, 0); age -= 10 * sec {

@@ -176,6 +176,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.backlogSeries = backlogSeries
 	if !f.undated {
 		s.time.vote(newest, s.mono())
+		s.cfg.Time.noteTaken(newest)
 	}
 }
 

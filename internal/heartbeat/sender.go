@@ -92,6 +92,9 @@ type Sender struct {
 	refusing           map[rpc.NodeID]refuser
 	waitedFor          []bool // by partition
 	skew               int64  // how far most nodes say this clock is ahead, or zero
+	// kept is a time to take up with the next heartbeat. hasWeighedStep says that the intake has done so, or has believed a step.
+	kept           *keptTime
+	hasWeighedStep bool
 	// firstHeard and lastHeard are when any partition was seen to commit a heartbeat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, inTouch, ready bool
@@ -178,7 +181,10 @@ func (s *Sender) Run(ctx context.Context) error {
 	for {
 		if hb, ok := s.next(); ok && s.catchUp(ctx) {
 			for to, m := range s.complete(hb) {
-				calls.Go(func() { s.send(ctx, to, m) })
+				calls.Go(func() {
+					s.send(ctx, to, m)
+					s.askWhyOutvoted(ctx, to)
+				})
 			}
 		}
 		select {
@@ -373,7 +379,7 @@ func (s *Sender) checkContinuity() {
 	gap := mono - s.time.followed
 	lostTouch := s.checkTouch(mono)
 	var why string
-	switch jumped := s.time.follow(s.cfg.Clock.Now().UnixMilli(), mono, s.skew != 0 || s.isSeconded(mono)); {
+	switch jumped := s.followClock(mono); {
 	case jumped:
 		why = "its clock was set"
 		s.forgetOldTime()
@@ -388,7 +394,7 @@ func (s *Sender) checkContinuity() {
 	if s.time.step != 0 && oldStep == 0 {
 		s.cfg.Logger.Warn("the wall clock was stepped; heartbeats keep the old time until senders agree with the new", "step", time.Duration(s.time.step)*time.Millisecond)
 	}
-	s.cfg.Time.own.Store(s.time.offset)
+	s.publishTime()
 	s.last = max(s.now(), s.last+1)
 	if s.epoch == 0 {
 		s.epoch = s.last

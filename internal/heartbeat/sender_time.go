@@ -33,7 +33,7 @@ func (s *Sender) CheckRejection(tooNew bool) error {
 		return errBeforeRelease
 	case allAhead && unvouched:
 		return errAllAhead
-	case tooNew && unvouched && t.restarted && !s.time.isBorneOut():
+	case tooNew && unvouched && t.restarted && s.time.isOutrun():
 		return cmp.Or(*t.doubt.Load(), errMayHaveStood)
 	}
 	return *s.cfg.Time.doubt.Load()
@@ -49,6 +49,16 @@ func (s *Sender) CheckDating() error {
 		return errBeforeRelease
 	}
 	return nil
+}
+
+// publishTime passes the intake's time on to the rest of the node.
+func (s *Sender) publishTime() {
+	var steppedAt int64
+	if s.time.step != 0 {
+		steppedAt = s.time.steppedAt
+	}
+	s.cfg.Time.own.Store(s.time.offset)
+	s.cfg.Time.steppedAt.Store(steppedAt)
 }
 
 func (s *Sender) outvoted() error {

@@ -66,6 +66,7 @@ type node struct {
 	replicas  *partition.Set
 	meter     *usage.Meter
 	exemplars *exemplars.Service
+	proposer  *heartbeat.Proposer
 	sender    *heartbeat.Sender      // nil without the intake role
 	checked   func(userAgent string) // likewise
 	notifier  *notify.Client

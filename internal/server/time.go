@@ -55,6 +55,14 @@ func (n *node) awaitTime(ctx context.Context) error {
 	}
 }
 
+// doubtOfPresent returns why a query that names no time may miss the newest points.
+func (n *node) doubtOfPresent(ctx context.Context) error {
+	if err := n.doubtForQuery(ctx); err != nil {
+		return err
+	}
+	return n.proposer.CheckPresent(ctx)
+}
+
 // doubtForQuery returns why the time of a query that names none may be wrong. It waits only for a doubt that is about to end.
 // A node that is not ready may be cut off, and should say at once what it has.
 func (n *node) doubtForQuery(ctx context.Context) error {

@@ -180,3 +180,20 @@ func TestNoDeletionOfRulesIsDatedByATimeInDoubt(t *testing.T) {
 	a := m.call("DELETE", "/prometheus/config/v1/rules/n/g", "")
 	require.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
 }
+
+// The machines were suspended for a minute, and so was the sender's.
+func TestAfterAStepOfAllClocksNoAnswerIsShortAndARestartedNodeBecomesReady(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 2})
+	for _, n := range c.Nodes {
+		stepClock(t, n, time.Minute, time.Hour)
+	}
+	writeHostsAt(t, c.Nodes[0], "a", "m", 1, millisAgo(-time.Minute))
+	for _, n := range c.Nodes {
+		if points, complete, _ := countOnce(n, "a", "m[5m]"); complete {
+			assert.Equal(t, 1, points, "points in a complete answer from %s", n.Name)
+		}
+	}
+	restartWithClock(t, c.Nodes[1], time.Minute)
+	require.NoError(t, c.Nodes[1].WaitReady(patiently(t)))
+}

@@ -469,16 +469,39 @@ func TestANodeAloneWhoseClockHasAlwaysBeenSlowRejectsNoGoodPoint(t *testing.T) {
 	require.NotEqual(t, 4, a.status/100, a.body)
 }
 
-func TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock(t *testing.T) {
+// The point is the first that the cluster gets after its restart.
+func TestARestartedClusterStillRejectsAPointFromTheFuture(t *testing.T) {
 	t.Parallel()
-	n := startAloneWithClock(t, 0)
-	restartWithClock(t, n, 0)
-	future := fmt.Sprint("up value=1 ", time.Now().Add(time.Hour).UnixNano())
-	eventually(t, func(t *assert.CollectT) {
-		require.Contains(t, call("POST", n.URL+"/api/v2/write", future).body, "too few senders")
-	})
-	mixed := call("POST", n.URL+"/api/v2/write", fmt.Sprint(future, "\nup value=1 ", time.Now().UnixNano()))
-	assert.Equal(t, http.StatusBadRequest, mixed.status, mixed.body)
+	for _, nodes := range []int{1, 3} {
+		c := clustertest.Start(t, localcluster.Config{Nodes: nodes, Partitions: 2})
+		require.Equal(t, 2, post(c.Nodes[0].URL, upAt(time.Now())).status/100)
+		c.Stop()
+		for _, n := range c.Nodes {
+			require.NoError(t, n.Start())
+		}
+		require.NoError(t, c.WaitReady(patiently(t)))
+		for _, n := range c.Nodes {
+			eventually(t, func(t *assert.CollectT) {
+				a := post(n.URL, upAt(time.Now().Add(time.Hour)))
+				require.Equal(t, http.StatusBadRequest, a.status, a.body)
+			})
+		}
+		c.Stop()
+	}
+}
+
+// Its clock stood still for 20 minutes, and a sender delivers what it has kept since.
+func TestARestartedNodeRejectsNoPointOfABacklogThatOutrunsItsClock(t *testing.T) {
+	t.Parallel()
+	n := startAloneWithClock(t, -20*time.Minute)
+	restartWithClock(t, n, -20*time.Minute)
+	require.NoError(t, n.WaitReady(patiently(t)))
+	for age := 20 * time.Minute; age > 11*time.Minute; age -= 15 * time.Second {
+		writeHostsAt(t, n, "a", "up", 1, millisAgo(age))
+	}
+	a := post(n.URL, upAt(time.Now()))
+	assert.Equal(t, http.StatusServiceUnavailable, a.status, a.body)
+	assert.Contains(t, a.body, "most senders have been ahead")
 }
 
 // A machine whose clock has no battery starts with such a date.
