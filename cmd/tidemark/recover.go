@@ -145,7 +145,9 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintf(out, "The catalog has no majority. It goes on from node %s, and the changes to tenants, rules and tokens that it missed are gone.\n",
 			r.CatalogFrom)
 		fmt.Fprintln(out, "A tenant's deletion that it missed is made again. The name then has a tenant with the default settings and no tokens,")
-		fmt.Fprintln(out, "which has the points that were written since.")
+		fmt.Fprintln(out, "which has the points that were written since, and keeps them until you set its retention_days.")
+		fmt.Fprintln(out, "It may have missed a longer retention. Check each tenant's retention_days, and then set that of _default, if only to what")
+		fmt.Fprintln(out, "it is. From cluster version 4, no expired point leaves the disks until you have.")
 	}
 	if len(r.Reset) > 0 {
 		fmt.Fprintf(out, "%d partitions start again empty, and all their points and alert state are gone: %v\n",

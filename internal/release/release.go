@@ -64,6 +64,8 @@ const (
 	TenantGenerations Version = 3
 	// BoundRetentions has a change of retention reach a tenant's first partition, whose replicas tell it to queries that lack the catalog.
 	BoundRetentions Version = 4
+	// UnconfirmedRetentions has a catalog that was revived say so, so that no point is dropped by a retention that may be outdated.
+	UnconfirmedRetentions Version = 4
 	// ClockLeaps has a partition's snapshot say where its clock has leapt, so that points are dropped only by time that has passed.
 	ClockLeaps Version = 4
 	// PagerFences has a partition remember that a tenant's pager was deleted, so that it refuses changes which are meant for that one.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -79,6 +80,22 @@ func (n *node) sureTime(ctx context.Context) int64 {
 		return 0
 	}
 	return n.time.Earliest().UnixMilli()
+}
+
+// retentionConfirmer returns a function that reports whether points may be dropped by the retentions in this node's copy of the catalog.
+func (n *node) retentionConfirmer() func(context.Context) bool {
+	warn := sync.OnceFunc(func() {
+		n.cfg.Logger.Warn("no expired point is dropped, since the catalog was recovered and may have forgotten a longer retention; " +
+			"check each tenant's retention_days, and then set that of _default")
+	})
+	return func(ctx context.Context) bool {
+		current := n.catalog.Confirm(ctx)
+		if n.catalog.UnconfirmedRetentions() {
+			warn()
+			return false
+		}
+		return current
+	}
 }
 
 // dated makes the routes with some methods wait for a time that is not in doubt, since what they store is dated by it.

@@ -127,6 +127,9 @@ func (s Settings) Lateness() time.Duration { return seconds(s.LatenessSeconds) }
 // RetryHorizon is the longest that the tenant's agents wait before they try again.
 func (s Settings) RetryHorizon() time.Duration { return seconds(s.RetryHorizonSeconds) }
 
+// MaxRetentionDays is a century.
+const MaxRetentionDays = 36500
+
 // Retention is how long points are kept.
 func (s Settings) Retention() time.Duration { return seconds(s.RetentionDays * 24 * 60 * 60) }
 
@@ -193,7 +196,7 @@ func describe(k reflect.Kind) string {
 }
 
 func (s Settings) check() error {
-	const day, century = 24 * 60 * 60, 36500
+	const day = 24 * 60 * 60
 	switch {
 	case s.Partitions < 1:
 		return errors.New("partitions must be at least 1")
@@ -209,8 +212,8 @@ func (s Settings) check() error {
 		return fmt.Errorf("exemplar_bytes must be at most %d", maxExemplarBytes)
 	case s.ExternalLabels[""] != "":
 		return errors.New("each of external_labels needs a name")
-	case s.RetentionDays == 0 || s.RetentionDays > century:
-		return fmt.Errorf("retention_days must be above 0 and at most %d", century)
+	case s.RetentionDays == 0 || s.RetentionDays > MaxRetentionDays:
+		return fmt.Errorf("retention_days must be above 0 and at most %d", MaxRetentionDays)
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
 	}

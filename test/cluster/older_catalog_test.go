@@ -17,8 +17,8 @@ import (
 
 // recoverWithOlderCatalog makes a change to a tenant, and then recovers the cluster with a catalog from before it. The
 // tenant's first partition goes on from the healthy node, which has lost nothing of that.
-func recoverWithOlderCatalog(t *testing.T, change func(team, *localcluster.Node)) (team, *localcluster.Node) {
-	c := start(t, 4)
+func recoverWithOlderCatalog(t *testing.T, change func(team, *localcluster.Node), args ...string) (team, *localcluster.Node) {
+	c := start(t, 4, args...)
 	healthy := c.Nodes[slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return !holdsCatalog(t, n) })]
 	others := without(c.Nodes, healthy)
 	behind, lost := others[0], others[1:]
@@ -57,4 +57,44 @@ func TestALaterTenantOutlivesARecoveryThatForgetsTheDeletion(t *testing.T) {
 		return strings.Contains(m.call("GET", "/api/v1/query?query=later_value[1h]", "").body, "later_value")
 	}), "the later tenant's points cannot be read")
 	assert.NotContains(t, m.must("GET", "/api/v1/query?query=earlier_value[1h]", "").body, "earlier_value")
+}
+
+// writeHistory raises a tenant's retention, and gives it 100 points that the default would not keep.
+func writeHistory(m team, n *localcluster.Node) {
+	m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 400}`)
+	writeHostsAt(m.t, n, m.id, "history", 100, millisAgo(100*24*time.Hour))
+}
+
+// sealOnce returns when a node has sealed a new point, and so has had the chance to drop those that have expired.
+func sealOnce(m team, n *localcluster.Node) {
+	writeHostsAt(m.t, n, m.id, "live", 1, millisAgo(0))
+	time.Sleep(5 * time.Second)
+	awaitSealed(m.t, n)
+}
+
+func TestALaterTenantKeepsItsHistoryThroughARecoveryThatForgetsItsRetention(t *testing.T) {
+	t.Parallel()
+	m, n := recoverWithOlderCatalog(t, func(m team, n *localcluster.Node) {
+		m.must("DELETE", "/admin/tenants/"+m.id, "")
+		writeHistory(m, n)
+	}, "--block-duration", "2s")
+	m.must("PUT", "/admin/tenants/_default", `{"retention_days": 15}`)
+	sealOnce(m, n)
+	assert.Equal(t, 100, pointsIn(t, n, m.id, "history[200d]"), "before its retention is set again")
+	m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 400}`)
+	assert.Equal(t, 100, pointsIn(t, n, m.id, "history[200d]"))
+}
+
+func TestARecoveryThatForgetsARaisedRetentionDropsNoPointUntilTheRetentionsAreConfirmed(t *testing.T) {
+	t.Parallel()
+	m, n := recoverWithOlderCatalog(t, writeHistory, "--block-duration", "2s")
+	keptByDefault := func() int {
+		m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": null}`)
+		sealOnce(m, n)
+		m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 400}`)
+		return pointsIn(t, n, m.id, "history[200d]")
+	}
+	require.Equal(t, 100, keptByDefault())
+	m.must("PUT", "/admin/tenants/_default", `{"retention_days": 15}`)
+	assert.True(t, comesTrue(waitLimit, func() bool { return keptByDefault() == 0 }), "expired points are never dropped again")
 }

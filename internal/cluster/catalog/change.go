@@ -277,6 +277,9 @@ func (s *state) configureTemplate(changes tenant.Overrides) error {
 		return invalid("%v", err)
 	}
 	s.Template = template
+	if changes["retention_days"] != nil && template["retention_days"] != nil {
+		s.UnconfirmedRetentions = false
+	}
 	for id, record := range maps.Clone(s.Tenants) {
 		_ = s.setTenant(id, record) // Each setting is checked on its own, and both sets have been.
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -66,7 +67,8 @@ func (s *state) finishDeletion(c FinishDeletion) {
 }
 
 // WithDeletions returns the catalog after some deletions that it had forgotten. Each that is finished may have been followed
-// by a later tenant, whose points must be found, so its name gets a tenant with the default settings.
+// by a later tenant, whose points must be found, so its name gets a tenant. That has the default settings, except for the
+// longest retention, since nobody knows what it had.
 func (s Snapshot) WithDeletions(forgotten map[string]DeletedTenant) (Snapshot, error) {
 	next, err := newState(s)
 	if err != nil {
@@ -85,7 +87,8 @@ func (s Snapshot) WithDeletions(forgotten map[string]DeletedTenant) (Snapshot, e
 		next.Deleted[id] = d
 		if !d.Pending {
 			delete(next.Deleted, id)
-			next.Tenants[id] = TenantRecord{Spans: d.Spans, ShardSize: d.ShardSize, Generation: d.Version}
+			keepAll := tenant.Overrides{"retention_days": []byte(strconv.Itoa(tenant.MaxRetentionDays))}
+			next.Tenants[id] = TenantRecord{Overrides: keepAll, Spans: d.Spans, ShardSize: d.ShardSize, Generation: d.Version}
 		}
 	}
 	return next.Snapshot, nil

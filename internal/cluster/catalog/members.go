@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -123,6 +124,7 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted.Version += recoveryLeap
 	restarted.RulesVersion = restarted.Version
 	restarted.Superseded = nil // The partitions may have finished them, and forgotten that.
+	restarted.UnconfirmedRetentions = s.Versions.Current >= release.UnconfirmedRetentions
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {
 		groups = slices.Clone(groups)

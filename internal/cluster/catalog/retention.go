@@ -44,6 +44,11 @@ func (c *Catalog) RetentionsVersion() uint64 {
 	return read(c, func(s *state) uint64 { return s.retentionsVersion })
 }
 
+// UnconfirmedRetentions reports whether a recovery may have forgotten a longer retention. No point may be dropped meanwhile.
+func (c *Catalog) UnconfirmedRetentions() bool {
+	return read(c, func(s *state) bool { return s.UnconfirmedRetentions })
+}
+
 // BindRetentions returns nil once BoundRetention finds the retentions that this copy has for some tenants, or later ones.
 // It needs no catalog, and makes no call if this node has bound them before.
 func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error {

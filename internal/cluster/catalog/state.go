@@ -44,6 +44,8 @@ type Snapshot struct {
 	Fence uint64 `json:"fence,omitempty"`
 	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
 	SaveMarks []uint64 `json:"save_marks,omitempty"`
+	// UnconfirmedRetentions says that a recovery may have forgotten longer retentions, and that nobody has set the template's since.
+	UnconfirmedRetentions bool `json:"unconfirmed_retentions,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }

@@ -56,7 +56,8 @@ func (f *forgetting) recover(t *testing.T) (Plan, catalog.Snapshot) {
 
 func TestARevivedCatalogLearnsOfDeletionsFromThePartitions(t *testing.T) {
 	deleted := Trace{DeletedAt: 9}
-	later := catalog.TenantRecord{Spans: []tenant.Span{tenant.FirstSpan(2)}, ShardSize: 2, Generation: 9}
+	keepAll := tenant.Overrides{"retention_days": []byte("36500")}
+	later := catalog.TenantRecord{Overrides: keepAll, Spans: []tenant.Span{tenant.FirstSpan(2)}, ShardSize: 2, Generation: 9}
 
 	t.Run("a finished one is not sent again, and the old tokens are gone", func(t *testing.T) {
 		_, after := newForgetting(deleted, deleted).recover(t)
@@ -91,7 +92,7 @@ func TestARevivedCatalogLearnsOfDeletionsFromThePartitions(t *testing.T) {
 		f := newForgetting(Trace{9, 3}, Trace{9, 3}, Trace{9, 4})
 		delete(f.catalog.Tenants, "a")
 		_, after := f.recover(t)
-		require.Equal(t, catalog.TenantRecord{Spans: later.Spans, ShardSize: 3, Generation: 9}, after.Tenants["a"])
+		require.Equal(t, catalog.TenantRecord{Overrides: keepAll, Spans: later.Spans, ShardSize: 3, Generation: 9}, after.Tenants["a"])
 	})
 	t.Run("one that the catalog knows changes nothing", func(t *testing.T) {
 		f := newForgetting(deleted, deleted)
