@@ -11,7 +11,7 @@ import (
 // This file is about a step that every wall clock has made, as when the machines were suspended. The running nodes keep the
 // old time while the step is on trial, which lasts for as long as some senders keep it too.
 
-var errOvertaken = errors.New("the nodes' clocks were stepped forwards, and there may be points of the new time, which the nodes do not believe yet")
+var errOvertaken = errors.New("the nodes' clocks were stepped forwards, and there may be points of the new time, which this node does not believe yet")
 
 // A keptTime is the time that the running nodes have kept through a step, less monotonic time. steppedAt is as in steadyClock.
 type keptTime struct{ offset, steppedAt int64 }
@@ -76,7 +76,7 @@ func (p *Proposer) CheckPresent(ctx context.Context) error {
 		switch told, err := askTime(ctx, p.cfg.Network, other); {
 		case err != nil:
 			doubt = errOvertaken
-		case told.Overtaken:
+		case told.Overtaken, told.Now-p.cfg.Time.Now().UnixMilli() > tolerance: // The latter has believed the step before this node.
 			return errOvertaken
 		case told.WallAhead <= tolerance:
 			return nil

@@ -122,3 +122,40 @@ func TestAStepOfOneClockLeavesThePresentInNoDoubt(t *testing.T) {
 		require.NoError(t, c.nodes[2].checkPresent())
 	})
 }
+
+// Such a node asks for the time only once a minute, so it believes the step later than the intakes.
+func TestAFollowerInALargeClusterDoubtsThePresentUntilItHasFollowedAStep(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 120, 118, withRoles(1))
+		follower := c.nodes[119]
+		c.run(15 * sec)
+		c.stepAll(time.Minute)
+		for i := range 100 {
+			c.nodes[0].send(time.Minute, sec)
+			behind := time.Until(follower.time.Now()) < 50*sec
+			require.Equal(t, behind, follower.checkPresent() != nil, "after %d s", i)
+		}
+		require.NoError(t, follower.checkPresent())
+	})
+}
+
+// The senders keep their time. Once two nodes of three went by the stepped clock, the watermarks would run ahead of them.
+func TestARollingRestartAfterAStepOfAllClocksPagesNobody(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 8)
+		c.run(4 * healthCheckAge)
+		w := newPinnedTrial(t, c, 1)
+		w.passUnwatched(warmUp)
+		c.stepAll(95 * sec)
+		for _, n := range c.nodes {
+			w.passUnwatched(time.Minute)
+			n.restart(95 * sec)
+		}
+		w.passUnwatched(10 * time.Minute)
+		require.Zero(t, w.falsePages[rollCall], "false pages")
+		require.Zero(t, w.shortWindows[rollCall], "windows evaluated with points missing")
+		require.Less(t, time.Since(time.UnixMilli(rollCall.mark(c, w.tenants[0]))), healthy)
+		c.requireAllServe(t, 0)
+	})
+}

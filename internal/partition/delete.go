@@ -10,6 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -140,6 +141,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 	}
 	if e.CatalogVersion > r.deletedTenants[e.Tenant] {
 		r.deletedTenants[e.Tenant] = e.CatalogVersion
+		r.fencedAtDeletion[e.Tenant] = r.FencedShardSize(e.Tenant)
 		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
 		r.shard.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
@@ -185,7 +187,11 @@ func (d *knownDeletions) note(id string, version uint64) {
 
 func (r *Replica) snapshotDeletedTenants() (all []*partitionpb.DeleteTenantEntry) {
 	for _, id := range slices.Sorted(maps.Keys(r.deletedTenants)) {
-		all = append(all, &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: r.deletedTenants[id]})
+		d := &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: r.deletedTenants[id]}
+		if r.set.clusterVersion() >= release.DeletedShardSizes {
+			d.FencedShardSize = uint32(r.fencedAtDeletion[id])
+		}
+		all = append(all, d)
 	}
 	return all
 }

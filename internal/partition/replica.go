@@ -66,7 +66,9 @@ type Replica struct {
 	timeline shard.Timeline
 	// deletedTenants has the catalog version of each name's latest deletion. Only Apply and Capture use it.
 	deletedTenants map[string]uint64
-	knownDeletions knownDeletions
+	// fencedAtDeletion has what FencedShardSize was at that deletion, for a recovery.
+	fencedAtDeletion map[string]int
+	knownDeletions   knownDeletions
 	// deleting holds a token while a deletion of series is being proposed.
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
@@ -337,7 +339,7 @@ func (r *Replica) restore(dir vfs.FS, state []byte) error {
 // restoreAllButShard restores the parts that need no files, and returns the shard's state. That is nil for a new
 // partition.
 func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error) {
-	r.deletedTenants = map[string]uint64{}
+	r.deletedTenants, r.fencedAtDeletion = map[string]uint64{}, map[string]int{}
 	if len(state) == 0 {
 		r.watermark = watermark.New()
 		r.rules = rulestate.New()
@@ -354,6 +356,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.saves.marks = snapshot.SaveMarks
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
+		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)
 		r.knownDeletions.note(d.Tenant, d.CatalogVersion)
 	}
 	if err := r.usage.Restore(snapshot.Usage); err != nil {

@@ -17,11 +17,15 @@ type Traces struct {
 	DeletedAt map[string]uint64
 	// FirstFence has the shard size to which each name was first widened while it used this partition.
 	FirstFence map[string]int
+	// FencedAtDeletion has the shard size to which each name had been widened before its latest deletion.
+	FencedAtDeletion map[string]int
+
+	largestFence map[string]int
 }
 
 // OpenTraces is Set.Open for a *Traces.
 func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
-	t := &Traces{DeletedAt: map[string]uint64{}, FirstFence: map[string]int{}}
+	t := &Traces{DeletedAt: map[string]uint64{}, FirstFence: map[string]int{}, FencedAtDeletion: map[string]int{}, largestFence: map[string]int{}}
 	if len(from.State) == 0 {
 		return t, nil
 	}
@@ -31,11 +35,17 @@ func OpenTraces(_ multiraft.Group, _ vfs.FS, from multiraft.Snapshot) (multiraft
 	}
 	for _, d := range snapshot.DeletedTenants {
 		t.DeletedAt[d.Tenant] = d.CatalogVersion
+		t.FencedAtDeletion[d.Tenant] = int(d.FencedShardSize)
 	}
 	for _, f := range snapshot.Fences {
-		t.FirstFence[f.Tenant] = cmp.Or(t.FirstFence[f.Tenant], int(f.ShardSize))
+		t.noteFence(f.Tenant, int(f.ShardSize))
 	}
 	return t, nil
+}
+
+func (t *Traces) noteFence(id string, shardSize int) {
+	t.FirstFence[id] = cmp.Or(t.FirstFence[id], shardSize)
+	t.largestFence[id] = max(t.largestFence[id], shardSize)
 }
 
 // Apply implements multiraft.StateMachine.
@@ -46,11 +56,13 @@ func (t *Traces) Apply(_ uint64, entry []byte) (_ any, err error) {
 	case kindDeleteTenant:
 		var e partitionpb.DeleteTenantEntry
 		err = codec.UnmarshalStrict(in.Rest(), &e)
-		t.DeletedAt[e.Tenant] = max(t.DeletedAt[e.Tenant], e.CatalogVersion)
+		if e.CatalogVersion > t.DeletedAt[e.Tenant] {
+			t.DeletedAt[e.Tenant], t.FencedAtDeletion[e.Tenant] = e.CatalogVersion, t.largestFence[e.Tenant]
+		}
 	case kindFence:
 		var e partitionpb.FenceEntry
 		err = codec.UnmarshalStrict(in.Rest(), &e)
-		t.FirstFence[e.Tenant] = cmp.Or(t.FirstFence[e.Tenant], int(e.ShardSize))
+		t.noteFence(e.Tenant, int(e.ShardSize))
 	}
 	return nil, cmp.Or(in.Err(), err)
 }

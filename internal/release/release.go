@@ -66,6 +66,8 @@ const (
 	BoundRetentions Version = 4
 	// UnconfirmedRetentions has a catalog that was revived say so, so that no point is dropped by a retention that may be outdated.
 	UnconfirmedRetentions Version = 4
+	// DeletedShardSizes has a partition's snapshot say how far each deleted tenant had been widened, for a catalog that has forgotten that.
+	DeletedShardSizes Version = 4
 	// ClockLeaps has a partition's snapshot say where its clock has leapt, so that points are dropped only by time that has passed.
 	ClockLeaps Version = 4
 	// PagerFences has a partition remember that a tenant's pager was deleted, so that it refuses changes which are meant for that one.

@@ -131,7 +131,7 @@ func (s *survivor) readTraces() error {
 		logged := m.(*partition.Traces)
 		s.report.Traces[g] = map[string]recovery.Trace{}
 		for id, version := range logged.DeletedAt {
-			s.report.Traces[g][id] = recovery.Trace{DeletedAt: version, FirstFence: logged.FirstFence[id]}
+			s.report.Traces[g][id] = recovery.Trace{DeletedAt: version, FirstFence: logged.FirstFence[id], FencedAtDeletion: logged.FencedAtDeletion[id]}
 		}
 		m.Close()
 	}

@@ -20,6 +20,8 @@ type Trace struct {
 	DeletedAt uint64 `json:"deleted_at"`
 	// FirstFence is the shard size to which the name was first widened while it used the partition, or 0.
 	FirstFence int `json:"first_fence,omitempty"`
+	// FencedAtDeletion is the shard size to which the name had been widened before that deletion, or 0.
+	FencedAtDeletion int `json:"fenced_at_deletion,omitempty"`
 }
 
 // traces has what the survivors together know of one name in each partition.
@@ -45,7 +47,9 @@ func (p *Plan) noteTraces(g multiraft.Group, logged map[string]Trace) {
 			p.traces[id] = traces{}
 		}
 		known := p.traces[id][model.Partition(g)]
-		p.traces[id][model.Partition(g)] = Trace{max(known.DeletedAt, t.DeletedAt), max(known.FirstFence, t.FirstFence)}
+		p.traces[id][model.Partition(g)] = Trace{
+			max(known.DeletedAt, t.DeletedAt), max(known.FirstFence, t.FirstFence), max(known.FencedAtDeletion, t.FencedAtDeletion),
+		}
 	}
 }
 
@@ -58,8 +62,9 @@ func (p Plan) Forgotten(s catalog.Snapshot) map[string]catalog.DeletedTenant {
 	forgotten, cluster := map[string]catalog.DeletedTenant{}, s.InitialCluster.Cluster
 	for id, logged := range p.traces {
 		var version uint64
+		fenced := 0
 		for t := range maps.Values(logged) {
-			version = max(version, t.DeletedAt)
+			version, fenced = max(version, t.DeletedAt), max(fenced, t.FencedAtDeletion)
 		}
 		d := s.Deleted[id]
 		if t, ok := s.Tenants[id]; ok {
@@ -70,7 +75,7 @@ func (p Plan) Forgotten(s catalog.Snapshot) map[string]catalog.DeletedTenant {
 		}
 		order := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, tenant.FirstSpan(cluster.Partitions)).Partitions()
 		d.Version = version
-		d.ShardSize = max(d.ShardSize, logged.reach(order, func(t Trace) bool { return t.DeletedAt == version }))
+		d.ShardSize = max(d.ShardSize, fenced, logged.reach(order, func(t Trace) bool { return t.DeletedAt == version }))
 		d.Pending = slices.ContainsFunc(order[:d.ShardSize], func(in model.Partition) bool { return p.intact[in] && logged[in].DeletedAt < version })
 		if d.Spans == nil {
 			d.Spans = []tenant.Span{tenant.FirstSpan(logged.firstShardSize(order))}

@@ -80,6 +80,25 @@ func TestARevivedCatalogLearnsOfDeletionsFromThePartitions(t *testing.T) {
 		d := after.Deleted["a"]
 		require.Equal(t, []any{true, uint64(9), 2}, []any{d.Pending, d.Version, d.ShardSize})
 	})
+	t.Run("so is one that never reached the partitions of a forgotten widening", func(t *testing.T) {
+		widened := Trace{DeletedAt: 9, FirstFence: 4, FencedAtDeletion: 4}
+		_, after := newForgetting(widened, widened, deleted).recover(t)
+		d := after.Deleted["a"]
+		require.Equal(t, []any{true, uint64(9), 4}, []any{d.Pending, d.Version, d.ShardSize})
+	})
+	t.Run("a later tenant's widening makes none pending", func(t *testing.T) {
+		widened := Trace{DeletedAt: 9, FirstFence: 4}
+		_, after := newForgetting(widened, widened).recover(t)
+		require.Equal(t, later, after.Tenants["a"])
+	})
+	t.Run("a partition that is reset makes none pending", func(t *testing.T) {
+		f := newForgetting(deleted)
+		f.report.Placements[f.order[1]] = catalog.Placement{Voters: ids{2, 3, 4}}
+		delete(f.report.Replicas, f.order[1])
+		plan, err := Decide([]Report{f.report}, ids{2, 3, 4, 5}, f.order[1:2])
+		require.NoError(t, err)
+		require.Equal(t, catalog.DeletedTenant{Spans: later.Spans, ShardSize: 2, Version: 9}, plan.Forgotten(f.catalog)["a"])
+	})
 	t.Run("a revived replica that missed it repeats it", func(t *testing.T) {
 		f := newForgetting(deleted)
 		f.place(f.order[1], ids{1, 2, 3})
@@ -89,7 +108,7 @@ func TestARevivedCatalogLearnsOfDeletionsFromThePartitions(t *testing.T) {
 		require.Empty(t, plan.Missed(f.catalog)[model.Partition(f.order[2])])
 	})
 	t.Run("a name that the catalog never had gets its first layout back", func(t *testing.T) {
-		f := newForgetting(Trace{9, 3}, Trace{9, 3}, Trace{9, 4})
+		f := newForgetting(Trace{9, 3, 3}, Trace{9, 3, 3}, Trace{9, 4, 0})
 		delete(f.catalog.Tenants, "a")
 		_, after := f.recover(t)
 		require.Equal(t, catalog.TenantRecord{Overrides: keepAll, Spans: later.Spans, ShardSize: 3, Generation: 9}, after.Tenants["a"])

@@ -193,8 +193,10 @@ type DeleteTenantEntry struct {
 	// The version of the catalog in which it was deleted. The entry does nothing if the partition has seen this one
 	// or a later one, so a late copy cannot harm a later tenant of the name.
 	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a snapshot, from cluster version 4: the largest shard size for which the name had a fence when this was applied.
+	FencedShardSize uint32 `protobuf:"varint,3,opt,name=fenced_shard_size,json=fencedShardSize,proto3" json:"fenced_shard_size,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteTenantEntry) Reset() {
@@ -237,6 +239,13 @@ func (x *DeleteTenantEntry) GetTenant() string {
 func (x *DeleteTenantEntry) GetCatalogVersion() uint64 {
 	if x != nil {
 		return x.CatalogVersion
+	}
+	return 0
+}
+
+func (x *DeleteTenantEntry) GetFencedShardSize() uint32 {
+	if x != nil {
+		return x.FencedShardSize
 	}
 	return 0
 }
@@ -565,10 +574,11 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\vForgetEntry\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\"\"\n" +
 	"\bCutEntry\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\x04R\x06period\"T\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\"\x80\x01\n" +
 	"\x11DeleteTenantEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
-	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\";\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12*\n" +
+	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
 	"\breplaces\x18\x02 \x01(\x06R\breplaces\"R\n" +
