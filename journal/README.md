@@ -237,6 +237,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 - [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md): a full tenant's rule that was deleted and posted again paged by its old definition.
+- [Z22](bug-z22-later-tenant-loses-its-history.md): a later tenant lost its history after a recovery that forgot the earlier one's deletion.
+- [Z23](bug-z23-recovery-forgets-a-retention.md): a recovery that forgot a raised retention destroyed the tenant's history.
+- [Z24](bug-z24-forgotten-widening.md): a recovery left a deleted tenant's points in the partitions of a forgotten widening.
 
 ### Late data
 
@@ -400,6 +403,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K25](bug-k25-deletion-dated-by-a-time-in-doubt.md): a deletion of rules was dated by a time that was in doubt.
 - [K26](bug-k26-own-clock-before-finalizing.md): until an upgrade was finalized, a node with only the query role trusted a wrong clock.
 - [K27](bug-k27-a-follower-never-learns-the-time.md): in a large cluster, a storage node that led nothing stayed in doubt about the time.
+- [K28](bug-k28-restart-after-a-step-of-all-clocks.md): a node that was restarted after a step of all clocks did not become ready.
+- [K29](bug-k29-short-answer-after-a-step.md): after a step of all clocks, a query that named no time missed the newest points.
+- [K30](bug-k30-future-point-after-a-restart.md): after a restart of the whole cluster, a point from the future got 503.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

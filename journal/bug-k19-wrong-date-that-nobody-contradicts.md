@@ -12,7 +12,7 @@ The nodes have no other witnesses to the time than each other, their logs and th
 
 ## The fix
 
-Each partition keeps a timeline: the steps of over 15 minutes that its clock has made. A point is hidden by the date, as before. It is dropped only once the partition has *run* for its whole retention since the time that it bears, which no date can hasten. So the points come back when the date is set right, however long it was wrong, unless they would have expired by then anyway.
+Each partition keeps a timeline: the steps of over 15 minutes that its clock has made. A point is hidden by the date, as before. It is dropped only once the partition has *run* for its whole retention since the time that it bears, which no such step can hasten. So the points come back when the date is set right, however long it was wrong, unless they would have expired by then anyway.
 
 The timeline follows from the log, and is in the snapshot. A record on each node would not have done, since a node that joins under the wrong date has none, and may come to lead.
 
@@ -45,4 +45,4 @@ Nothing that we built. On paper, a second clock that never leaps would have kept
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first test fail without the fix, and found no way round the two histories. By reading, a step of up to 15 minutes does count as time that was run through, and so drops points that much early. This page had said that no date could. Many such steps add up, but `TestSmallLeapsAddUp` shows that the node's own time then holds the drop back, for six hours.

@@ -26,6 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-Not beyond the first case.
-
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix, and found by reading that every route which deletes rules waits. No other case was run.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw both tests fail without the fix, and read the change without finding a fault. No mixed cluster was run again.

@@ -26,4 +26,4 @@ It first asked every second, which undid the sparing of followers. `TestALargeCl
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix. On a fake clock, every clock of 120 nodes was then stepped by a minute, since a node that asks so seldom might give short answers meanwhile. With the first fix of [K29](bug-k29-short-answer-after-a-step.md), it was in doubt for just as long as it was behind.

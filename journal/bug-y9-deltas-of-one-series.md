@@ -26,7 +26,7 @@ Applying the entry cannot do this itself, because the first value may be on disk
 
 `TestDeltasOfOneSeriesAllCountWhateverTheirRequests` in `test/cluster` has two requests, and failed with the program of 16d2cac. `TestADeltaThatDoesNotCountIsRefusedAndARetryIsNot` and `TestOnlyOneOfSomeDeltasThatRaceIsAcknowledged` are in `internal/intake`. `TestADeltaConflictsWithAnotherValueWhereverThatIsStored` in `internal/shard` has the first value in memory, in a file, in a block, in a series that was forgotten, and deleted.
 
-The one run of the rolling upgrade that we made with this change failed. The machine's own clock stepped by 11 s while the first node was being exchanged, and by more later. That node then refused all writes, because its clock disagreed with the time that the older nodes had kept. That load has no deltas that we know of, and we did not run it again.
+The one run of the rolling upgrade that we made with this change failed. The machine's own clock stepped by 11 s while the first node was being exchanged, and by more later. That node then refused all writes, because its clock disagreed with the time that the older nodes had kept. That is [K28](bug-k28-restart-after-a-step-of-all-clocks.md). That load has no deltas that we know of, and we did not run it again.
 
 ## What it cost
 

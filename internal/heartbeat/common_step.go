@@ -20,7 +20,7 @@ type keptTime struct{ offset, steppedAt int64 }
 // Then this intake's is not wrong. It differs only because it was read at a start.
 func (s *Sender) askWhyOutvoted(ctx context.Context, other rpc.NodeID) {
 	s.mu.Lock()
-	ask := s.skew != 0 && !s.hasWeighedStep && other != s.cfg.Network.Self()
+	ask := s.skew != 0 && !s.believesStep && other != s.cfg.Network.Self()
 	s.mu.Unlock()
 	if !ask {
 		return
@@ -36,19 +36,18 @@ func (s *Sender) askWhyOutvoted(ctx context.Context, other rpc.NodeID) {
 }
 
 // followClock moves the intake's time, and reports whether it did so by a jump. An intake that was started during the trial of a
-// step joins that trial, as if it had been running. Were it to make the others believe the step, that would page for every
-// sender that has not made it.
+// step joins that trial, as if it had been running. Its clock is no new witness to the step, so it does not make the others
+// believe it.
 func (s *Sender) followClock(mono int64) (jumped bool) {
 	wall, kept := s.cfg.Clock.Now().UnixMilli(), s.kept
 	s.kept = nil
-	if kept != nil && s.skew != 0 && !s.hasWeighedStep {
+	if kept != nil && s.skew != 0 && !s.believesStep {
 		s.time = steadyClock{offset: kept.offset, followed: mono, step: wall - mono - kept.offset, steppedAt: kept.steppedAt, trialAt: mono}
-		s.hasWeighedStep = true
 		return true
 	}
 	jumped = s.time.follow(wall, mono, s.skew != 0 || s.isSeconded(mono))
 	// One that has come to believe a step waits for the others to follow. If it went back to them, they would take turns for ever.
-	s.hasWeighedStep = s.hasWeighedStep || (jumped && s.skew == 0)
+	s.believesStep = s.time.step == 0 && (s.believesStep || (jumped && s.skew == 0))
 	return jumped
 }
 

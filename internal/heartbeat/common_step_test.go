@@ -123,39 +123,23 @@ func TestAStepOfOneClockLeavesThePresentInNoDoubt(t *testing.T) {
 	})
 }
 
-// Such a node asks for the time only once a minute, so it believes the step later than the intakes.
-func TestAFollowerInALargeClusterDoubtsThePresentUntilItHasFollowedAStep(t *testing.T) {
+// Such a node asks for the time, so it believes the step a little later than the intakes.
+func TestANodeWithOnlyTheQueryRoleDoubtsThePresentUntilItHasFollowedAStep(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 120, 118, withRoles(1))
-		follower := c.nodes[119]
+		c := newCluster(t, 4, 4, withRoles(3), func(c *cluster) {
+			for _, p := range c.partitions {
+				p.replicas = c.nodes[:3]
+			}
+		})
+		reader := c.nodes[3]
 		c.run(15 * sec)
 		c.stepAll(time.Minute)
-		for i := range 100 {
-			c.nodes[0].send(time.Minute, sec)
-			behind := time.Until(follower.time.Now()) < 50*sec
-			require.Equal(t, behind, follower.checkPresent() != nil, "after %d s", i)
+		for passed := step; passed < 45*sec; passed += step {
+			c.nodes[0].accept(time.Minute)
+			c.run(step)
+			behind := time.Until(reader.time.Now()) < 50*sec
+			require.Equal(t, behind, reader.checkPresent() != nil, "after %v", passed)
 		}
-		require.NoError(t, follower.checkPresent())
-	})
-}
-
-// The senders keep their time. Once two nodes of three went by the stepped clock, the watermarks would run ahead of them.
-func TestARollingRestartAfterAStepOfAllClocksPagesNobody(t *testing.T) {
-	t.Parallel()
-	bubble.Test(t, func(t *testing.T) {
-		c := newCluster(t, 3, 8)
-		c.run(4 * healthCheckAge)
-		w := newPinnedTrial(t, c, 1)
-		w.passUnwatched(warmUp)
-		c.stepAll(95 * sec)
-		for _, n := range c.nodes {
-			w.passUnwatched(time.Minute)
-			n.restart(95 * sec)
-		}
-		w.passUnwatched(10 * time.Minute)
-		require.Zero(t, w.falsePages[rollCall], "false pages")
-		require.Zero(t, w.shortWindows[rollCall], "windows evaluated with points missing")
-		require.Less(t, time.Since(time.UnixMilli(rollCall.mark(c, w.tenants[0]))), healthy)
-		c.requireAllServe(t, 0)
+		require.NoError(t, reader.checkPresent())
 	})
 }

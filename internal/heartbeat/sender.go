@@ -92,9 +92,9 @@ type Sender struct {
 	refusing           map[rpc.NodeID]refuser
 	waitedFor          []bool // by partition
 	skew               int64  // how far most nodes say this clock is ahead, or zero
-	// kept is a time to take up with the next heartbeat. hasWeighedStep says that the intake has done so, or has believed a step.
-	kept           *keptTime
-	hasWeighedStep bool
+	// kept is a time to take up with the next heartbeat. believesStep says that the last step has passed its trial here.
+	kept         *keptTime
+	believesStep bool
 	// firstHeard and lastHeard are when any partition was seen to commit a heartbeat, since the intake last went unheard, in monotonic time.
 	firstHeard, lastHeard int64
 	heard, inTouch, ready bool

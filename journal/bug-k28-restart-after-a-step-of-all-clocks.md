@@ -1,0 +1,35 @@
+# K28: a node that was restarted after a step of all clocks did not become ready
+
+## How it showed
+
+The machine that ran the tests was suspended three times, and its wall clock stepped forwards by 95 s in all. In `Promises/upgrade`, the node that was restarted across the first step said that its clock was 11 s ahead of the cluster's, and refused writes for three minutes, until the test gave up. All three nodes read the same clock. `TestAReplicaKeepsItsBlocksUntilItCanReadTheBucket` failed in the same way.
+
+## The cause
+
+A running node keeps its old time while a step is on trial, but a starting node takes the wall clock's. So the others outvoted it until they believed the step. Without senders that takes 10 minutes. The senders of `tidemark-lab verify` date their points by monotonic time, so they contradict the step, and the trial never ends.
+
+## The fix
+
+An intake that is outvoted asks the other nodes for the time, and the answer now says what their wall clocks show. If one of them has made a step to the same wall time, and has it on trial, the intake takes up the cluster's time and joins that trial, as if it had been running. It inherits the trial's age, so that all believe the step together. A node that starts with a clock which no running node shares is still not ready.
+
+We did not have the others believe the step instead. A restart is no evidence for it, and the watermarks would have run ahead of the senders that keep the old time.
+
+## The tests
+
+`TestANodeThatIsRestartedAfterAStepOfAllClocksBecomesReady` and `TestANodeThatIsRestartedAfterAStepOfAllClocksFollowsItWithTheOthers` have a fake clock. `TestAfterAStepOfAllClocksNoAnswerIsShortAndARestartedNodeBecomesReady` has real processes, whose clocks are stepped by a fault. Each fails without the fix. `TestNodesThatStartWithTheSameWrongClockDoNotVouchForEachOther` guards the other side.
+
+The first case itself was not run again, since that needs a step of the machine's clock.
+
+## What it cost
+
+An outvoted intake makes one more call with each heartbeat. The answer of `heartbeat.time` has four more fields, which older nodes ignore.
+
+**The others must run this release.** While the first node is being upgraded, they cannot tell their wall clocks, and it waits until they believe the step, or are restarted too. That was the first case, so a suspension just then can still fail `Promises/upgrade`. And if most nodes are restarted at once, their new time outvotes the old.
+
+## What failed first
+
+We suspected the same cause of the false pages that `verify --items` once gave when the machine's clock stepped. In the failed upgrade, watermarks did come early as soon as two nodes had been restarted, and so were 95 s ahead of the senders. But a rolling restart after such a step paged nobody on a fake clock, even without the fix. So that remains unproven.
+
+## How it was attacked
+
+No second reader has attacked it yet.
