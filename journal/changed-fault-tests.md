@@ -718,7 +718,7 @@ A second reader disagreed. The old tests were not wrong: they stated what a clie
 
 ## A point from the future after a restart
 
-`TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` and one line of `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` demanded 503 for a point from the future on a restarted node with a right clock. That breaks promise S1, and is bug [K30](bug-k30-future-point-after-a-restart.md). The line now demands the rejection. The rest of that test, in which a backlog outruns a clock that stood still, is unchanged. The first test has become two on real processes: one demands the 400, and the other the 503 for such a backlog. They no longer demand 503 where the clock stood still and no backlog shows it, which [K10](bug-k10-slow-clock-alone.md) lists as open.
+`TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` and one line of `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` demanded 503 for a point from the future on a restarted node with a right clock. Senders are promised 400 for it, so that is bug [K30](bug-k30-future-point-after-a-restart.md). The line now demands the rejection. The rest of that test, in which a backlog outruns a clock that stood still, is unchanged. The first test has become two on real processes: one demands the 400, and the other the 503 for such a backlog. They no longer demand 503 where the clock stood still and no backlog shows it, which [K10](bug-k10-slow-clock-alone.md) lists as open.
 
 No second reader has checked this yet.
 
