@@ -15,7 +15,10 @@ Later losses that are alike extend the same earlier ones, so only the earliest o
 ## The tests
 
 `TestAWatermarkCostsNoMoreThanInProportionToTheLosses` has 450 losses of three nodes, and counts what each is compared with. Its first form took the time instead, and fails on 18c2b0d.
-`TestLeavingOutLikeLossesChangesNoResult` compares with the plain way on random histories. The flood of 43,000 agents that first showed it has not been run again, since it needs processors that nothing else uses.
+`TestLeavingOutLikeLossesChangesNoResult` compares with the plain way on random histories.
+
+The flood that first showed it was run again at half its size: 21,500 agents with TLS, on three nodes of one core each where it had two. The backlog was gone 40 s after the start, and the watermark was back after 110 s. No write of the tiny tenant failed, no point was lost, and nobody was paged falsely.
+But since the fix of C1 the nodes began only one epoch for missed senders, so that run did not pile up losses.
 
 ## What it cost
 

@@ -15,7 +15,7 @@ If Alertmanager has the same labels with an earlier start, from another rule, th
 
 ## The tests
 
-`TestADeletedTenantsAlertsEndHoweverFarAClockIsBehind` in `ruler/notify` failed without the fix. Both cases were posted again with the new end, and the real Alertmanager resolved both.
+`TestADeletedTenantsAlertsEndHoweverFarAClockIsBehind` in `ruler/notify` failed without the fix. Both cases were posted again with the new end, and the real Alertmanager resolved both. N17's case, with a real node, still resolves.
 
 ## What it cost
 
