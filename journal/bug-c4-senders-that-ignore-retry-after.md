@@ -30,5 +30,5 @@ By reading, a refusal holds its tenant's watermark while it is kept back, as the
 
 A second reader gave it requests that had already waited in the kernel, which showed [C7](bug-c7-kept-back-after-a-long-wait.md). By reading, a refusal that is kept back holds none of the memory for writes, and its sender is awaited from when it has the answer. Refusals as `unavailable` are not kept back.
 
-The first case was run again on the program from before C7's fix, and the backlog was gone after 50 s. A run with C7's fix, while the machine was far more crowded, did not recover in 200 s: its nodes were overloaded even before the outage. It lost no point and paged nobody falsely.
+The first case was run again on the program from before C7's fix, and the backlog was gone after 50 s. A run with C7's fix, while the machine was far more crowded, did not recover in 200 s: its nodes were overloaded even before the outage. It lost no point and paged nobody falsely. On a quieter machine, a later build with that fix took 55 s.
 The machine's clock was also stepped forwards during it, and 152 answers to queries that named no time lacked the newest points. A single node shows the same for the [30 s in which it keeps the old time](../docs/on-call.md#clocks).
