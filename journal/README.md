@@ -356,7 +356,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D19](bug-d19-copy-that-is-restarted-at-once.md): a copy that was restarted at once overwrote the newer dashboards in the bucket.
 - [D20](bug-d20-put-from-before-a-recovery.md): a PUT that was delayed across a recovery hid what was saved after it.
 - [D21](bug-d21-busy-copy-overwrites-the-catalog.md): a busy copy overwrote the newer rules and settings in the bucket.
-- [D22](bug-d22-follower-that-never-saw-a-lost-block.md) **(open)**: a replica that never saw a lost block adopts no later list.
+- [D22](bug-d22-follower-that-never-saw-a-lost-block.md): a replica that never saw a lost block could not save its points.
+- [D23](bug-d23-leader-stuck-behind-a-lost-block.md): a leader still sealed nothing if the block that it never saw was recent, or the only one.
+- [D24](bug-d24-blocks-of-a-first-list-that-failed.md): the blocks of a partition's first seal stayed in the bucket for good if its proposal failed.
+- [D25](bug-d25-salvage-forgets-the-predecessors.md): after two leaders had gone back, the earlier blocks stayed in the bucket.
+- [D26](bug-d26-rescued-points-come-last.md): a rescued point gave way to a later one with its timestamp.
+- [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) **(open)**: a majority that is given a copy of the bucket seals into the copy.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

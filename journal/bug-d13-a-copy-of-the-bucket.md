@@ -22,7 +22,7 @@ The question comes after the replica's own look in the bucket. Otherwise a leade
 
 A new call, `blocks.witness`, from cluster version 4: one to each other replica for each new block, and at most one read of a byte for each call. A replica adopts no new block while it can reach no other. A partition seals nothing while the node with the copy leads it, and that node's log says why.
 
-A partition with one replica has nobody to ask. Two replicas that share one copy vouch for each other.
+A partition with one replica has nobody to ask, and a majority that shares one copy vouches for itself. That is [D27](bug-d27-majority-with-a-copy-of-the-bucket.md).
 
 ## What failed first
 

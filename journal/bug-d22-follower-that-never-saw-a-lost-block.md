@@ -1,36 +1,43 @@
-# D22: a replica that never saw a lost block adopts no later list
+# D22: a replica that never saw a lost block could not save its points
 
-**This bug is open,** in part. It was left by the fix of [S10](bug-s10-dropped-on-the-leaders-word.md).
+This was left by the fix of [S10](bug-s10-dropped-on-the-leaders-word.md).
 
-## How it shows
+## How it showed
 
-The bucket loses a block before one replica has seen it, and nobody has a copy of the block. That replica stays at its old list and keeps its own files, which now have the only copy of those points.
+The bucket lost a block before one replica had seen it, and nobody had a copy of the block. That replica stayed at its old list and kept its own files, which now had the only copy of those points.
 
-- If it came to lead, and a block of its old list had been merged and deleted meanwhile, it sealed nothing, and could not give the block up either. This is fixed.
-- While it follows, its files grow. If the operator gives the block up, it adopts the next list and drops them, so points are gone that could have been saved. This is open.
+- If it came to lead, and a block of its old list had been merged and deleted meanwhile, it sealed nothing, and could not give the block up either.
+- If it followed, and the operator gave the block up, it adopted the next list and dropped its files. Points were gone that could have been saved.
 
 ## The cause
 
-A replica drops nothing until it has seen every new block. Its only way on was to go back to its own list, which takes a leader whose list is still whole.
+A replica drops nothing until it has seen every new block. Its only way on was to go back to its own list, which takes a leader whose list is still whole. Giving up asked the others for a copy of the block, but not for what it was made of.
 
 ## The fix
 
-A leader that can do neither adds to the logged list what it can still read of its own list, and seals its own files again. It then adopts that list, and no other, without having seen the lost block. The block stays in the list, since nothing shows that it had no other points. So reads of it are marked until it is given up, which then loses nothing that this replica had.
+Such a replica builds what it has of the lost block's tenants and times into new blocks, which take that one's place in the order of the list. The code is `internal/shard/rescue.go`.
+
+- **A leader** that can neither adopt nor go back adds them to the logged list. It then adopts that list, and no other, without having seen the lost block. The block stays listed, since nothing shows that it had no other points, so reads of it are marked until it is given up.
+- **Giving up** first asks every other replica. One that reads from a list with that block has nothing more. Any other builds and uploads its blocks, and answers with their descriptions. The leader looks for them in its own bucket, and one entry then puts them in the lost block's place. If a replica does not answer, or has another bucket, nothing is given up.
+
+A follower changes nothing of its own by answering, so a crash at any step costs only another attempt.
 
 ## The tests
 
-`TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints` in `shard` failed without the fix. `TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted` checks that the attempt alone drops nothing. `TestGivingUpABlockLosesNoPointThatAFollowerStillHas` is marked as expected to fail.
+`TestGivingUpABlockLosesNoPointThatAFollowerStillHas` in `shard` was the marked test, and passes unchanged. `TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints` failed without the leader's part. Their neighbours check that a failed attempt drops nothing. `TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints`, a slow test in `test/cluster`, has three real processes, and fails on 16d2cac.
 
-For a trial, the simulation of three replicas took this way at every second chance, about 800 times in all, with and without deletions. No answer was wrong. One seed of 90 did not finish compacting within its 1,000 steps. Eight more runs of that seed did, from as many as 931 blocks, so we put it down to the copies that pile up when the way is forced.
+`TestPointsThatAReplicaStillHasOutlastTheLossOfTheirBlock` has the simulation of three replicas lose its newest blocks 30 times in each seed, between restarts, deletions and changes of leader. It demands every point afterwards, and passed 500 seeds.
 
 ## What it cost
 
-The points that were not lost are stored twice until their blocks are merged. No format has changed.
+A new call, `blocks.rescue`, from cluster version 4. Giving a block up now gets 503 while one of the partition's replicas is down, until it is back or has been removed. With more than one replica it also needs cluster version 4. The request lasts as long as the followers build, and the partition seals nothing meanwhile. A follower's files still grow until the block is given up. Points that two followers have are stored twice until the next merge.
 
-## What is left to try
+Without a bucket a follower builds nothing. It refuses, and says that it seals those points again when it leads.
 
-Nothing was written for the follower. It could build the same list, have another replica witness its new blocks, and send it to the leader by a new call. A follower with the wrong bucket must not keep building it, and giving up must wait for it.
+## What failed first
+
+The leader's part at first copied all of its files, and put the copies at the end of the list. In a trial that forced this way about 800 times, one seed of 90 did not finish compacting within 1,000 steps. That run was not traced. Only the lost block's times are copied now, and none of the 500 seeds reached that limit.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader attacked the leader's part with that simulation and with cases of their own, and found [D23](bug-d23-leader-stuck-behind-a-lost-block.md) and [D26](bug-d26-rescued-points-come-last.md). They then wrote the part about giving up. No second reader has attacked it yet.

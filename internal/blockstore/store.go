@@ -128,6 +128,7 @@ func New(cfg Config) (*Store, error) {
 	if cfg.Network != nil {
 		cfg.Network.Handle(methodRead, s.serveRead)
 		cfg.Network.Handle(methodWitness, s.serveWitness)
+		cfg.Network.Handle(methodRescue, s.serveRescue)
 	}
 	return s, nil
 }
@@ -140,8 +141,9 @@ func (s *Store) HasBucket() bool { return s.cfg.Bucket != nil }
 
 // Partition holds the blocks of one replica.
 type Partition struct {
-	store *Store
-	id    model.Partition
+	store   *Store
+	id      model.Partition
+	rescuer atomic.Pointer[Rescuer]
 
 	mu     sync.Mutex
 	blocks map[string]*Block

@@ -15,8 +15,8 @@ import (
 
 const methodWitness rpc.Method = "blocks.witness"
 
-// ConfirmWitnessed returns nil once another replica has seen the block in its bucket, or if the partition has no
-// other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
+// ConfirmWitnessed returns nil once half of the other replicas, and at least one, have seen the block in their buckets, or if the
+// partition has no other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
 func (b *Block) ConfirmWitnessed(ctx context.Context) error {
 	s := b.store
 	others := s.otherReplicas(b.partition.id)
@@ -41,14 +41,15 @@ func (b *Block) ConfirmWitnessed(ctx context.Context) error {
 		})
 	}
 	var failures []error
+	needed := max(1, len(others)/2)
 	for range others {
-		err := <-answers
-		if err == nil {
+		if err := <-answers; err != nil {
+			failures = append(failures, err)
+		} else if needed--; needed == 0 {
 			return nil
 		}
-		failures = append(failures, err)
 	}
-	return fmt.Errorf("%w: no other replica has seen %s in its bucket; check that every node has the same --bucket: %v",
+	return fmt.Errorf("%w: too few other replicas have seen %s in their buckets; check that every node has the same --bucket: %v",
 		ErrUnavailable, b.Name, errors.Join(failures...))
 }
 

@@ -131,6 +131,8 @@ const (
 	RecentDeletions Version = 3
 	// WitnessedBlocks lets a replica ask another whether it has seen a block in its bucket.
 	WitnessedBlocks Version = 4
+	// RescuedBlocks lets a leader have the other replicas save what they have of a block that it is about to give up.
+	RescuedBlocks Version = 4
 	// ListPredecessors has a list of blocks name the IDs that it has taken over from, so that their objects are deleted.
 	ListPredecessors Version = 4
 	// MarkedSaves has the log record each save of the catalog, and of a partition's documents, in the bucket.

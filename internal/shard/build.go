@@ -90,14 +90,20 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 }
 
 func (b *builder) addTenant(t *tenant) error {
+	minT, maxT := b.retentions[t.number].Cutoff, int64(math.MaxInt64)
+	if b.within != nil {
+		if !b.within.Overlaps(t.number, minT, maxT) {
+			return nil
+		}
+		minT, maxT = max(minT, b.within.MinT), b.within.MaxT
+	}
 	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}, scratch: b.scratchTable}
 	defer list.close()
 	if err := b.from.list(b.ctx, t, &list); err != nil {
 		return err
 	}
 	list.sort()
-	cutoff := b.retentions[t.number].Cutoff
-	stones := b.tombstones.overlapping(t.name, cutoff, math.MaxInt64)
+	stones := b.tombstones.overlapping(t.name, minT, maxT)
 	var deleted tombstones
 	for i := range list.series {
 		s := &list.series[i]
@@ -112,7 +118,7 @@ func (b *builder) addTenant(t *tenant) error {
 		}
 		s.deleted = deleted
 		first, last := s.Lifetime.Bounds()
-		if err := b.copySeries(t, s, max(first, cutoff), last); err != nil {
+		if err := b.copySeries(t, s, max(first, minT), min(last, maxT)); err != nil {
 			return err
 		}
 	}

@@ -155,10 +155,13 @@ func (sh *Shard) adopt(ctx context.Context) error {
 		return err
 	}
 	for _, b := range next.blocks {
-		if sh.mustKeep(logged, b.Meta) {
-			if err := b.bytes.Download(ctx); err != nil {
-				return err
-			}
+		if !sh.mustKeep(logged, b.Meta) {
+			continue
+		}
+		// A block of which this replica already has nothing, and which may be lost, must not keep it from all later lists.
+		lacked := (served.InBucket && served.Names(b.Name)) || sh.rescued.excuses(logged, b.Name)
+		if err := b.bytes.Download(ctx); err != nil && (!lacked || logged.Version == served.Version) {
+			return err
 		}
 	}
 	sh.adopting = &history{}

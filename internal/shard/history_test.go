@@ -143,10 +143,15 @@ func (m *member) capture() {
 	}
 }
 
-// compact takes one step. With faults, the proposal may be lost, or committed without the member hearing of it.
+// compact takes one step.
 func (m *member) compact(faults bool) (progress bool, err error) {
+	return m.shard.Compact(m.t.Context(), m.now, m.propose(faults))
+}
+
+// propose returns the member's way to the log. With faults, a proposal may be lost, or committed without the member hearing of it.
+func (m *member) propose(faults bool) Proposer {
 	logged, served := m.shard.lists()
-	return m.shard.Compact(m.t.Context(), m.now, func(_ context.Context, encoded []byte) error {
+	return func(_ context.Context, encoded []byte) error {
 		outcome := m.rng.IntN(8)
 		if faults && outcome == 0 {
 			return errors.New("not the leader")
@@ -167,7 +172,7 @@ func (m *member) compact(faults bool) (progress bool, err error) {
 		}
 		m.catchUp()
 		return nil
-	})
+	}
 }
 
 func (m *member) compactAll() {
@@ -329,8 +334,13 @@ func (w *world) heal() {
 	if w.useBucket {
 		objects, err := leader.shard.blocks.Objects(w.t.Context())
 		require.NoError(w.t, err)
-		ofThisList := fmt.Sprintf("%016x", log.logged.ID)
-		require.Equal(w.t, names, slices.DeleteFunc(objects, func(name string) bool { return !strings.HasPrefix(name, ofThisList) }))
+		if w.reached["lost a block"] > 0 {
+			// The list has had other IDs then, and a member that is far behind may upload under one that is forgotten.
+			objects = slices.DeleteFunc(objects, func(name string) bool {
+				return !log.logged.Names(name) && (!strings.HasPrefix(name, fmt.Sprintf("%016x", log.logged.ID)) || name == log.logged.ObjectName())
+			})
+		}
+		require.Equal(w.t, names, objects)
 	}
 	for _, m := range w.members {
 		m.shard.Close()

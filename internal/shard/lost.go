@@ -71,8 +71,9 @@ var (
 	ErrNotLost     = errors.New("the block is not lost: there is a good copy")
 )
 
-// GiveUp drops a block from the list, unless this replica, another or the bucket has a good copy of its points. Answers are then
-// complete without its points, so only an operator may ask for it. Like Compact, it is for the leader.
+// GiveUp drops a block from the list, unless this replica, another or the bucket has a good copy of its points. What the other
+// replicas have kept of them takes its place. Answers are then complete without the rest, so only an operator may ask for it.
+// Like Compact, it is for the leader.
 func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) error {
 	ctx, end := sh.beginCompaction(ctx)
 	defer end()
@@ -91,7 +92,13 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 	case good && !b.LossRecord:
 		return ErrNotLost
 	}
-	c.next.Blocks = slices.Delete(slices.Clone(c.next.Blocks), i, i+1)
+	rescued, err := c.rescuedByOthers(name)
+	if err != nil {
+		// An answer of 503 names no node.
+		sh.store.cfg.Logger.Warn("a lost block cannot be given up yet", "partition", sh.partition, "block", name, "error", err)
+		return err
+	}
+	c.next.Blocks = slices.Replace(slices.Clone(c.next.Blocks), i, i+1, rescued...)
 	if err := c.publish(nil); err != nil {
 		return err
 	}
@@ -99,6 +106,6 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 		return errors.New("the list of blocks has changed meanwhile")
 	}
 	sh.store.cfg.Logger.Warn("a lost block has been given up, and answers are now complete without its points; restore a backup to fill them in",
-		"partition", sh.partition, "block", name)
+		"partition", sh.partition, "block", name, "rescued_blocks", len(rescued))
 	return nil
 }

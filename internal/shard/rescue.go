@@ -2,14 +2,19 @@ package shard
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
-// A rescue is a list to which this replica has added all that it would drop by adopting it. So it may
-// adopt that list, and no other, without having seen the blocks that the bucket had lost by then.
+// A replica that never saw a block, which the bucket has since lost, has kept what that block was made of. It may have the only copy
+// of those points. It builds them into new blocks when it comes to lead, or when the leader is about to give the lost one up.
+
+// A rescue is a list to which this replica has added all that it has of the blocks that the bucket had lost by then.
+// So it may adopt that list, and no other, without having seen those.
 type rescue struct {
 	list *block.List
 	lost []*block.Meta
@@ -20,20 +25,45 @@ func (r rescue) excuses(list *block.List, name string) bool {
 	return slices.ContainsFunc(r.lost, func(m *block.Meta) bool { return m.Name == name }) && bytes.Equal(list.Encode(), r.list.Encode())
 }
 
-// rescue is for a leader that can neither adopt the logged list, of which the bucket has lost a block, nor go back to
-// its own, of which a block has since been replaced. It may have the only copy of the lost points. So it adds to the logged
-// list what it can still read of its own list and its own files. Points that are then there twice are read once, as after any retry.
+// rescue is for a leader that can neither adopt the logged list, of which the bucket has lost a block, nor go back to its own,
+// of which a block has since been replaced. Points that are there twice afterwards are read once, as after any retry.
 func (c *compaction) rescue(logged *block.List) error {
 	lost := slices.DeleteFunc(slices.Clone(logged.Blocks), c.isListed)
-	if len(lost) == len(logged.Blocks) && !slices.ContainsFunc(c.served.Blocks, c.isListed) {
+	hasAny := len(lost) < len(logged.Blocks) || slices.ContainsFunc(c.served.Blocks, c.isListed)
+	if !hasAny && !slices.Contains(c.objects, logged.ObjectName()) {
 		return errWrongBucket
 	}
-	c.next = new(*logged)
-	c.next.Version++
+	c.follow(logged)
 	if c.next.IsOvertaken(c.objects) || !c.next.MayReplace(c.served.List) {
 		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
 	}
+	added := &history{}
+	defer added.release()
+	for _, m := range lost {
+		if c.served.Names(m.Name) {
+			continue // This replica has dropped what it was made of.
+		}
+		built, err := c.buildAgain(logged, m)
+		if err != nil {
+			return err
+		}
+		added.blocks = append(added.blocks, built.blocks...)
+		// Of two points with one timestamp the earlier block's stands, so the new blocks take the lost one's place in the order.
+		c.next.Blocks = slices.Insert(slices.Clone(c.next.Blocks), slices.Index(c.next.Blocks, m), built.Blocks...)
+	}
+	c.rescued = rescue{c.next, lost}
+	return c.publish(added)
+}
+
+// follow makes c.next the version after a list that this replica does not serve. The bucket must have been listed.
+func (c *compaction) follow(logged *block.List) {
+	c.next = new(*logged)
+	c.next.Version++
 	c.checked = true
+}
+
+// buildAgain builds what this replica has of the tenants and times of one of the logged blocks. The result must be released.
+func (c *compaction) buildAgain(logged *block.List, lost *block.Meta) (*history, error) {
 	var sources []source
 	for _, b := range c.served.blocks {
 		if !b.LossRecord && !logged.Names(b.Name) && (c.isListed(b.Meta) || b.bytes.IsLocal()) {
@@ -43,16 +73,81 @@ func (c *compaction) rescue(logged *block.List) error {
 	for period := c.served.Sealed + 1; period <= logged.Sealed; period++ {
 		sources = append(sources, &periodSource{Shard: c.Shard, period: period})
 	}
-	added := &history{}
-	defer added.release()
+	c.within = lost
+	defer func() { c.within = nil }()
+	all := &history{List: &block.List{}}
 	for _, from := range sources {
 		built, err := c.build("rescue", from)
 		if err != nil {
-			return err
+			all.release()
+			return nil, err
 		}
-		added.blocks = append(added.blocks, built.blocks...)
-		c.next.Blocks = slices.Concat(c.next.Blocks, built.Blocks)
+		all.blocks = append(all.blocks, built.blocks...)
+		all.Blocks = append(all.Blocks, built.Blocks...)
 	}
-	c.rescued = rescue{c.next, lost}
-	return c.publish(added)
+	return all, nil
+}
+
+// rescueForLeader is the replica's blockstore.Rescuer. It changes nothing here: the replica
+// keeps its files until it has seen the new blocks in a list, as it does for any others.
+func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byte) ([]byte, error) {
+	// This comes before the lock, so that two replicas which both take themselves for the leader do not wait for each other.
+	if _, served := sh.lists(); served.Names(name) {
+		return nil, nil
+	}
+	logged, err := block.DecodeList(encoded)
+	if err != nil {
+		return nil, err
+	}
+	ctx, end := sh.beginCompaction(ctx)
+	defer end()
+	c, own := sh.newCompaction(ctx, sh.clock.Load(), nil)
+	i := slices.IndexFunc(logged.Blocks, func(m *block.Meta) bool { return m.Name == name })
+	switch {
+	case sh.lifetime.Err() != nil:
+		return nil, notOpen(sh.partition)
+	case i < 0 || own.ID != logged.ID || own.Version != logged.Version:
+		return nil, errors.New("its log has another list of blocks than the leader's")
+	case !logged.InBucket:
+		return nil, errors.New("it has kept its own files of that time, and seals them again when it leads; restart the leader")
+	}
+	if c.objects, err = c.blocks.Objects(ctx); err != nil {
+		return nil, err
+	}
+	c.follow(logged)
+	built, err := c.buildAgain(logged, logged.Blocks[i])
+	if err != nil {
+		return nil, sh.reportDamage(err)
+	}
+	defer built.release()
+	for _, b := range built.blocks {
+		if err := b.bytes.Upload(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return built.Encode(), nil
+}
+
+// rescuedByOthers has every other replica save what it has of a served block's points, and returns the blocks that they have built.
+func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ error) {
+	answers, err := c.blocks.AskToRescue(c.ctx, name, c.served.Encode())
+	if err != nil {
+		return nil, err
+	}
+	for _, answer := range answers {
+		built, err := block.DecodeList(answer)
+		if err != nil {
+			return nil, err
+		}
+		rescued = append(rescued, built.Blocks...)
+	}
+	// A replica with another bucket has uploaded them where no other looks.
+	h := c.acquire(&block.List{Blocks: rescued})
+	defer h.release()
+	for _, b := range h.blocks {
+		if err := b.bytes.ConfirmUpload(c.ctx); err != nil {
+			return nil, fmt.Errorf("another replica has the block's points, and has saved them where the leader cannot see them: %w", err)
+		}
+	}
+	return rescued, nil
 }

@@ -19,8 +19,9 @@ import (
 // copied into new blocks. That must happen as the list gets its new ID, since until then all its numbers mean the same in both.
 
 // salvage publishes the served list under a new ID, with new blocks in place of those that a later list has replaced and
-// the bucket lacks. It reports false if there are none, or if their points are lost.
-func (c *compaction) salvage() (published bool, _ error) {
+// the bucket lacks. It reports false if there are none, or if their points are lost. If the log has gone back, there must be no
+// predecessors: the later blocks are then no garbage, since they have points that only a restore brings back.
+func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, _ error) {
 	later, gone, err := c.findReplaced()
 	if err != nil || len(gone) == 0 {
 		return false, err
@@ -30,7 +31,7 @@ func (c *compaction) salvage() (published bool, _ error) {
 	next := *c.served.List
 	next.ID = rand.Uint64()
 	next.Version = c.next.Version
-	next.Predecessors = nil // The later blocks are no garbage: they have points that only a restore brings back.
+	next.Predecessors = predecessors
 	c.next = &next
 	c.checked = true // It may have none of the served blocks, but the later list shows that this is the partition's bucket.
 	built, err := c.build("salvage", source)

@@ -32,6 +32,8 @@ type compaction struct {
 	// objects are the partition's in the bucket, once checkBucket has listed them.
 	objects []string
 	checked bool
+	// within, if set, confines what is built to the tenants and times of a block.
+	within *block.Meta
 }
 
 // SealDue reports whether a period has ended that the log has no blocks for.
@@ -178,6 +180,16 @@ func (c *compaction) rebuild(inputs []*block.Meta) (*history, error) {
 
 // seal builds the blocks of the oldest period that has none.
 func (c *compaction) seal() error {
+	if c.next.Version == 1 && c.next.InBucket {
+		// The log accepts the list's ID first. What is uploaded under an ID that it never accepts would never be deleted.
+		if err := c.publish(nil); err != nil {
+			return err
+		}
+		var logged *block.List
+		if c, logged = c.newCompaction(c.ctx, c.now, c.propose); logged.Version != c.served.Version || c.next.Sealed == c.closed {
+			return nil // Another leader has come first.
+		}
+	}
 	c.next.Sealed++
 	built, err := c.build("seal", &periodSource{Shard: c.Shard, period: c.next.Sealed})
 	if err != nil {
@@ -198,7 +210,7 @@ var (
 // the partition has gone on from an old copy, and the bucket has later blocks, which may be all that is left
 // of their points. Under the old ID they would look like garbage, and so they would if that were among the predecessors.
 func (c *compaction) fork(predecessors []block.Predecessor) error {
-	if published, err := c.salvage(); published || err != nil {
+	if published, err := c.salvage(predecessors); published || err != nil {
 		return err
 	}
 	next := *c.served.List
@@ -226,7 +238,7 @@ func (c *compaction) sealAgain(logged *block.List) error {
 	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
 		// A list that is later than the logged one shows that the log itself has gone back.
 		if _, wentBack := logged.LatestSuccessor(c.objects); wentBack {
-			if published, err := c.salvage(); published || err != nil {
+			if published, err := c.salvage(nil); published || err != nil {
 				return err
 			}
 		}

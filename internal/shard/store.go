@@ -176,6 +176,9 @@ func (s *Store) Open(p model.Partition, dir vfs.FS, state []byte) (*Shard, error
 			return nil, fmt.Errorf("partition %d: %w", p, err)
 		}
 	}
+	if sh.blocks != nil {
+		sh.blocks.ServeRescues(sh.rescueForLeader)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if missing := int(p) + 1 - len(s.shards); missing > 0 {

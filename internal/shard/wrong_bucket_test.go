@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -190,83 +191,6 @@ func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
 	require.Len(t, got[`{__name__="m"}`], 3)
 }
 
-// missALostBlock has the second of two replicas miss a merge, whose inputs are then deleted, and a later block, which the bucket then loses.
-// Its own files have the only copy of the third of four points.
-func missALostBlock(t *testing.T) (r []bucketUser, lost string) {
-	shared := emptyBucket()
-	r = replicasOn(t, shared, shared)
-	const old = start - 100*24*hour
-	backfill := func(period uint64, at int64) {
-		for _, each := range r {
-			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 1, "__name__", "m")})
-			each.Cut(period)
-		}
-	}
-	seal := func(period uint64, at int64) {
-		backfill(period, at)
-		_, err := lead(t, r...)
-		require.NoError(t, err)
-	}
-	seal(1, old)
-	seal(2, old+1)
-	require.NoError(t, r[1].Adopt(t.Context()))
-	_, err := lead(t, r...)
-	require.NoError(t, err)
-	garbage, err := r[0].Garbage(t.Context())
-	require.NoError(t, err)
-	require.Len(t, garbage, 2, "the inputs of the merge")
-	for _, name := range garbage {
-		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
-	}
-	seal(3, old+30*24*hour)
-	lost = r[0].served.Blocks[1].Name
-	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost))
-	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
-	backfill(4, old+60*24*hour)
-	return r, lost
-}
-
-// giveUp has the first replica give a block up, and returns the points that each replica then has.
-func giveUp(t *testing.T, name string, replicas ...bucketUser) (points []int) {
-	require.NoError(t, replicas[0].GiveUp(t.Context(), name, publishTo(t, replicas)))
-	for _, r := range replicas {
-		require.NoError(t, r.Adopt(t.Context()))
-		got, err := query(t, r.store, everything("a"))
-		require.NoError(t, err)
-		points = append(points, len(got[`{__name__="m"}`]))
-	}
-	return points
-}
-
-func TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints(t *testing.T) {
-	r, lost := missALostBlock(t)
-	for range 2 {
-		_, err := lead(t, r[1], r[0])
-		require.NoError(t, err)
-	}
-	require.EqualValues(t, 4, r[1].served.Sealed)
-	_, err := query(t, r[1].store, everything("a"))
-	require.ErrorIs(t, err, blockstore.ErrUnavailable, "nothing shows that the lost block had no other points")
-	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
-}
-
-func TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted(t *testing.T) {
-	r, _ := missALostBlock(t)
-	_, err := r[1].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
-	require.Error(t, err)
-	_, err = lead(t, r...)
-	require.NoError(t, err)
-	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
-}
-
-func TestGivingUpABlockLosesNoPointThatAFollowerStillHas(t *testing.T) {
-	if knownbug.Open(t, "D22", "the points after the block was given up") {
-		return
-	}
-	r, lost := missALostBlock(t)
-	require.Equal(t, []int{4, 4}, giveUp(t, lost, r...), "the points after the block was given up")
-}
-
 // refillFromWrongNode lets the first replica seal a point of a day ago, and then refills the last from its snapshot.
 func refillFromWrongNode(t *testing.T, r []bucketUser) {
 	endPeriod(1, start-24*hour, r...)
@@ -290,9 +214,11 @@ func TestAReplicaThatIsRefilledFromANodeWithABucketOfItsOwnHasEveryPoint(t *test
 	refillFromWrongNode(t, replicasOn(t, emptyBucket(), shared, shared))
 }
 
-func TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
+// replicasWithACopy returns some replicas, of which the first few have been given one copy of the others' bucket.
+func replicasWithACopy(t *testing.T, replicas, withTheCopy int) []bucketUser {
 	shared, copied := emptyBucket(), emptyBucket()
-	r := replicasOn(t, copied, shared, shared)
+	buckets := append(slices.Repeat([]bucket.Bucket{copied}, withTheCopy), slices.Repeat([]bucket.Bucket{shared}, replicas-withTheCopy)...)
+	r := replicasOn(t, buckets...)
 	const claims = "0000000000000000/nodes/"
 	nodes, err := shared.List(t.Context(), path.Dir(claims))
 	require.NoError(t, err)
@@ -301,5 +227,69 @@ func TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint(t *tes
 		require.NoError(t, err)
 		require.NoError(t, bucket.WriteRecord(t.Context(), copied, claims+node, claim))
 	}
-	refillFromWrongNode(t, r)
+	return r
+}
+
+func TestAReplicaThatIsRefilledFromANodeWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
+	refillFromWrongNode(t, replicasWithACopy(t, 3, 1))
+}
+
+func TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther(t *testing.T) {
+	refillFromWrongNode(t, replicasWithACopy(t, 5, 2))
+}
+
+func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
+	if knownbug.Open(t, "D27", "the refilled replica lacks the point") {
+		return
+	}
+	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
+}
+
+func TestNothingIsUploadedUnderAnIDThatTheLogHasNotAccepted(t *testing.T) {
+	r := replicasOn(t, emptyBucket())
+	endPeriod(1, start, r...)
+	_, err := r[0].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	require.Error(t, err)
+	settleBlocks(t, r[0].Shard, start)
+	objects, err := r[0].blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []string{r[0].served.Blocks[0].Name}, objects)
+}
+
+// One leader goes back. The next has sealed further, but has missed a merge, and so copies its points out of the merged block.
+func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAreDeleted(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared, shared)
+	step := func(leader int) {
+		_, err := r[leader].Compact(t.Context(), start, publishTo(t, r))
+		require.NoError(t, err)
+	}
+	for period, at := range []int64{longAgo, longAgo + 1, longAgo + 30*24*hour} {
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 1, "__name__", "m")})
+			each.Cut(uint64(period + 1))
+		}
+		step(0)
+		if period == 1 {
+			require.NoError(t, r[1].Adopt(t.Context()))
+			step(0)
+		}
+	}
+	merged, lost := r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	for _, name := range []string{r[1].served.Blocks[0].Name, r[1].served.Blocks[1].Name, lost} {
+		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), name))
+	}
+	step(2)
+	step(1)
+	got, err := query(t, r[1].store, everything("a"))
+	require.NoError(t, err)
+	require.Len(t, got[`{__name__="m"}`], 3)
+
+	r[1].DeleteTenant("a")
+	r[1].Cut(r[1].period.number)
+	settleBlocks(t, r[1].Shard, start)
+	garbage, err := r[1].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, garbage, merged, "the bucket still has the deleted points")
 }

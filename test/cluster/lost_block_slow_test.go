@@ -51,6 +51,43 @@ func loseABlock(t *testing.T) (c *localcluster.Cluster, bucket, name string, los
 	return c, bucket, filepath.Base(lost[0]), lostAt
 }
 
+func TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints(t *testing.T) {
+	t.Parallel()
+	bucket := t.TempDir()
+	args := func(int) []string { return []string{"--bucket", "file://" + bucket, "--block-duration", "5s"} }
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: args})
+	writeHosts(t, c.Nodes[0], "b", "kept", 10, time.Now().Add(-24*time.Hour))
+	awaitSealed(t, c.Nodes...)
+	kept := blocksIn(bucket)
+	leaderID := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Leader
+	i := max(0, slices.IndexFunc(c.Nodes, func(n *localcluster.Node) bool { return n.ID() == leaderID }))
+	leader, other, follower := c.Nodes[i], c.Nodes[(i+1)%3], c.Nodes[(i+2)%3]
+	follower.Stop()
+	writeHosts(t, leader, "a", "old", 3, time.Now().Add(-5*24*time.Hour))
+	eventually(t, func(t *assert.CollectT) {
+		require.EqualValues(t, len(kept)+1, ownMetric(leader, "tidemark_shard_blocks"))
+		require.EqualValues(t, len(kept)+1, ownMetric(other, "tidemark_shard_blocks"))
+	})
+	lost := slices.DeleteFunc(blocksIn(bucket), func(name string) bool { return slices.Contains(kept, name) })[0]
+	require.NoError(t, os.Remove(lost))
+	name := filepath.Base(lost)
+	eventually(t, func(t *assert.CollectT) {
+		answers := ""
+		for _, n := range []*localcluster.Node{leader, other} {
+			answers += call("DELETE", n.URL+"/admin/partitions/0/blocks/"+name, "").body
+		}
+		require.Contains(t, answers, "may have the block's points")
+	})
+
+	require.NoError(t, follower.Restart(patiently(t)))
+	// If the follower comes to lead, it seals the points again by itself.
+	require.Contains(t, []int{http.StatusNoContent, http.StatusNotFound}, giveUp(t, name, c.Nodes...))
+	awaitSealed(t, c.Nodes...)
+	for _, n := range c.Nodes {
+		require.Equal(t, 3, pointsIn(t, n, "a", "old[7d]"))
+	}
+}
+
 func TestOneLostBlockDoesNotStopARestoreOfTheOthers(t *testing.T) {
 	t.Parallel()
 	_, bucket, name, _ := loseABlock(t)

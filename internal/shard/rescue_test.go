@@ -1,0 +1,253 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// missALostBlock has the second of two replicas miss a merge, whose inputs are then deleted, and a later block, which the bucket then loses.
+// Its own files have the only copy of the third of four points.
+func missALostBlock(t *testing.T) (r []bucketUser, lost string) {
+	shared := emptyBucket()
+	r = replicasOn(t, shared, shared)
+	return r, missALostBlockAt(t, r, longAgo+30*24*hour)
+}
+
+const longAgo = start - 100*24*hour
+
+// missALostBlockAt is given the time of the third point.
+func missALostBlockAt(t *testing.T, r []bucketUser, third int64) (lost string) {
+	backfill := func(period uint64, at int64) {
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 1, "__name__", "m")})
+			each.Cut(period)
+		}
+	}
+	seal := func(period uint64, at int64) {
+		backfill(period, at)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	seal(1, longAgo)
+	seal(2, longAgo+1)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	_, err := lead(t, r...)
+	require.NoError(t, err)
+	garbage, err := r[0].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Len(t, garbage, 2, "the inputs of the merge")
+	for _, name := range garbage {
+		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
+	}
+	seal(3, third)
+	lost = r[0].served.Blocks[1].Name
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost))
+	r[0].served.blocks[1].bytes.DropLocal()
+	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
+	backfill(4, longAgo+60*24*hour)
+	return lost
+}
+
+// giveUp has the first replica give a block up, and returns the points that each replica then has.
+func giveUp(t *testing.T, name string, replicas ...bucketUser) (points []int) {
+	require.NoError(t, replicas[0].GiveUp(t.Context(), name, publishTo(t, replicas)))
+	for _, r := range replicas {
+		require.NoError(t, r.Adopt(t.Context()))
+		got, err := query(t, r.store, everything("a"))
+		require.NoError(t, err)
+		points = append(points, len(got[`{__name__="m"}`]))
+	}
+	return points
+}
+
+func TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints(t *testing.T) {
+	r, lost := missALostBlock(t)
+	for range 2 {
+		_, err := lead(t, r[1], r[0])
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 4, r[1].served.Sealed)
+	_, err := query(t, r[1].store, everything("a"))
+	require.ErrorIs(t, err, blockstore.ErrUnavailable, "nothing shows that the lost block had no other points")
+	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
+}
+
+func TestAReplicaKeepsItsFilesIfTheListThatWouldSaveThemIsNotAccepted(t *testing.T) {
+	r, _ := missALostBlock(t)
+	_, err := r[1].Compact(t.Context(), start, func(context.Context, []byte) error { return errors.New("not the leader") })
+	require.Error(t, err)
+	_, err = lead(t, r...)
+	require.NoError(t, err)
+	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrNotInBucket)
+}
+
+func TestGivingUpABlockLosesNoPointThatAFollowerStillHas(t *testing.T) {
+	r, lost := missALostBlock(t)
+	require.Equal(t, []int{4, 4}, giveUp(t, lost, r...), "the points after the block was given up")
+}
+
+// Every replica keeps a copy of a recent block, but none can get one of this.
+func TestALeaderThatNeverSawARecentLostBlockSealsAndSavesItsPoints(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared)
+	lost := missALostBlockAt(t, r, start)
+	for range 2 {
+		_, err := lead(t, r[1], r[0])
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 4, r[1].served.Sealed)
+	require.Equal(t, []int{4, 4}, giveUp(t, lost, r[1], r[0]))
+}
+
+// The list that was saved in the bucket shows that it is the right one.
+func TestALeaderThatNeverSawThePartitionsOnlyBlockSavesItsPoints(t *testing.T) {
+	r, lost := missALostBlock(t)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	merged := r[0].served.Blocks[0].Name
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), merged))
+	_, err := lead(t, r[1], r[0])
+	require.NoError(t, err)
+	require.NoError(t, r[1].GiveUp(t.Context(), merged, publishTo(t, r)))
+	require.Equal(t, []int{2, 2}, giveUp(t, lost, r[1], r[0]), "the third point and the fourth")
+}
+
+func TestARescuedPointStandsAgainstALaterOneWithItsTimestamp(t *testing.T) {
+	for _, leader := range []int{0, 1} {
+		r, lost := missALostBlock(t)
+		const at = longAgo + 30*24*hour
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", at, 2, "__name__", "m")})
+			each.Cut(5)
+		}
+		for _, i := range []int{0, 0, leader} {
+			_, _ = lead(t, r[i], r[1-i]) // A merge with the lost block fails.
+		}
+		require.EqualValues(t, 5, r[leader].served.Sealed)
+		giveUp(t, lost, r[leader], r[1-leader])
+		got, err := query(t, r[0].store, everything("a"))
+		require.NoError(t, err)
+		require.Equal(t, got[`{__name__="m"}`][longAgo], got[`{__name__="m"}`][at], "replica %d leads", leader)
+	}
+}
+
+func TestNoBlockIsGivenUpWhileAReplicaCannotSaveItsPoints(t *testing.T) {
+	for name, disable := range map[string]func(follower bucketUser, its *buckettest.Faulty){
+		"it is closed":          func(follower bucketUser, _ *buckettest.Faulty) { follower.Close() },
+		"its bucket is down":    func(_ bucketUser, its *buckettest.Faulty) { its.Set(buckettest.Fault{Down: true}) },
+		"it has another bucket": func(_ bucketUser, its *buckettest.Faulty) { its.Bucket = emptyBucket() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			its := &buckettest.Faulty{Bucket: emptyBucket()}
+			r := replicasOn(t, its.Bucket, its)
+			lost := missALostBlockAt(t, r, longAgo+30*24*hour)
+			disable(r[1], its)
+			require.ErrorContains(t, r[0].GiveUp(t.Context(), lost, publishTo(t, r)), "the block's points")
+			require.True(t, r[0].logged.Names(lost))
+		})
+	}
+}
+
+// loseNewBlocks has one member seal a period, whose blocks are lost before another has seen them. Some members restart or
+// lead in turn, and then the blocks are given up.
+func (w *world) loseNewBlocks() {
+	ctx, log := w.t.Context(), w.replicas[0]
+	w.setFault(buckettest.Fault{})
+	for _, m := range w.members {
+		m.cutOff = false
+		m.catchUp()
+	}
+	leader := w.members[w.rng.IntN(3)]
+	leader.compactAll()
+	leader.collect()
+	before := log.logged
+	w.append(0)
+	period, _ := log.CutDue(w.now)
+	log.apply(func(sh *Shard) { sh.Cut(period) })
+	leader.catchUp()
+	_, err := leader.compact(false)
+	require.NoError(w.t, err)
+	require.NoError(w.t, leader.shard.SaveList(ctx, nil))
+	for _, b := range leader.shard.served.blocks {
+		if !before.Names(b.Name) {
+			w.note("lost a block", true)
+			b.bytes.DropLocal()
+			require.NoError(w.t, leader.shard.blocks.DeleteObject(ctx, b.Name))
+		}
+	}
+	for range w.rng.IntN(3) {
+		if w.rng.IntN(3) == 0 {
+			w.delete()
+		}
+		leader = w.members[w.rng.IntN(3)]
+		if w.rng.IntN(2) == 0 {
+			leader.crash()
+		}
+		leader.catchUp()
+		_, _ = leader.compact(true)
+	}
+	leader.giveUpMissing()
+	leader.compactAll()
+	for _, m := range w.members {
+		m.catchUp()
+		if slices.ContainsFunc(m.shard.served.Blocks, m.isMissing) && m.shard.served.Version > before.Version {
+			require.NoError(w.t, m.shard.Adopt(ctx))
+		}
+	}
+}
+
+func (m *member) isMissing(b *block.Meta) bool {
+	return m.store.cfg.Blocks.IsMissing(m.t.Context(), 0, b.Ref)
+}
+
+// giveUpMissing leads until the list names no block that the bucket lacks.
+func (m *member) giveUpMissing() {
+	log := m.replicas[0]
+	for attempt := 0; ; attempt++ {
+		for _, each := range m.members {
+			each.catchUp()
+		}
+		i := slices.IndexFunc(log.logged.Blocks, m.isMissing)
+		if i < 0 && !m.shard.isBehind(m.shard.served) {
+			return
+		}
+		require.Less(m.t, attempt, 1000, "the blocks cannot be given up")
+		if m.shard.isBehind(m.shard.served) {
+			_, _ = m.compact(false) // A merge with a lost block fails.
+			continue
+		}
+		blocks := len(log.logged.Blocks)
+		err := m.shard.GiveUp(m.t.Context(), log.logged.Blocks[i].Name, m.propose(false))
+		if errors.Is(err, ErrNotLost) {
+			require.NoError(m.t, m.shard.served.blocks[i].bytes.Mend(m.t.Context()))
+		}
+		m.note("a follower saved points", len(log.logged.Blocks) > blocks)
+	}
+}
+
+func TestPointsThatAReplicaStillHasOutlastTheLossOfTheirBlock(t *testing.T) {
+	for seed := range max(1, *historySeeds/3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, uint64(3*seed))
+			for i := range 600 {
+				w.step()
+				if i%20 == 0 {
+					w.delete()
+					w.loseNewBlocks()
+				}
+			}
+			w.heal()
+			require.Positive(t, w.reached["a follower saved points"])
+		})
+	}
+}

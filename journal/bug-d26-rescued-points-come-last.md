@@ -1,0 +1,29 @@
+# D26: a rescued point gave way to a later one with its timestamp
+
+## How it showed
+
+We found it by reading the fix of [D22](bug-d22-follower-that-never-saw-a-lost-block.md). A series had two values for one time, the first in the lost block and the second in a later one. After the rescue, reads gave the second.
+
+## The cause
+
+Of two such points the earlier block's stands, and the rescued blocks were added at the end of the list.
+
+## The fix
+
+They take the lost block's place in the order, and hold only its tenants and times, so that they come before nothing else.
+
+## The tests
+
+`TestARescuedPointStandsAgainstALaterOneWithItsTimestamp` in `shard` fails if the blocks are added at the end, and passes.
+
+## What it cost
+
+Nothing.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
