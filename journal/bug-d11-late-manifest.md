@@ -30,4 +30,4 @@ By reading, a late `manifest.1.json` does no harm, since its run never wrote `ma
 
 A second reader ran its test again, which passed. By reading, a restore now asks for an object that is not there. A store that answers 403 for that, as Amazon's does without the right to list, made the restore fail before it had loaded anything.
 
-Such a refusal cannot be told from one for a later manifest that is there and may not be read. So the restore now loads the last manifest that it could read, says that it could not rule out a later run, and exits with 3. `TestARestoreWithoutTheRightToListLoadsTheBackupAndSaysWhatItCouldNotCheck` failed without that, behind a proxy that answers as Amazon's S3 is documented to. No second reader has attacked it yet.
+Such a refusal cannot be told from one for a later manifest that is there and may not be read. So the restore now loads the last manifest that it could read, says that it could not rule out a later run, and exits with 3. `TestARestoreWithoutTheRightToListLoadsTheBackupAndSaysWhatItCouldNotCheck` failed without that, behind a proxy that answers as Amazon's S3 is documented to. Another reader saw that test fail without the change and pass with it, and did not attack it further.

@@ -32,4 +32,4 @@ Two tests' fixtures knew of only one call between replicas. [The changed tests](
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the question, and ran the tests of a wrong bucket and of a sole survivor on real processes. Two replicas with one copy did vouch for each other. That is mended where they are a minority, and is otherwise [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). By reading, a dead replica stops no sealing while a majority is up, and a node of an earlier release is never asked, since it cannot be in a cluster of version 4. One replica that is being copied to a second node waits while that node is down, until it is removed.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first case fail without the exemption. They read how a request is authorized: the header needs the admin scope on every route, a tenant's token cannot have that scope, and a connection keeps no header from one request to the next. A node without an admin token lets anyone send it, and also lets anyone change the limits. But a proxy in front of such a node that only blocks `/admin` must now drop the header too, which [security.md](../docs/security.md) says.

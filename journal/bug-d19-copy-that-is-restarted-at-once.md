@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first case fail with the marks turned off, and read how marks are kept through failed saves. They found nothing. With this area's gates on cluster version 4 taken away, the upgrade test failed as it should: the earlier release refused a snapshot with an unknown field. They also reset a partition on the only survivor of three, as the backup guide says, wrote to it, and waited over two minutes. A restore from the bucket then brought back the earlier points and dashboard.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first case fail when saves were ranked by position alone, and read the ranks for a late save that could come out on top. They found none.

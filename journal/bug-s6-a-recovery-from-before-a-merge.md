@@ -32,4 +32,4 @@ The first case then failed once more, because a replica had meanwhile been made 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first case and three of the shard's tests fail without the copy, and ran the first case again. Together with a leader that had gone back, the copy kept the earlier blocks from ever being deleted, which is [D25](bug-d25-salvage-forgets-the-predecessors.md).

@@ -875,11 +875,20 @@ The fixes of [D13](bug-d13-a-copy-of-the-bucket.md), [D18](bug-d18-blocks-from-b
 - `goBack` made the bucket lose a block with `DeleteGarbage`, which now spares a listed block. It deletes the object directly.
 - The two tests of late PUTs in `backup` give the log's life with its position. D20's wrote the late object under a fixed number, and now lets the former leader's own code name it. D12's runs at cluster versions 3 and 4.
 
-No second reader has checked this yet.
+A second reader agrees. The first two changes only let the new call be answered, and the third loses the same block. D20's test has the old case with the same positions, and failed when saves were ranked by position alone.
 
 ## A failed restore is tried at cluster version 1
 
 Since the fix of [D14](bug-d14-killed-restore.md), a restore lifts no limit in a new cluster, so `TestARestoreThatFailsPutsTheLimitsBack` could no longer fail there. It now runs on the data folder of release 0.1.0, where the limits are still lifted. Its steps and its demand are the same.
+
+A second reader agrees, and saw it fail when the limits were not put back. In a new cluster, the test of a killed restore demands the same.
+
+## The bucket at the end of the shard's simulation
+
+The simulation of three replicas demanded that the bucket have exactly the listed blocks, but looked only under the list's present ID. It now looks at every object, which found [D24](bug-d24-blocks-of-a-first-list-that-failed.md). Only the new test that loses blocks, and so changes IDs, leaves out the other IDs' unlisted objects. No seed, fault or load has changed.
+
+No second reader has checked this yet.
+
 ## A stuck sender's address, and an observer's past
 
 The first two rows demanded a page that is false if the stuck sender has just got a new address, which is [F15](bug-f15-series-not-tied-to-their-sender.md).
