@@ -18,7 +18,7 @@ Three things can outlive the disk, and each is now used.
 2. **The bucket,** which is matched by any member's present address.
 3. **The machine.** Every node that has peers lists them in a [peers file](../docs/formats/data-folder.md#outside-the-folder) outside its data folder, before it answers a newcomer. A node that would found a cluster, or serve alone, waits for the members there that its disk lacks. This covers growth on loopback, growth under an earlier release, and a `--join` that was taken away again.
 
-A file belongs to one data path and one peer address, so a first start elsewhere is not affected. Somebody who deletes all the folders of a cluster on loopback expects a fresh start. Those folders are on the same machine and their nodes' files name them, so a peer on loopback is awaited only while its folder still holds the cluster.
+A file belongs to one data path and one peer address, so a first start elsewhere is not affected. Somebody who deletes all the folders of a cluster on one machine expects a fresh start. Those folders are on the same machine and their nodes' files name them, so such a peer is awaited only while its folder still holds the cluster.
 
 ## The tests
 
@@ -28,7 +28,7 @@ The first two parts have `TestANodeThatOtherMachinesReachGrowsOnlyWithFlagsThatO
 
 ## What it cost
 
-A node writes outside its `--data`, if it can: one small file, with a sync at each change of members. Nothing deletes it. To found a new cluster with the path and address of a former member whose peers were on other machines, the operator must delete that file, as the log says. Until then the node waits, or joins the former cluster if that answers.
+A node writes outside its `--data`, if it can: one small file, with a sync at each change of members. Nothing deletes it. To found a new cluster with the path and address of a former member whose peers were on other machines, the operator must delete that file, as the log says. Until then the node waits for each of them to answer, and joins the former cluster if one still has it.
 
 ## What failed first
 
@@ -39,8 +39,9 @@ Applying the first rule on loopback too was rejected, since a single node could 
 `TestAFirstNodeOnANewMachineGivesNoShortAnswer` takes the peers file away too, and is expected to fail. A container that has nowhere to write but its volume is in the same position.
 
 Take a first `tidemark serve` on a new machine, and the return of a grown node on a new machine while its peers are down. Both have the same flags and no file, and get no message. So they do the same. The first must serve complete answers within seconds, and so the second does.
-Likewise, if all the folders of a cluster on loopback are missing at once because a mount is late, that looks the same as their deletion.
+Likewise, if all the folders of a cluster on one machine are missing at once because a mount is late, that looks the same as their deletion.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader started real processes again and again at the same paths, in a network namespace, and found [L35](bug-l35-a-nodes-command-misses-its-state.md) and [L37](bug-l37-a-fresh-start-waits-for-ever.md). With those mended, a cluster also started again with no home folder, a read-only one and a full one.
+The systemd unit, the image and the chart were read, and not run. The last two have nowhere to keep the file.

@@ -12,7 +12,7 @@ Their disks, their flags and all that they heard were the same as at the first f
 
 ## The fix
 
-A founder now asks its [peers file](bug-l12-a-node-that-began-alone.md) and its bucket for a cluster that has had its address and another of its `--join`. It adds that cluster's members to its seeds. No cluster is founded until every seed has answered and none belongs to one, so the founders wait for the rest, and then rejoin. If the rest return empty too, a new cluster forms as before.
+A founder now asks its [peers file](bug-l12-a-node-that-began-alone.md) and its bucket for a cluster that has had its address and another of its `--join`. No cluster is founded until each of that cluster's members has answered and none still belongs to it, so the founders wait for the rest, and then rejoin. If the rest return empty too, a new cluster forms as before.
 
 ## The tests
 
@@ -33,4 +33,4 @@ The same holds if the bucket does not answer, since a cluster must be able to st
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader reused the emptied machines for other clusters, and found [L36](bug-l36-new-clusters-merge-with-former-peers.md). Three emptied founders at the old addresses, on the old bucket, formed a new cluster as they should.

@@ -31,6 +31,7 @@ addresses, process id and command. A node that dies is not restarted; its comman
 				return err
 			}
 			cfg.Binary = self
+			cfg.UserState = true
 			if bucket != "" {
 				args = append([]string{"--bucket", bucket}, args...)
 			}

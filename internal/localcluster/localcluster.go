@@ -48,6 +48,9 @@ type Config struct {
 	Args func(i int) []string
 	// Env is added to each node's environment.
 	Env []string
+	// UserState has the nodes keep what is to outlive their disks in the user's folder for state, and not in Dir. That is
+	// where a node looks if somebody else runs its command.
+	UserState bool
 	// Output, if set, also gets what the nodes log, each line behind its node's name.
 	Output io.Writer
 }

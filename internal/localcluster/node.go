@@ -69,7 +69,7 @@ func (n *Node) PID() int {
 // Log returns the path of the file that the node logs to.
 func (n *Node) Log() string { return n.Data + ".log" }
 
-// StateDir returns the folder in which the cluster's nodes keep what is to outlive their disks, in place of the user's.
+// StateDir returns the folder in which the cluster's nodes keep what is to outlive their disks, unless Config.UserState is set.
 func (n *Node) StateDir() string { return filepath.Join(n.cluster.cfg.Dir, "state") }
 
 // Exited returns a channel that is closed when the process of the latest start has ended.
@@ -148,6 +148,9 @@ func (n *Node) start(env ...string) error {
 }
 
 func (n *Node) environment() []string {
+	if n.cluster.cfg.UserState {
+		return slices.Concat(os.Environ(), n.cluster.cfg.Env)
+	}
 	return slices.Concat(os.Environ(), []string{"XDG_STATE_HOME=" + n.StateDir()}, n.cluster.cfg.Env)
 }
 

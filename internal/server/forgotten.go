@@ -19,27 +19,33 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 	if (cfg.Saved == nil && cfg.Expect == 0) || (cfg.Saved != nil && !cfg.Saved.Alone(n.self.ID)) {
 		return
 	}
-	peers, file := n.peersOnMachine(*cfg)
+	find, file := n.peersOnMachine(*cfg)
+	peers := find()
 	message := "this folder has belonged to a cluster with other members, so this node waits for them; " +
 		"if they are gone for good, delete " + file + " and restart it"
 	if len(peers) == 0 {
 		peers = n.peersInBucket(ctx, *cfg)
+		find = func() map[string]uint64 { return peers }
 		message = "the bucket says that this address belongs to a cluster with other members, so this node waits for them; " +
 			"if they are gone for good, start it with --expect 1"
 	}
 	if len(peers) == 0 {
 		return
 	}
-	n.cfg.Logger.Warn(message, "members", peers)
-	cfg.Seeds = slices.Concat(cfg.Seeds, peers)
-	// Several founders create no cluster until every seed has answered, and none belongs to one. A lone founder asks nobody.
-	if cfg.Expect == 1 {
-		cfg.Expect = 0
+	addresses := slices.Sorted(maps.Keys(peers))
+	n.cfg.Logger.Warn(message, "members", addresses)
+	if cfg.Saved == nil {
+		cfg.Forgotten = find
+		return
 	}
+	// A disk that is alone waits for its seeds, unless it was told to expect no others.
+	cfg.Seeds = slices.Concat(cfg.Seeds, addresses)
+	cfg.Expect = 0
 }
 
-// forgotten returns the addresses of those members of a cluster that the node's disk and its seeds do not tell it to wait for.
-func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) (peers []string) {
+// forgotten returns the addresses of those members of a cluster that the node's disk and its seeds do not tell it to wait for,
+// each with the cluster's ID.
+func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) map[string]uint64 {
 	var known map[rpc.NodeID]catalog.Member
 	founding := cfg.Saved == nil && cfg.Expect > 1
 	switch {
@@ -51,12 +57,12 @@ func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.No
 	default:
 		known = cfg.Saved.Members
 	}
+	peers := map[string]uint64{}
 	for id, address := range members {
 		if _, listed := known[id]; !listed && !(founding && slices.Contains(cfg.Seeds, address)) {
-			peers = append(peers, address)
+			peers[address] = cluster.ID
 		}
 	}
-	slices.Sort(peers)
 	return peers
 }
 
@@ -71,20 +77,25 @@ func (n *node) otherMembers(s catalog.Snapshot) map[rpc.NodeID]string {
 	return others
 }
 
-// peersOnMachine returns the forgotten members that the peers file names, and that file's path. It leaves out those on
-// loopback whose folders have been emptied too, so that deleting all the folders of a local cluster is enough to start afresh.
-func (n *node) peersOnMachine(cfg bootstrap.Config) (peers []string, path string) {
+// peersOnMachine returns a function that lists the forgotten members which the peers file names, and that file's path. It leaves
+// out those on this machine whose folders have been emptied by then, so that deleting all the folders of a local cluster is enough
+// to start afresh.
+func (n *node) peersOnMachine(cfg bootstrap.Config) (find func() map[string]uint64, path string) {
+	none := func() map[string]uint64 { return nil }
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	if err != nil {
-		return nil, "" // Then none can have been written.
+		return none, "" // Then none can have been written.
 	}
 	was, err := state.Peers()
 	if err != nil {
 		n.cfg.Logger.Warn("cannot read whether this node has had peers, and takes it to have had none", "file", state.PeersFile(), "error", err)
-		return nil, ""
+		return none, ""
 	}
-	emptied := func(address string) bool { return loopback(address) && state.Emptied(address, was.Cluster.ID) }
-	return slices.DeleteFunc(forgotten(cfg, was.Cluster, was.Members), emptied), state.PeersFile()
+	return func() map[string]uint64 {
+		peers := forgotten(cfg, was.Cluster, was.Members)
+		maps.DeleteFunc(peers, state.Emptied)
+		return peers
+	}, state.PeersFile()
 }
 
 // savePeers keeps the peers file up to date with a catalog that has just been saved. It needs n.saved.mu. Many nodes have
@@ -111,7 +122,7 @@ func (n *node) savePeers(s catalog.Snapshot) {
 
 // peersInBucket returns the forgotten members that the bucket's catalogs name. It returns none if the bucket does not answer,
 // since a node must start without that, or if the operator has asked for a cluster of one.
-func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) (peers []string) {
+func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) map[string]uint64 {
 	if n.bucket == nil || n.cfg.Expect == 1 {
 		return nil
 	}
@@ -121,12 +132,13 @@ func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) (peers [
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
+	peers := map[string]uint64{}
 	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
 		// The founder may have moved since, and its place may have gone to another disk.
 		founders := m.Catalog.InitialCluster.Members
 		_, listed := m.Catalog.MemberAt(n.self.Peer)
 		if listed || (len(founders) == 1 && founders[0].Peer == n.self.Peer) {
-			peers = append(peers, forgotten(cfg, m.Catalog.InitialCluster.Cluster, n.otherMembers(m.Catalog))...)
+			maps.Copy(peers, forgotten(cfg, m.Catalog.InitialCluster.Cluster, n.otherMembers(m.Catalog)))
 		}
 	})
 	if err != nil {

@@ -94,9 +94,8 @@ func TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted(t *testing.T) {
 	require.NoError(t, c.others[0].Wipe())
 	require.NoError(t, c.first.Start())
 	awaitLog(t, c.first, "members=["+c.others[1].Peer+"]")
-	c.first.Kill()
 	require.NoError(t, c.others[1].Wipe())
-	require.NoError(t, c.first.Restart(patiently(t)))
+	require.NoError(t, c.first.WaitReady(patiently(t)))
 }
 
 // A single node listens for peers on loopback by default, so it needs another peer address in order to grow.

@@ -16,7 +16,8 @@ import (
 
 // Peers says which cluster a data folder belonged to when it was last served at an address.
 type Peers struct {
-	// Data is the folder's absolute path, and Address the node's peer address.
+	// Host is the machine's name, Data the folder's absolute path there, and Address the node's peer address.
+	Host    string          `json:"host"`
 	Data    string          `json:"data"`
 	Address string          `json:"address"`
 	Cluster catalog.Cluster `json:"cluster"`
@@ -27,8 +28,8 @@ type Peers struct {
 // State is what a node keeps outside its data folder, since an empty or old folder cannot say that it is one. Its files
 // belong to one data folder and one peer address. A node works without them.
 type State struct {
-	folder        string
-	data, address string
+	folder              string
+	host, data, address string
 }
 
 const peersKind, progressKind = "peers", "progress"
@@ -43,8 +44,12 @@ func StateOf(data, address string) (State, error) {
 		}
 		folder = filepath.Join(home, ".local", "state")
 	}
-	data, err := filepath.Abs(data)
-	return State{folder: filepath.Join(folder, "tidemark"), data: data, address: address}, err
+	host, err := os.Hostname()
+	if err != nil {
+		return State{}, err
+	}
+	data, err = filepath.Abs(data)
+	return State{folder: filepath.Join(folder, "tidemark"), host: host, data: data, address: address}, err
 }
 
 func (s State) dir() Dir { return Dir{FS: vfs.OS(s.folder)} }
@@ -77,11 +82,12 @@ func (s State) SavePeers(cluster catalog.Cluster, members map[rpc.NodeID]string)
 	if err := s.dir().FS.MkdirAll("."); err != nil {
 		return err
 	}
-	return s.dir().save(s.name(peersKind), Peers{Data: s.data, Address: s.address, Cluster: cluster, Members: members})
+	return s.dir().save(s.name(peersKind), Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Members: members})
 }
 
 // Emptied reports whether another address has been served from this machine, and none of the data folders that it was
-// served from belongs to the cluster any more. A file or folder that cannot be read proves nothing.
+// served from belongs to the cluster any more. A file or folder that cannot be read proves nothing, and nor does the
+// file of another machine that shares the user's home.
 func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 	names, _ := s.dir().FS.List(".")
 	for _, name := range names {
@@ -91,6 +97,9 @@ func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 		var p Peers
 		if s.dir().load(name, &p) != nil {
 			return false
+		}
+		if p.Host != s.host {
+			continue
 		}
 		saved, err := Dir{FS: vfs.OS(p.Data)}.Catalog()
 		if err != nil || (saved != nil && saved.InitialCluster.Cluster.ID == cluster) {

@@ -1,0 +1,74 @@
+package bootstrap
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+const formerCluster = 70
+
+// forgetting returns the Config of a founder that belonged to formerCluster, together with some others.
+func forgetting(expect int, others ...rpc.NodeID) Config {
+	forgotten := map[string]uint64{}
+	for _, id := range others {
+		forgotten[id.String()] = formerCluster
+	}
+	return Config{Expect: expect, Forgotten: func() map[string]uint64 { return forgotten }}
+}
+
+func TestALoneFounderGoesAheadOnceItsForgottenPeersHaveReturnedEmpty(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		f.start(1, 0, forgetting(1, 2, 3))
+		f.start(2, 0, Config{}, 1)
+		f.start(3, 30*time.Second, Config{}, 1)
+		time.Sleep(29 * time.Second)
+		f.mu.Lock()
+		early := f.created
+		f.mu.Unlock()
+		f.nodes.Wait()
+		require.Zero(t, early, "one of them is still silent")
+		require.Equal(t, 1, f.created)
+	})
+}
+
+func TestAFounderCreatesNoClusterWhileAForgottenPeerHasTheOldOne(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		saved := snapshot(formerCluster, 0, 2, 1)
+		f.node(2, Config{Saved: &saved})
+		f.start(1, 0, forgetting(1, 2))
+		f.nodes.Wait()
+		require.Zero(t, f.created)
+
+		close(f.serve(3, snapshot(formerCluster, 0, 3, 4)).verified)
+		f.start(4, 0, forgetting(1, 3))
+		f.nodes.Wait()
+		require.Equal(t, map[rpc.NodeID]uint64{4: formerCluster}, f.clusters)
+	})
+}
+
+func TestTheEmptiedMembersOfOneClusterCanFoundTwo(t *testing.T) {
+	for _, later := range []time.Duration{0, 20 * time.Second} {
+		onField(t, func(t *testing.T, f *testNetwork) {
+			f.start(1, later, forgetting(2, 3, 4), 1, 2)
+			f.start(2, later, forgetting(2, 3, 4), 1, 2)
+			f.start(3, 0, forgetting(2, 1, 2), 3, 4)
+			f.start(4, 0, forgetting(2, 1, 2), 3, 4)
+			f.nodes.Wait()
+			require.Equal(t, map[rpc.NodeID]uint64{1: 1, 2: 1, 3: 3, 4: 3}, f.clusters)
+		})
+	}
+}
+
+func TestFoundersDoNotFollowAForgottenPeerIntoAnotherCluster(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		close(f.serve(3, snapshot(formerCluster+1, 0, 3)).verified)
+		f.start(1, 0, forgetting(2, 3), 1, 2)
+		f.start(2, 0, forgetting(2, 3), 1, 2)
+		f.nodes.Wait()
+		require.Equal(t, map[rpc.NodeID]uint64{1: 1, 2: 1}, f.clusters)
+	})
+}
