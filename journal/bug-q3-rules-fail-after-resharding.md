@@ -46,4 +46,4 @@ We set both limits to exactly what the rule needs without a resharding, checked 
 
 A second reader ran the first case again, and it passed. Sixteen rules at once, on nodes with 16 MiB for queries, all gave the same value as without a resharding, in about eight times as long. Of sixteen such dashboard queries over pairs, six were refused for memory, with an error, where none was without a resharding.
 
-The fixes for time and for those refusals are newer. No second reader has attacked it yet.
+The fixes for time and for those refusals are newer. A second reader tried to get 16 times the limit, with a `max_query_seconds` of 1 and 10,000 steps whose windows of ten hours all held a resharding. Five expensive expressions, of both engines, were each stopped after a second, as they were without one. The first scan evaluates those steps too, and only then discards them. By reading, a slice that was narrowed while the node was short of memory stays narrow for the rest of its query, which can make that slow. They found no way for the queue to wait for itself.

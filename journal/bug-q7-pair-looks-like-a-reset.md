@@ -39,3 +39,5 @@ No choice among the points that were sent can close it. There the interval is 15
 The random histories have clocks up to half an interval apart, and a half that goes as soon as the other has scraped again. They require no reset, and no `irate` over three times the true rate.
 
 A second reader ran the first case again, and it passed. Their [histories with skewed clocks and a late half](bug-q6-pair-has-no-rate.md#how-it-was-attacked) showed no reset at the newest end either.
+
+Another reader checked the proof by hand, and found no fault. Neither half has another point between 344 and 375 s, so the three choices are all that there are. The hole in that history lasts for a second.

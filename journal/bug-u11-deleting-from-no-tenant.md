@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-A token that may delete but not read cannot look its tenant up. So only a 404 stops the command, and such a token is not told of a mistake.
+A token that may delete but not read cannot look its tenant up. So a 403 does not stop the command, and such a token is not told of a mistake.
 
-No second reader has attacked it yet.
+A second reader created 20 tenants through one node of three, and deleted from each at once through another. All succeeded. Through the third, both commands then failed for the deleted tenant, and for a misspelt name.

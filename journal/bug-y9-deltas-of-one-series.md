@@ -54,4 +54,4 @@ We tried times that differ only below a millisecond, stale markers before and af
 
 A second reader ran the first case again, and it passed. The fix made a retry in the same request count twice, which was [Q13](bug-q13-retry-in-one-batch.md).
 
-Reading back is newer. No second reader has attacked it yet.
+Reading back is newer. A second reader sent sums with awkward values, such as NaN and -0, stale markers, and exponential histograms whose scales and buckets change, from four days old to five minutes ahead. They sent them all again once they were in blocks, after a resharding, while leaders changed, after restarts, and to a cluster that was restored from a backup. Every retry got 200, and every request with other values for those times was refused. That is now `TestARetryOfDeltasIsNeverTakenForAConflict` in `test/cluster`. They did not run a real Collector, and did not try to store nanoseconds.
