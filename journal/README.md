@@ -472,7 +472,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
 - [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
 - [Q18](bug-q18-long-dashboards-were-refused.md): making long ranges exact refused dashboards that had been answered.
-- [Q19](bug-q19-a-gap-among-three-senders.md): with three senders or more, a series had a gap that one of them did not have.
+- [Q19](bug-q19-a-gap-among-three-senders.md) **(partly open)**: with three senders or more, a series had a gap that one of them did not have.
+- [Q21](bug-q21-a-hidden-failure-was-not-told.md): an answer did not say that it had hidden one target's `up` of 0 behind another's 1.
+- [Q22](bug-q22-a-slow-pair-pages-for-one-half.md): a pair with an interval of over ten minutes paged when only one half lost the target.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.

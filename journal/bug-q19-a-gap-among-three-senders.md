@@ -1,5 +1,7 @@
 # Q19: with three senders or more, a series had a gap that one of them did not have
 
+**Part of this bug is [open](#what-is-still-open).**
+
 ## How it showed
 
 A second reader of [Q8](bug-q8-pair-depends-on-the-range.md) let one sender miss nothing, and up to 19 others come and go, with true clocks. In 1,500 histories of 200 scrapes at an interval of 15 s, the merge left a gap of over an interval in 3 with three senders, and in 46 with twenty. A `rate` over two intervals has a hole there, which can resolve a firing alert. The merge before that fix did so in 136 and 305.
@@ -23,6 +25,10 @@ Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-cou
 ## What failed first
 
 Nothing.
+
+## What is still open
+
+With an interval of over ten minutes, three senders can still leave such a gap, as in 11 of 150 histories at a quarter of an hour. `TestManySlowHalvesHaveNoGapThatOneOfThemLacks` shows it. One and a half such intervals can reach past the margin that a reader takes, so the fix does not apply there. We tried no other.
 
 ## How it was attacked
 

@@ -38,4 +38,4 @@ A margin that follows the series was worked out on paper, and not built. Any poi
 
 The random histories include intervals of 2, 5 and 10 minutes.
 
-A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. No second reader has attacked it yet.
+A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. A second reader tried 400 random histories each at 5, 15 and 30 minutes, in which one half missed nothing. With true clocks a pair had no gap and no reset. But from 15 minutes on it paged for one half's failures, which was [Q22](bug-q22-a-slow-pair-pages-for-one-half.md). They did not try to mend the hourly pair.

@@ -708,7 +708,7 @@ But the old counts did state something that users rely on, and it is lost. It no
 
 `FuzzMergedPointsAreInOrderAndAreTheHalvesOwn` required that the merge show every point of the preferred half. That was never promised, and it rules out any fix of [Q17](bug-q17-flaky-half-counts-extra.md). It now requires that each is shown, or has shown points within `Far` on both sides. The tests that bound each gap by one interval are unchanged, and `TestMerge` has a run that must be left out and one that must not.
 
-No second reader has checked this yet.
+A second reader agrees that the old assertion was wrong, but the new one let the merge leave a hole of half an hour. They made it stricter. A preferred point may be missing only if another half has points on both sides of it, no more than a third of `Far` apart, and the merge's gap there is at most twice that half's. It passed 47,000 runs of the fuzzer.
 
 ## Estimates were made only on request, for a while
 

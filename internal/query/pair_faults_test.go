@@ -131,6 +131,34 @@ func TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce(t *testing.T) {
 	assert.InDelta(t, 16, p.at(`count_over_time(n[4h])`, 30000)[0], 1, "the points of four hours")
 }
 
+// The preferred half fails two scrapes in every six, and the other none.
+func TestASlowPairPagesNobodyWhenOnlyOneHalfLosesTheTarget(t *testing.T) {
+	for _, interval := range []float64{900, 1800} {
+		p := newPairedNode(t)
+		reached := func(at float64) float64 { return min(1, math.Floor(math.Mod(at/interval+4, 6)/2)) }
+		for _, at := range scrapeTimes(interval, 0, 40*interval) {
+			p.send("up", "h", p.preferred, reached, at)
+			if reached(at) == 1 {
+				p.send("n", "h", p.preferred, risingCounter, at)
+			} else if reached(at-interval) == 1 {
+				p.send("n", "h", p.preferred, staleMarker, at)
+			}
+		}
+		other := scrapeTimes(interval, interval-200, 40*interval)
+		p.send("up", "h", p.other, func(float64) float64 { return 1 }, other...)
+		p.send("n", "h", p.other, risingCounter, other...)
+		for _, expr := range []string{"up == 0", fmt.Sprintf("absent_over_time(up[%vs])", interval), "absent(n) and on() present_over_time(n[4m])"} {
+			assert.Empty(t, p.graph(expr, 4*interval, 36*interval, 30), expr)
+		}
+
+		// Then each of them fails once.
+		down := func(float64) float64 { return 0 }
+		p.send("up", "h", p.other, down, 41*interval-200)
+		p.send("up", "h", p.preferred, down, 41*interval)
+		assert.Equal(t, []float64{0}, p.at("up", 41*interval), "neither reaches the target")
+	}
+}
+
 func TestAPairThatScrapesEveryHourCountsOnce(t *testing.T) {
 	if knownbug.Open(t, "Q9", "the points of a day") {
 		return

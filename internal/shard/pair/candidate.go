@@ -74,6 +74,11 @@ func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
 	if interval > longestInterval && len(c.preferred) > 0 {
 		// Whether points that far away are left out may depend on some beyond Reach, so this takes them all.
 		horizon = Reach
+		if m.Up && !isFailure(whole.point()) {
+			// A slow half's failures have yet to be left out, and must not keep a success out.
+			near, _ := within(preferred.Points, t, Reach)
+			preferred.Points = slices.DeleteFunc(slices.Clone(near), isFailure)
+		}
 		whole = candidate{preferred: preferred.Points, next: countUntil(preferred.Points, t), other: half.Points, at: countUntil(half.Points, t) - 1}
 		c, interval = whole.view(horizon)
 	}

@@ -86,13 +86,17 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.disputes = m.disputes[:0]
 	m.stored = halves
 	m.spells.reset(halves)
+	var slowFailures map[Point]bool
 	if m.Up {
-		halves = m.withoutFailures(halves)
+		halves, slowFailures = m.withoutFailures(halves)
 	}
 	if shown := m.withoutShortRuns(halves); len(shown) == 2 {
 		m.fillGaps(shown)
 	} else {
 		m.fillGapsOfMany(shown)
+	}
+	if slowFailures != nil {
+		m.points = slices.DeleteFunc(m.points, func(p Point) bool { return slowFailures[p] })
 	}
 	for n, half := range halves {
 		for _, at := range half.Markers {
@@ -158,35 +162,57 @@ func (m *Merger) admits(c *candidate, preferred, own int) bool {
 
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
 // then stand in, as they do for the target's other series.
-func (m *Merger) withoutFailures(halves []Series) []Series {
-	kept := slices.Clone(halves)
+//
+// For a slow half that is known only from points within Reach, so no other point may depend on it. Such failures are
+// kept, and returned in slow, to be left out once the halves are merged.
+func (m *Merger) withoutFailures(halves []Series) (kept []Series, slow map[Point]bool) {
+	kept = slices.Clone(halves)
 	for n, half := range halves {
 		if !slices.ContainsFunc(half.Points, isFailure) {
 			continue
 		}
 		kept[n].Points = make([]Point, 0, len(half.Points))
 		for i, p := range half.Points {
-			if !isFailure(p) || !m.isExcused(n, i) {
-				kept[n].Points = append(kept[n].Points, p)
+			if isFailure(p) {
+				interval, known := m.intervalAround(half.Points, i, p.T)
+				if m.isExcused(n, p.T, interval*5/4) {
+					if m.hasSuccessAt(p.T) {
+						m.disputes = append(m.disputes, p.T)
+					}
+					continue
+				}
+				if !known && i > 0 && p.T-half.Points[i-1].T <= Reach && m.isExcused(n, p.T, min((p.T-half.Points[i-1].T)*5/4, Reach)) {
+					if slow == nil {
+						slow = map[Point]bool{}
+					}
+					slow[p] = true
+				}
 			}
+			kept[n].Points = append(kept[n].Points, p)
 		}
 	}
-	return kept
+	return kept, slow
 }
 
-// isExcused reports whether another half was reaching the target at point i of half n.
-func (m *Merger) isExcused(n, i int) bool {
-	own := m.stored[n].Points
-	interval := m.intervalAround(own, i, own[i].T)
-	return slices.ContainsFunc(m.spells.before(own[i].T), func(o int) bool { return o != n && reaches(m.stored[o].Points, own[i].T, interval) })
+// isExcused reports whether a half other than n was reaching the target at t, by scrapes that are no further than recent from it.
+func (m *Merger) isExcused(n int, t, recent int64) bool {
+	return slices.ContainsFunc(m.spells.before(t), func(o int) bool { return o != n && reaches(m.stored[o].Points, t, recent) })
+}
+
+// hasSuccessAt reports whether some half reached the target at exactly the time t.
+func (m *Merger) hasSuccessAt(t int64) bool {
+	return slices.ContainsFunc(m.spells.before(t), func(n int) bool {
+		up := m.stored[n].Points
+		i := countUntil(up, t) - 1
+		return i >= 0 && up[i].T == t && !isFailure(up[i])
+	})
 }
 
 func isFailure(up Point) bool { return up.V == 0 }
 
 // reaches reports whether a half's last scrape before t succeeded, and its next has not failed.
-func reaches(up []Point, t, interval int64) bool {
+func reaches(up []Point, t, recent int64) bool {
 	n := countUntil(up, t)
-	recent := interval * 5 / 4
 	return n > 0 && up[n-1].V != 0 && t-up[n-1].T <= recent && (n == len(up) || up[n].V != 0 || up[n].T-t > recent)
 }
 
@@ -203,9 +229,12 @@ func (m *Merger) addEnd(halves []Series, marked int, at int64) {
 		}
 		other := halves[n]
 		last := countUntil(other.Points, at) - 1
-		interval := m.intervalAround(m.stored[n].Points, countUntil(m.stored[n].Points, at)-1, at)
+		interval, known := m.intervalAround(m.stored[n].Points, countUntil(m.stored[n].Points, at)-1, at)
 		if last < 0 || hasMarker(other, other.Points[last].T, at) {
 			continue
+		}
+		if !known && !hasPoint(m.stored[marked], at-longestInterval, at) && hasPoint(m.stored[n], at-Reach, at) {
+			return // The halves are slow, and the other's next point is due too late to be looked for. Its own marker ends the series.
 		}
 		overdue := other.Points[last].T + interval*3/2 + deliveryTime
 		if hasPoint(other, at, overdue) || hasMarker(other, at, overdue) {
@@ -218,18 +247,19 @@ func (m *Merger) addEnd(halves []Series, marked int, at int64) {
 	}
 }
 
-// intervalAround is the scrape interval at points[i], as far as the points around t show it.
-func (m *Merger) intervalAround(points []Point, i int, t int64) int64 {
+// intervalAround is the scrape interval at points[i], as far as the points around t show it. If they do not, it is
+// the usual one.
+func (m *Merger) intervalAround(points []Point, i int, t int64) (_ int64, known bool) {
 	near, before := within(points, t, Near)
 	if interval := intervalAt(near, i-before); interval <= shortInterval {
-		return interval
+		return interval, true
 	}
 	m.far = append(m.far, t)
 	far, before := within(points, t, Far)
 	if interval := intervalAt(far, i-before); interval <= longestInterval {
-		return interval
+		return interval, true
 	}
-	return usualInterval
+	return usualInterval, false
 }
 
 // intervalAt estimates the scrape interval at a point, as the time to its nearer neighbour unless earlier ones were shorter.

@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const second, jitter = 1000, 20
@@ -236,9 +238,20 @@ func TestManyHalvesThatRunAtOnceCountOnce(t *testing.T) {
 	}
 }
 
-// One half misses nothing. The others come and go, and may be more preferred or less.
 func TestManyHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
-	const interval, scrapes = 15 * second, 100
+	requireNoGapBesideAWholeHalf(t, 15*second)
+}
+
+func TestManySlowHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
+	if knownbug.Open(t, "Q19", "the gap after") {
+		return
+	}
+	requireNoGapBesideAWholeHalf(t, 900*second)
+}
+
+// One half misses nothing. The others come and go, and may be more preferred or less.
+func requireNoGapBesideAWholeHalf(t *testing.T, interval int64) {
+	const scrapes = 100
 	r := rand.New(rand.NewPCG(11, 12))
 	for range 1000 {
 		halves := make([]Series, 3+r.IntN(6))
@@ -254,9 +267,30 @@ func TestManyHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
 		}
 		merged := between(new(Merger).Merge(halves).Points, 3*interval, (scrapes-3)*interval)
 		for i := 1; i < len(merged); i++ {
-			require.LessOrEqual(t, merged[i].T-merged[i-1].T, int64(interval), "after %v, among %d halves", merged[i-1], len(halves))
+			require.LessOrEqual(t, merged[i].T-merged[i-1].T, interval, "the gap after %v, among %d halves", merged[i-1], len(halves))
 		}
 	}
+}
+
+// gapAround is the time between the points on either side of t.
+func gapAround(points []Point, t int64) int64 {
+	n := countUntil(points, t)
+	if n == 0 || n == len(points) {
+		return endless
+	}
+	return points[n].T - points[n-1].T
+}
+
+// One sender's own targets are taken for halves, and one of them is down.
+func TestAFailureThatIsLeftOutForASuccessOfTheSameTimeIsDisputed(t *testing.T) {
+	down, up := Series{Points: []Point{{T: second}}}, Series{Points: []Point{{T: second, V: 1}}}
+	m := Merger{Up: true}
+	for _, halves := range [][]Series{{down, up}, {up, down}, {up, up, down}} {
+		require.Equal(t, up.Points, m.Merge(halves).Points)
+		require.True(t, m.Disputed(0, second), halves)
+	}
+	m.Merge([]Series{{Points: []Point{{T: 2 * second}}}, up})
+	require.False(t, m.Disputed(0, 2*second), "a real pair scrapes at different times")
 }
 
 func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
@@ -276,7 +310,13 @@ func FuzzMergedPointsAreInOrderAndAreTheHalvesOwn(f *testing.F) {
 		require.True(t, slices.IsSorted(merged.Markers))
 		require.True(t, slices.IsSortedFunc(merged.Points, func(a, b Point) int { return cmp.Compare(a.T, b.T) }))
 		for _, p := range halves[0].Points {
-			require.True(t, slices.Contains(merged.Points, p) || (hasPoint(merged, p.T-Far, p.T) && hasPoint(merged, p.T, p.T+Far)), "nothing stands in for %v", p)
+			if !slices.Contains(merged.Points, p) {
+				covers := func(half Series) bool {
+					gap := gapAround(half.Points, p.T)
+					return gap <= Far/3 && gapAround(merged.Points, p.T) <= 2*gap
+				}
+				require.True(t, slices.ContainsFunc(halves[1:], covers), "nothing stands in for %v", p)
+			}
 		}
 		require.Subset(t, slices.Concat(halves[0].Points, halves[1].Points, halves[2].Points), merged.Points)
 	})
