@@ -969,3 +969,15 @@ No system can heal within those limits at that pace. The test holds its clients 
 Of the 2,000 calms of the first 500 seeds, 524 are now held below their full pace, where 516 were. Those seeds and seed 2206 pass.
 
 No second reader has checked this yet.
+
+## The second checker at version 4
+
+[The check at version 4](promise-check-at-version-4.md) changed two things in it. No story's timing, load or faults changed.
+
+**A delta that is sent again with another value.** Its senders repeat 3% of their requests with other values, to see that the first stay. Since the fix of [Y9](bug-y9-deltas-of-one-series.md), such a request gets 400 if it has an OTLP delta, and the judge took that for a good write that was refused.
+The judge now works out from the record whether another delta of that series and millisecond had been acknowledged before the request was sent. If so, it demands the 400 with `conflicting_deltas`, or a 503 or no answer, and a 2xx fails. The request's other points are then owed, as beside any bad point. Every other 400 fails as before, and the first value must still stay.
+
+**What a node keeps outside its folder.** All nodes would have shared the user's folder for state, and each now has its own. A wiped disk leaves that folder alone, so the stories with a wipe now test the peers file and the progress file too.
+With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
+
+No second reader has checked this yet.

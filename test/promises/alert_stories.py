@@ -141,6 +141,58 @@ def late_unreached(run):
 
 
 @story
+def late_always(run):
+    """One host's points always take 40 s to arrive, from before the rule was made. Nodes fail, and each host dies in the end."""
+    c = run.cluster()
+    c.form(3)
+    load, shop, death = Load(c, run.seed), Tenant(c, "shop"), [float("inf")]
+    for name, age in {"far": 40, "h0": 0, "h1": 0}.items():
+        load.sender(shop, name, "remote", lambda s, name=name, age=age: [[key("up_x", host=name), (s - age) * 1000, 1.0]] * (s - age < death[0]), mistakes=0)
+    time.sleep(60)
+    c.must("POST", RULES + "watch", {"name": "g", "interval": "5s", "rules": [{"alert": "Dead", "expr": "count_over_time(up_x[1h]) unless count_over_time(up_x[20s])"}]}, tenant="shop")
+    for kind in ("kill", "pause", "restart", "isolate", "kill-all"):
+        time.sleep(25)
+        run.strike(c, kind)
+    time.sleep(30)
+    death[0] = now()
+    dead = lambda: {p["labels"]["host"]: millis(p["starts"]) / 1000 - death[0] for p in reversed(recorded(run, "page")) if p["labels"]["alertname"] == "Dead"}
+    run.claim("R16", until(lambda: len(dead()) == 3 or time.sleep(2), 400), "hosts that have died page, however late their points were")
+    load.stop()
+    early = {host: round(t) for host, t in dead().items() if t < 18}
+    run.claim("B1 B11", not early, f"a host whose points were only late did not page {early or ''}")
+
+
+@story
+def edits_in_a_hold(run):
+    """While a sender is stuck, its host breaches, and the rule is then edited again and again, renamed or deleted. Nodes fail meanwhile."""
+    c = run.cluster()
+    c.form(3)
+    load, times = Load(c, run.seed), {"breach": float("inf")}
+    post = lambda t, name, limit: c.must("POST", RULES + "n", {"name": name, "interval": "2s", "rules": [
+        {"alert": "Hot", "expr": f"last_over_time(sig_x[3s]) > {limit}"}]}, tenant=t.name)
+    delete = lambda t: until(lambda: t.call(run.rng.choice(c.nodes), "DELETE", RULES + "n/g").status in (202, 404), 60)
+    edits = {"raised": lambda t: [post(t, "g", 100 + i) for i in range(40)], "lowered": lambda t: [post(t, "g", 3 + i / 100) for i in range(40)],
+             "renamed": lambda t: (post(t, "next", 5), delete(t)), "deleted": delete}
+    tenants = {name: Tenant(c, name, **QUICK) for name in edits}
+    for name, t in tenants.items():
+        load.sender(t, "h", "remote", lambda s: [[key("sig_x", host="h"), s * 1000, 9.0 if 0 < s - times["breach"] < 10 else 1.0]], mistakes=0)
+        post(t, "g", 20 if name == "lowered" else 5)
+    time.sleep(20)
+    load.stuck.update({(name, "h"): float("inf") for name in tenants})
+    times["breach"] = now() + 8
+    time.sleep(25)
+    for name, t in tenants.items():
+        edits[name](t)
+        run.strike(c, run.rng.choice(["kill", "pause", "isolate", "kill-all"]))
+    load.stuck.clear()
+    told = lambda name: {millis(p["ends"]) / 1000 > p["t0"] + 3600 for p in recorded(run, "page") if (p["labels"]["alertname"], p["labels"]["tenant"]) == ("Hot", name)}
+    for name in ("raised", "renamed", "deleted"):
+        run.claim("G11 R7", until(lambda: told(name) == {True, False} or time.sleep(2), 300), f"a breach in a hold pages and is resolved, though its rule was {name} since")
+    run.claim("B1 R5", not told("lowered"), "a lower threshold does not page for the past")
+    load.stop()
+
+
+@story
 def failing_rule(run):
     """A rule begins to fail while its alert fires, and nodes fail. Its breach then ends, and another host's begins."""
     c = run.cluster()

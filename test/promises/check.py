@@ -10,6 +10,7 @@ def play(name, args):
     folder = tempfile.mkdtemp(prefix=f"{name}-{args.seed}-", dir=args.dir)
     print(f"{name}, seed {args.seed}, in {folder}", flush=True)
     cluster.network()
+    cluster.Node.new_machines = args.new_machines
     run = stories.Run(folder, cluster.Record(folder + "/record.jsonl"), args.seed, args.seconds, args.faults and args.faults.split(","))
     try:
         stories.STORIES[name](run)
@@ -31,6 +32,7 @@ def main():
     p.add_argument("--seed", type=int, default=1)
     p.add_argument("--seconds", type=int, default=240, help="of random faults")
     p.add_argument("--faults", help="only these kinds, with commas")
+    p.add_argument("--new-machines", action="store_true", help="a node that loses its disk also loses what it keeps outside its folder")
     p.add_argument("--dir", help="where runs are kept")
     p.add_argument("--keep", action="store_true", help="also a run that passed")
     p.add_argument("--judge", metavar="RECORD", help="judge an earlier record")
@@ -46,7 +48,7 @@ def main():
         return forge.main(args.forge)
     if args.inside:
         return play(args.stories[0], args)
-    options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir") if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep
+    options = [f"--{k}={v}" for k in ("seed", "seconds", "faults", "dir") if (v := getattr(args, k)) is not None] + ["--keep"] * args.keep + ["--new-machines"] * args.new_machines
     failed = [name for name in args.stories or stories.STORIES
               if subprocess.call(["unshare", "-n" if os.geteuid() == 0 else "-rn", sys.executable, __file__, "--inside", name, *options])]
     print("failed: " + " ".join(failed) if failed else "all held")

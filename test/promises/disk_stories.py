@@ -1,7 +1,7 @@
 """Nodes that join, leave, lose their disks, or are recovered."""
-import json, os, shutil, signal, time
+import glob, json, os, shutil, signal, struct, time
 from cluster import now, until
-from load import DAY, RULES, Tenant, key
+from load import DAY, RULES, Load, Tenant, key
 from steps import born, die, fill, holders, look, ms, sure, together
 from stories import story
 
@@ -352,3 +352,74 @@ def reroles(run):
         run.claim("O6", c.replicated(), "every partition has its replicas after a change of roles")
         time.sleep(run.rng.choice([2, 15]))
     run.finish(c, load)
+
+
+def crc32c(seed, data):
+    crc = seed ^ 0xffffffff
+    for byte in data:
+        crc ^= byte
+        for _ in range(8):
+            crc = crc >> 1 ^ 0x82f63b78 * (crc & 1)
+    return crc ^ 0xffffffff
+
+
+def garble(node, word):
+    """Overwrites the batches of each write entry that has `word`, under a good checksum. See wal.md and partition.md in docs/formats."""
+    found = 0
+    for path in glob.glob(node.data + "/node/log/wal/*.wal"):
+        data, base, batch = bytearray(open(path, "rb").read()), int(os.path.basename(path)[:16], 16), 0
+        while data[batch:batch + 3] == b"TWL":
+            record, batch = batch + 12, batch + 12 + struct.unpack_from("<I", data, batch + 4)[0]
+            while record < min(batch, len(data)):
+                body, end = record + 8, record + 8 + struct.unpack_from("<I", data, record)[0]
+                for first, last in entries(data, body) if data[body] == 1 else ():
+                    if data[first + 1:first + 2] == b"\x01" and word in data[first:last]:
+                        data[first + 6:last], found = b"\xff" * (last - first - 6), found + 1
+                        struct.pack_into("<I", data, record + 4, crc32c(base + record, data[body:end]))
+                record = end
+        open(path, "wb").write(data)
+    return found
+
+
+def entries(data, body):
+    """Gives where the data of each entry in a record of entries begins and ends."""
+    at = body + 1
+
+    def number():
+        nonlocal at
+        size = next(i for i in range(10) if data[at + i] < 128) + 1
+        at += size
+        return sum((b & 127) << 7 * i for i, b in enumerate(data[at - size:at]))
+    for _ in range([number() for _ in range(7)][-1]):
+        size = [number() for _ in range(3)][-1]
+        at += size
+        yield at - size, at
+
+
+@story
+def bad_entry(run):
+    """A node returns with committed entries that it cannot apply, under good checksums. Each of the others then fails in turn."""
+    c = run.cluster(partitions=8)
+    spoiled, *others = c.form(3)
+    load, shop = Load(c, run.seed), Tenant(c, "shop")
+    load.points(shop)
+    time.sleep(15)
+    sure(lambda: shop.write(spoiled, [[key("data_x", host="h0", mark="garble-me"), ms(), 1.0]]))
+    time.sleep(2)
+    with run.fault(c, "bad-entry", c.nodes, majority=True):
+        spoiled.stop()
+        assert garble(spoiled, b"garble-me"), "the entry was not in the log"
+        spoiled.start()
+        run.claim("G20", until(lambda: "cannot apply a committed log entry" in open(spoiled.data + ".log").read(), 60), "a replica says that it cannot apply an entry")
+        for n in [None, *others]:
+            n and n.stop()
+            for _ in range(4):
+                time.sleep(3)
+                for reader in set(c.nodes) - {n}:
+                    seen = shop.read(reader, "points", {"mark": "garble-me"}, ms() - DAY, ms())
+                    run.claim("G20", not seen.get("complete") or seen["data"], "no complete answer lacks the point of an entry that a replica cannot apply")
+            n and n.start()
+    time.sleep(15)
+    load.stop()
+    for n in c.nodes:
+        shop.read_all(n)

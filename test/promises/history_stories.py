@@ -1,7 +1,7 @@
 """Old points: blocks, the bucket, backups and transfers."""
 import os, shutil, signal, subprocess, threading, time
 from cluster import now, until
-from load import DAY, Load, Tenant, key
+from load import DAY, Load, Tenant, encode, key, key_of
 from steps import ask, die, fill, ms, sure, together
 from stories import story
 
@@ -135,6 +135,36 @@ def expiry(run):
         run.strike(c, kind)
         time.sleep(10)
     load.stop()
+
+
+@story
+def deltas(run):
+    """Two senders give different OTLP deltas for the same series and millisecond, and retry them, while nodes fail."""
+    c = run.cluster("--block-duration", "20s")
+    c.form(3)
+    load, shop, taken = Load(c, run.seed), Tenant(c, "shop"), []
+
+    def send(rng, series, t, value):
+        for _ in range(200):
+            path, body, _ = encode("otlp", [[series, t, value]])
+            a = shop.add("delta", shop.call(load.any(rng), "POST", path, body, timeout=12), series=series, time=t, value=value)
+            if a.ok or a.status == 400:
+                return taken.append((series, t, value, a.ok))
+            time.sleep(0.5)
+
+    def race(rng, host):
+        series, t = key("spent_total", __temporality__="delta", host=host), ms() - rng.choice([0, 0, 60_000])
+        together(*[lambda v=v: send(rng, series, t, v) for v in (1.0, 2.0)])()
+    for i in range(4):
+        load.every(f"h{i}", 0.3, lambda rng, i=i: race(rng, f"h{i}"))
+    for kind in ("kill", "pause", "isolate", "wipe", "kill-majority", "cut-link", "kill-all"):
+        run.strike(c, kind)
+        time.sleep(5)
+    load.stop()
+    stored = {(key_of(r["metric"]), round(t * 1000)): float(v) for r in ask(shop, c.nodes[0], "query", query="spent_total[1h]")["data"]["result"] for t, v in r["values"]}
+    for series, t, value, acknowledged in taken:
+        right = (series, t) in stored and (stored[series, t] == value) == acknowledged
+        run.claim("S9 B12", right, "a delta is acknowledged if it counts, and gets 400 if another does" + f": {series} {t} {value} {acknowledged}" * (not right))
 
 
 @story

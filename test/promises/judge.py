@@ -62,7 +62,7 @@ class Judge:
                 self.check("A1 A4", not done(d), d, "a deletion of series with a deleted tenant's token was acknowledged")
         for w in self.of["write"]:
             error = w.get("error", "")
-            stored = done(w) or w["status"] == 400 and bool(w["bad"] or w.get("new"))
+            stored = done(w) or w["status"] == 400 and bool(w["bad"] or w.get("new") or self.conflicts(w))
             partly = w["status"] == 503 and error.startswith("max_series") and w.get("new")
             for s, t, v in w["points"]:
                 new = s in w.get("new", ())
@@ -74,6 +74,11 @@ class Judge:
             for s in self.points[d["tenant"]] if d["status"] != -1 else ():
                 if matches(s, d["match"]):
                     self.deletions[d["tenant"], s].append(d)
+
+    def conflicts(self, w):
+        """The write has a delta for which another had been acknowledged before it was sent. That makes it a bad point."""
+        return any(acked and first["t1"] < w["t0"] and value != v for s, t, v in w["points"] if "__temporality__=delta" in s
+                   for value, first, acked in self.points[w["tenant"]].get(s, {}).get(t, ()))
 
     def state(self, tenant, s, t, r):
         """Gives the values that the read may show, and the acknowledged write that owes it one, if any."""
@@ -99,7 +104,10 @@ class Judge:
                 continue
             if w["bad"]:
                 self.check("S2", not done(w), w, "a request with a bad point got 2xx")
-            if w["status"] > 0:
+            if self.conflicts(w):
+                told = w["status"] in (-1, 0, 503) or w["status"] == 400 and "conflicting_deltas" in w["error"]
+                self.check("B12 S2 S9", told, w, "a delta that does not count was not refused as such", what)
+            elif w["status"] > 0:
                 allowed = done(w) or w["status"] == 503 or w["status"] == 400 and (w["bad"] or w.get("new") and "reject" in w["tenant"])
                 self.check("B12 G14 S2" + " L2" * ("reject" in w["tenant"]), allowed, w, "a good write got an error that is not retried", what)
             if w["status"] == 503:
