@@ -496,6 +496,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 ### Checking the fixes
 
 - [The promise check after the fixes](promise-check-after-the-fixes.md): every run of both checkers, and what broke.
+- [The promise check at version 4](promise-check-at-version-4.md): the same with new seeds, after the fixes that came with cluster version 4.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
@@ -507,3 +508,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P27](bug-p27-up-before-the-growth-had-ended.md): three nodes were `up` while some partitions still needed the first.
 - [P28](bug-p28-edit-after-503.md): an edit of a rule group that got 503 brought the group back after its deletion.
 - [P29](bug-p29-revoking-no-token.md): revoking a token that never existed reported success.
+- [P30](bug-p30-a-replaced-newcomer-was-promoted.md): a newcomer that had just been replaced was made a voter, and its partition never had a leader again.

@@ -116,8 +116,8 @@ type cluster struct {
 	unreadable atomic.Pointer[string]
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
-	// gone is a node that will never come back. It must be set before any starts.
-	gone rpc.NodeID
+	// gone is the ID of a node that will never come back.
+	gone atomic.Uint64
 }
 
 type fileLimitFS struct {
@@ -203,7 +203,7 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	outdated := slices.Contains(c.outdated, id)
 	var err error
 	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
-		Gone: func(id rpc.NodeID) bool { return id == c.gone },
+		Gone: func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			l, err := openList(dir, from)
 			if err != nil {

@@ -56,12 +56,34 @@ func TestGrowthSurvivesTheLossOfANewcomer(t *testing.T) {
 // After a recovery with two survivors, the catalog has no third node to put in a lost one's place.
 func TestAnOnlyVoterDoesNotWaitForANodeThatIsGone(t *testing.T) {
 	scenario(t, func(t *testing.T, c *cluster) {
-		c.gone = 3
+		c.gone.Store(3)
 		c.bootstrapped(1, 1).write(0, "a")
 		c.start(2, vfstest.NewMemory())
 		c.setTargetVoters(0, 1, 2, 3)
 		c.eventually("both survivors vote", func() bool { return len(c.status(1, 0).Voters) == 2 })
 	})
+}
+
+// A newcomer that restarts with an empty disk is replaced within a moment of its last message.
+func TestANewcomerThatHasJustBeenReplacedIsNotPromoted(t *testing.T) {
+	for at := time.Duration(0); at < time.Second; at += 20 * time.Millisecond {
+		t.Run(fmt.Sprint("after ", at), func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.bootstrapped(1, 1).write(0, "a")
+				c.delay(5*time.Millisecond, 1, 2, 3)
+				c.start(2, vfstest.NewMemory())
+				c.start(3, vfstest.NewMemory())
+				c.setTargetVoters(0, 1, 2, 3)
+				time.Sleep(at)
+				c.crash(2)
+				c.gone.Store(2)
+				time.Sleep(10 * time.Second)
+				if c.status(1, 0).Leader == 0 {
+					t.Errorf("the voters %v have no leader", c.status(1, 0).Voters)
+				}
+			})
+		})
+	}
 }
 
 // However quickly two newcomers are promoted in turn, there is a moment at which the loss of one is fatal.
