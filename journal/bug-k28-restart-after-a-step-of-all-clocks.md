@@ -18,7 +18,16 @@ We did not have the others believe the step instead. A restart is no evidence fo
 
 `TestANodeThatIsRestartedAfterAStepOfAllClocksBecomesReady` and `TestANodeThatIsRestartedAfterAStepOfAllClocksFollowsItWithTheOthers` have a fake clock. `TestAfterAStepOfAllClocksNoAnswerIsShortAndARestartedNodeBecomesReady` has real processes, whose clocks are stepped by a fault. Each fails without the fix. `TestNodesThatStartWithTheSameWrongClockDoNotVouchForEachOther` guards the other side.
 
-The first case itself was not run again, since that needs a step of the machine's clock.
+We also ran `tidemark-lab verify` with every node's clock stepped by 95 s, through the fault and through the clock that a restarted node is given. The senders kept their time, as in the first case.
+
+| Faults and seed | Without the fix | With it |
+|---|---|---|
+| `--items --faults restart,kill`, 5 | The restarted node was never ready, and writes stalled | Every promise kept |
+| `--faults wipe,amnesia,old-disk,bit-rot`, 5 | The same, and a roll call held a tenant for as long | Every promise kept |
+| The kills, wipes, pauses and bucket faults of seed 10 | Not run | Every promise kept |
+| `--items --faults kill,kill-all,wipe,isolate,receiver-down`, 20 | Not run | `lost-item` for expiring points, after all nodes were killed. We ended the run in its calm phase |
+
+The second row is the hold that did not end in two fault tests which spanned the machine's steps. The roll call was waiting for the node that never became ready. In the last row all nodes started anew with the wall clock's time, so points expired 95 s before the checker expected it. There the checker's time is the one that is behind the machine's.
 
 ## What it cost
 
@@ -28,7 +37,7 @@ An outvoted intake makes one more call with each heartbeat. The answer of `heart
 
 ## What failed first
 
-We suspected the same cause of the false pages that `verify --items` once gave when the machine's clock stepped. In the failed upgrade, watermarks did come early as soon as two nodes had been restarted, and so were 95 s ahead of the senders. But a rolling restart after such a step paged nobody on a fake clock, even without the fix. So that remains unproven.
+We suspected the same cause of the false pages that `verify --items` once gave when the machine's clock stepped. In the failed upgrade, watermarks did come early as soon as two nodes had been restarted, and so were 95 s ahead of the senders. But a rolling restart after such a step paged nobody on a fake clock, even without the fix, and none of the runs above reported a false page. The last of them suggests that silences ended early by the checker's time, as its points did. So that remains unproven.
 
 ## How it was attacked
 
