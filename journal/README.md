@@ -414,6 +414,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K28](bug-k28-restart-after-a-step-of-all-clocks.md): a node that was restarted after a step of all clocks did not become ready.
 - [K29](bug-k29-short-answer-after-a-step.md): after a step of all clocks, a query that named no time missed the newest points.
 - [K30](bug-k30-future-point-after-a-restart.md): after a restart of the whole cluster, a point from the future got 503.
+- [K31](bug-k31-many-late-senders-hold-for-good.md): many senders that stayed behind held their tenant's alerts for good.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

@@ -25,7 +25,7 @@ We also ran `tidemark-lab verify` with every node's clock stepped by 95 s, throu
 | `--items --faults restart,kill`, 5 | The restarted node was never ready, and writes stalled | Every promise kept |
 | `--faults wipe,amnesia,old-disk,bit-rot`, 5 | The same, and a roll call held a tenant for as long | Every promise kept |
 | The kills, wipes, pauses and bucket faults of seed 10 | Not run | Every promise kept |
-| `--items --faults kill,kill-all,wipe,isolate,receiver-down`, 20 | Not run | `lost-item` for expiring points, after all nodes were killed. We ended the run in its calm phase |
+| `--items --faults kill,kill-all,wipe,isolate,receiver-down`, 20 | Not run | `lost-item` for expiring points, after all nodes were killed. We ended the run in its calm phase, where it showed [K31](bug-k31-many-late-senders-hold-for-good.md) |
 
 The second row is the hold that did not end in two fault tests which spanned the machine's steps. The roll call was waiting for the node that never became ready. In the last row all nodes started anew with the wall clock's time, so points expired 95 s before the checker expected it. There the checker's time is the one that is behind the machine's.
 

@@ -38,3 +38,26 @@ func TestTheWatermarkStaysBehindASenderThatIsAlwaysLate(t *testing.T) {
 		assert.Equal(t, s.now-s.terms.Lateness, s.state.MarkFor(s.terms), "%s: a horizon after its last request", name)
 	}
 }
+
+// The senders fall behind, and then stay two minutes late. They have far more troubles than a partition keeps apart.
+func TestTheWatermarkFollowsManySendersThatStayBehind(t *testing.T) {
+	for _, senders := range []int{4, 12, 44, 200} {
+		s := newScenario(t)
+		for passed := range int64(900) {
+			age := min(passed/2, 120) * second
+			at := s.now - age
+			assert.Less(t, s.state.MarkFor(s.terms), at, "%d senders, after %d s", senders, passed)
+			for sender := range senders {
+				if int64(sender)%2 == passed%2 {
+					sent := at + int64(sender)
+					s.hold(1, Hold{
+						Kind: Backlog, From: sent, To: sent, Streams: []Stream{{ID: uint32(sender), Age: age}}, Until: s.now + 10*second,
+						Identity: Identity{Address: model.SenderTag(sender + 1)}, BacklogSeries: model.SeriesID{Lo: 1}, Longest: s.now + 45*second,
+					})
+				}
+			}
+			s.playAll("wait 1")
+		}
+		assert.Less(t, s.now-s.state.MarkFor(s.terms), 120*second+2*s.terms.Horizon, "%d senders", senders)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -156,7 +157,7 @@ func (s *State) addHold(h Hold, intake rpc.NodeID) {
 	}
 	troubles = append(slices.DeleteFunc(troubles, func(old *trouble) bool { return old.isCoveredBy(&t) }), new(t))
 	if len(troubles) > maxTroubles {
-		troubles = mergeNearest(troubles)
+		troubles = s.mergeNearest(troubles, h.Terms)
 	}
 	s.troubles[h.Tenant] = troubles
 }
@@ -185,7 +186,9 @@ func (t *trouble) isCoveredBy(other *trouble) bool {
 
 // mergeNearest joins the two troubles of one kind that end closest together. It prefers two of one
 // sender that were refused in the same way, since a trouble that has lost its sender holds everyone's alerts.
-func mergeNearest(troubles []*trouble) []*trouble {
+//
+// Backlogs that together span over a horizon come last. Otherwise the oldest could take in each new one, and so never end.
+func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 	compareCauses := func(a, b *trouble) int {
 		return cmp.Or(a.identity.compare(b.identity), cmp.Compare(a.limit(), b.limit()))
 	}
@@ -199,6 +202,9 @@ func mergeNearest(troubles []*trouble) []*trouble {
 		distance := max(b.to-a.to, a.to-b.to)
 		if compareCauses(a, b) != 0 {
 			distance += retention
+		}
+		if span := max(a.to, b.to) - a.from.lower(b.from).watermark(terms); a.kind == Backlog && span > terms.Horizon && s.version >= release.ShortMerges {
+			distance = 2*retention + span
 		}
 		if a.kind == b.kind && distance < least {
 			nearest, least = i, distance
