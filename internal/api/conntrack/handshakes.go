@@ -12,7 +12,8 @@ import (
 // before their handshake saves that work. So an address whose handshakes keep ending without any tenant being
 // authenticated is throttled: while the line of handshakes is long, it gets Limits.Handshakes a second, and its other
 // connections are closed at once. Any of those may be a sender's, so the node reports that senders may have been missed.
-// While the line is short nobody is turned away, and so a fleet whose token has been revoked holds no watermark.
+// So the throttle begins only once slow handshakes have forced such a report anyway. A burst that the node soon signs holds
+// no watermark, and nor does a fleet whose token has been revoked.
 //
 // An address that tenants use is never throttled. It may be a load balancer's, and nothing tells their
 // connections from a stranger's before the handshake. So handshakes also take turns on half of the processors, which
@@ -23,6 +24,8 @@ import (
 const (
 	// handshakePatience is how long CatchUp waits for the TLS connections that have not yet made a request.
 	handshakePatience = time.Second
+	// floodLasts is how long after its latest sign a flood is taken to go on. It spans CatchUp's next report.
+	floodLasts = 3 * handshakePatience
 	// throttledFor is how long an address stays throttled, and how long it is remembered, after it last gave cause.
 	throttledFor = time.Minute
 	// maxAddresses bounds those that are remembered. Others are not throttled.
@@ -42,13 +45,17 @@ type wasteful struct {
 
 // admitHandshake reports whether a new TLS connection may go on.
 func (in *Listener) admitHandshake(c *conn) bool {
-	if !in.turns.crowded() || in.withinAllowance(c.address) {
+	if in.now() >= time.Duration(in.floodedUntil.Load()) || !in.turns.crowded() || in.withinAllowance(c.address) {
 		return true
 	}
-	if in.Missed != nil {
-		in.Missed("an address that floods this node with TLS handshakes is being turned away")
-	}
+	in.reportFlood("an address that floods this node with TLS handshakes is being turned away")
 	return false
+}
+
+// reportFlood says that the node cannot keep up with handshakes. Only CatchUp is ever the first to find that.
+func (in *Listener) reportFlood(how string) {
+	in.floodedUntil.Store(int64(in.now() + floodLasts))
+	in.Missed(how)
 }
 
 func (in *Listener) withinAllowance(address string) bool {

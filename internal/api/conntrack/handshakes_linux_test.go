@@ -59,6 +59,21 @@ func (s *throttledServer) crowd() {
 	s.turns.short = 0
 }
 
+// flood also lets a handshake wait until CatchUp gives up on it, and then forgets that report.
+func (s *throttledServer) flood(t *testing.T) {
+	s.crowd()
+	stuck := s.dial(t, balancer)
+	require.NoError(t, stuck.Handshake())
+	takeAllTurns(s.Listener)
+	_, err := io.WriteString(stuck, get("a", "/"))
+	require.NoError(t, err)
+	awaitHandshakes(t, s.Listener, 1)
+	require.True(t, s.CatchUp(t.Context()))
+	s.turns.give()
+	require.True(t, s.missed.Swap(false))
+	s.floodedUntil.Store(s.floodedUntil.Load() * 1000) // However slow the machine is, the flood outlasts the test. If none was noted, it stays so.
+}
+
 func (s *throttledServer) turnsAway(t *testing.T, from string, attempts int) bool {
 	for range attempts {
 		c := s.dial(t, from)
@@ -72,7 +87,7 @@ func (s *throttledServer) turnsAway(t *testing.T, from string, attempts int) boo
 
 func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.T) {
 	s := serveThrottled(t)
-	s.crowd()
+	s.flood(t)
 	require.True(t, s.turnsAway(t, stranger, 1000))
 	require.False(t, s.turnsAway(t, balancer, 50))
 }
@@ -80,9 +95,17 @@ func TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt(t *testing.
 // The connection may be that of a tenant's sender, which shares its address with the stranger who wasted the handshakes.
 func TestAConnectionThatIsTurnedAwayIsReportedAsMissed(t *testing.T) {
 	s := serveThrottled(t)
-	s.crowd()
+	s.flood(t)
 	require.True(t, s.turnsAway(t, stranger, 1000))
 	require.True(t, s.missed.Load(), "a connection was turned away, and no watermark waits for it")
+}
+
+// A burst makes the line long for a moment. To turn some of it away would hold every tenant for a whole retry horizon.
+func TestABurstOfWastedHandshakesThatTheNodeSoonSignsHoldsNobody(t *testing.T) {
+	s := serveThrottled(t)
+	s.crowd()
+	require.False(t, s.turnsAway(t, stranger, 50))
+	require.False(t, s.missed.Load())
 }
 
 // A fleet whose token has been revoked wastes every handshake, for as long as it runs.

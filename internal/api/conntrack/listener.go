@@ -74,6 +74,8 @@ type Listener struct {
 	// secure says that the connections use TLS.
 	secure atomic.Bool
 	turns  *turns
+	// floodedUntil is the time until which wasteful addresses may be turned away.
+	floodedUntil atomic.Int64
 
 	evicting sync.Mutex
 	nextScan time.Duration
@@ -214,7 +216,7 @@ func (in *Listener) CatchUp(ctx context.Context) bool {
 	if in.turns.waiting() == 0 {
 		return in.catchUpWithAll(ctx) // Something else is slow.
 	}
-	in.Missed("TLS handshakes wait for processor time")
+	in.reportFlood("TLS handshakes wait for processor time")
 	established := slices.DeleteFunc(in.openConns(), func(c *conn) bool { return c.handshaking.Load() })
 	return awaitConns(ctx, established, in.round.Add(1))
 }
