@@ -9,8 +9,8 @@
 //     node is over its memory, and is set aside if the note is still there at the next start.
 //
 // Invariants:
-//   - Work is set aside only on evidence. A node that is killed or loses power while it is within its memory leaves none, and work
-//     on which a page depends is never set aside for the node's memory.
+//   - Work is set aside only on evidence. A node that is killed or loses power while it is within its memory leaves none, and the
+//     kernel's kill sets aside no work on which a page depends. If last words may blame the wrong work, its Error says so.
 //   - A Guard drops nothing. Work that it stops gets an error, and is counted and logged under its tenant's name.
 package crashguard
 
@@ -51,6 +51,8 @@ type Work struct {
 type Error struct {
 	Work  Work
 	Cause string
+	// Doubtful says that the work is set aside for a crash that may not be its own. Its caller must give nothing up for that.
+	Doubtful bool
 }
 
 func (e *Error) Error() string {
@@ -84,6 +86,8 @@ type death struct {
 	Work  Work
 	Times int
 	Cause string
+	// Doubtful is as in an Error.
+	Doubtful bool `json:",omitempty"`
 	// Until is the end of the pause by the wall clock, and until by this process's monotonic one.
 	Until time.Time
 	until time.Duration
@@ -118,13 +122,13 @@ func (g *Guard) RunShared(ctx context.Context, w Work, at func() string, do func
 		return do(ctx)
 	}
 	key := w.key()
-	if cause := g.begin(key, w); cause != "" {
-		return g.fail(w, cause, nil)
+	if setAside := g.begin(key, w); setAside != nil {
+		return g.fail(setAside, nil)
 	}
 	defer func() {
 		if bug := recover(); bug != nil {
 			w.Tenant = at()
-			err = g.fail(w, fmt.Sprintf("%.200s", fmt.Sprint(bug)), debug.Stack())
+			err = g.fail(&Error{Work: w, Cause: fmt.Sprintf("%.200s", fmt.Sprint(bug))}, debug.Stack())
 		}
 		g.end(key, w, err == nil)
 	}()
@@ -132,20 +136,21 @@ func (g *Guard) RunShared(ctx context.Context, w Work, at func() string, do func
 	return err
 }
 
-// begin returns why work is set aside, or "".
-func (g *Guard) begin(key string, w Work) (cause string) {
+// begin returns why work is set aside, or nil.
+func (g *Guard) begin(key string, w Work) *Error {
 	if !w.CanWait && !g.anyDeaths.Load() {
-		return ""
+		return nil
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if d, ok := g.deaths[key]; ok && g.cfg.Clock.Mono() < d.until {
-		return fmt.Sprintf("%s, so that node leaves it alone until %s", d.Cause, d.Until.UTC().Format(time.RFC3339))
+		cause := fmt.Sprintf("%s, so that node leaves it alone until %s", d.Cause, d.Until.UTC().Format(time.RFC3339))
+		return &Error{Work: w, Cause: cause, Doubtful: d.Doubtful}
 	}
 	if w.CanWait {
 		g.waitable[key] = w
 	}
-	return ""
+	return nil
 }
 
 func (g *Guard) end(key string, w Work, succeeded bool) {
@@ -161,7 +166,8 @@ func (g *Guard) end(key string, w Work, succeeded bool) {
 	}
 }
 
-func (g *Guard) fail(w Work, cause string, stack []byte) error {
+func (g *Guard) fail(e *Error, stack []byte) error {
+	w := e.Work
 	g.failures.WithLabelValues(w.Kind, w.Tenant).Inc()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -169,7 +175,7 @@ func (g *Guard) fail(w Work, cause string, stack []byte) error {
 	if last, ok := g.loggedAt[source]; !ok || now-last >= logEvery {
 		g.loggedAt[source] = now
 		g.cfg.Logger.Error("work for a tenant has met a bug, and will be tried again; no data is lost; see TidemarkWorkCrashes in the runbook",
-			"tenant", w.Tenant, "kind", w.Kind, "name", w.Name, "cause", cause, "stack", string(stack))
+			"tenant", w.Tenant, "kind", w.Kind, "name", w.Name, "cause", e.Cause, "stack", string(stack))
 	}
-	return &Error{Work: w, Cause: cause}
+	return e
 }

@@ -56,6 +56,8 @@ func die(how, dir string) {
 				fmt.Println(recurse(1))
 			case "panic in a helper":
 				go panic("a bug")
+			case "out of memory":
+				fmt.Printf("%p\n", make([]byte, 1<<48)) // No machine has so many addresses.
 			default:
 				time.Sleep(3 * watchEvery)
 				fmt.Println("working")
@@ -138,6 +140,25 @@ func TestWorkThatEndedTheProcessIsSetAsideAtTheNextStart(t *testing.T) {
 				require.Equal(t, []Work{rule}, setAside(g))
 				c.by = firstPause
 				require.Empty(t, setAside(g))
+			}
+		})
+	}
+}
+
+// A goroutine that work has started may outlive it and serve others, and memory may run out for whoever asks next.
+func TestACrashThatMayBeAnothersIsDoubtfulUntilItRepeats(t *testing.T) {
+	for how, doubtful := range map[string]bool{"stack overflow": false, "panic in a helper": true, "out of memory": true} {
+		t.Run(how, func(t *testing.T) {
+			for earlier, want := range []bool{doubtful, false} {
+				dir := t.TempDir()
+				require.NoError(t, save(dir, New(Config{}).encodeWith(death{Work: rule, Times: earlier, Until: time.Now()})))
+				letDie(t, dir, how, 0, nil)
+				for range 2 {
+					g, _ := open(t, dir)
+					var crash *Error
+					require.ErrorAs(t, g.Run(t.Context(), rule, func(context.Context) error { return nil }), &crash)
+					require.Equal(t, want, crash.Doubtful, "after %d earlier crashes", earlier)
+				}
 			}
 		})
 	}

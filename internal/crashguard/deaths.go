@@ -39,6 +39,9 @@ func (w Work) key() string { return w.Kind + "\n" + w.Tenant + "\n" + w.Name }
 // The runtime lists the goroutine that crashed first. Goroutine 0 is its own.
 var firstGoroutine = regexp.MustCompile(`(?m)^goroutine [1-9].*$`)
 
+// The last words lack the runtime's message, so a stack overflow is known by where the runtime gave up.
+var stackOverflow = regexp.MustCompile(`runtime\.throw\(.*\n\t.*\nruntime\.newstack\(`)
+
 // culprit returns the work in which the runtime's last words say that the process crashed.
 func culprit(lastWords []byte) (_ Work, ok bool) {
 	// After a signal from outside, such as SIGQUIT, the first goroutine is whichever happened to run.
@@ -55,6 +58,14 @@ func culprit(lastWords []byte) (_ Work, ok bool) {
 	return Work{Kind: parts[0], Tenant: parts[1], Name: parts[2]}, true
 }
 
+// isOwnCrash reports whether the last words leave no doubt about their culprit, as only an overflow of its own stack does. A goroutine
+// that work has started keeps its label though it may go on to serve others, as a connection does. And memory runs out for whoever asks next.
+func isOwnCrash(lastWords []byte) bool {
+	start := firstGoroutine.FindIndex(lastWords)[0]
+	stack, _, _ := bytes.Cut(lastWords[start:], []byte("\n\n"))
+	return bytes.Contains(stack, []byte("crashguard.(*Guard).RunShared")) && stackOverflow.Match(lastWords[:start])
+}
+
 // Open sets aside the work that ended earlier processes in a folder, and has the runtime leave this one's last words there.
 // It must precede all work. If it fails, as on a full disk, the Guard still does what it can.
 func (g *Guard) Open(dir string) error {
@@ -68,7 +79,12 @@ func (g *Guard) Open(dir string) error {
 	path := filepath.Join(dir, lastWordsFile)
 	lastWords, _ := os.ReadFile(path) // What cannot be read names no work.
 	if w, ok := culprit(lastWords); ok {
-		g.deaths[w.key()] = g.nextDeath(w, "it crashed a node")
+		d := g.nextDeath(w, "it crashed a node")
+		// A success would have cleared the count, so work that is named twice is no bystander.
+		if d.Times == 1 && !isOwnCrash(lastWords) {
+			d.Cause, d.Doubtful = "it may have crashed a node", true
+		}
+		g.deaths[w.key()] = d
 	}
 	g.anyDeaths.Store(len(g.deaths) > 0)
 	if err := save(dir, g.encode(false)); err != nil {

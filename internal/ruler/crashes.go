@@ -47,14 +47,28 @@ func (s *step) runEarlyGuarded(ctx context.Context, pass *rules.EarlyPass) error
 // Guard implements rules.Store.
 func (s *step) Guard(ctx context.Context, r *rules.Rule, evaluate func(context.Context) error) error {
 	err := s.cfg.Guard.Run(ctx, s.guarded("rule", fmt.Sprintf(", %.100s (%x)", r.Name, r.Key)), evaluate)
-	if crash, ok := errors.AsType[*crashguard.Error](err); ok {
+	crash, ok := errors.AsType[*crashguard.Error](err)
+	switch {
+	case !ok:
+		return err
+	case crash.Doubtful: // The rule may be healthy, and a window that it passed over could never page.
+		return waitf(WaitBug, "%v", crash)
+	default:
 		return crashed{crash.Error()}
 	}
-	return err
+}
+
+// evaluateBatchGuarded gives no answers if the batch crashes. Each rule is then queried by itself, which shows whose bug it is.
+func (s *step) evaluateBatchGuarded(ctx context.Context, requests []query.Request, o query.Options) (answers []*query.Answer) {
+	_ = s.cfg.Guard.Run(ctx, s.guarded("batch of rules", ""), func(ctx context.Context) error { // The Guard reports a crash.
+		answers = s.cfg.Engine.EvaluateBatch(ctx, s.tenantID, requests, o)
+		return nil
+	})
+	return answers
 }
 
 // crashed is the error of a rule that has met a bug. Its tenant hears of it as of any rule that is set aside.
 type crashed struct{ cause string }
 
-func (c crashed) Unwrap() error { return query.ErrExecution }
-func (c crashed) Error() string { return setAsidePrefix + c.cause }
+func (c crashed) Unwrap() []error { return []error{query.ErrExecution, rules.ErrCrashed} }
+func (c crashed) Error() string   { return setAsidePrefix + c.cause }

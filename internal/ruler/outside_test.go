@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -96,6 +97,9 @@ func (w *world) EvaluateBatch(ctx context.Context, _ string, requests []query.Re
 	w.queries.Add(1)
 	answers := make([]*query.Answer, len(requests))
 	for i, r := range requests {
+		if w.fails("bug-in-batch") && strings.Contains(r.Expr.String(), "costly") {
+			panic("a bug")
+		}
 		if strings.Contains(r.Expr.String(), "costly") || w.fails("speed") {
 			continue
 		}
@@ -129,6 +133,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	switch {
 	case w.fails("bug-in-rule") && strings.Contains(r.Expr.String(), "costly"):
 		panic("a bug")
+	case w.fails("suspicion") && strings.Contains(r.Expr.String(), "costly_too"):
+		return nil, &crashguard.Error{Doubtful: true}
 	case w.fails("queries"):
 		return nil, fmt.Errorf("%w: overloaded", query.ErrUnavailable)
 	case w.fails("sandbox") && strings.Contains(r.Expr.String(), "costly"):

@@ -52,7 +52,18 @@ func (h *ownerPartition) Commit(ctx context.Context, ops ...rulestate.Op) error 
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	p := h.enqueue(ops)
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *ownerPartition) enqueue(ops []rulestate.Op) *proposal {
 	h.mu.Lock()
+	defer h.mu.Unlock()
 	if len(h.queue) == 0 || len(h.queue[len(h.queue)-1].entry) >= entryBytes {
 		h.queue = append(h.queue, &proposal{entry: rulestate.Entry(), done: make(chan struct{})})
 	}
@@ -62,14 +73,7 @@ func (h *ownerPartition) Commit(ctx context.Context, ops ...rulestate.Op) error 
 		h.proposing = true
 		go h.propose()
 	}
-	h.mu.Unlock()
-
-	select {
-	case <-p.done:
-		return p.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return p
 }
 
 func (h *ownerPartition) propose() {

@@ -32,7 +32,8 @@ import (
 //	fail WHAT...       puts out of order: agents, queries, sandbox and kernels (for queries of the metric costly), answers, writes, room, log, acks, posts, a, b; cut, for the last node's network;
 //	                   or sender, which holds the tenant and keeps back the series with the label late="yes"
 //	                   or speed, so that each query of a group's own windows takes 2 s
-//	                   or bug-in-rule (for queries of the metric costly), bug-in-group and bug-in-delivery, which panic
+//	                   or bug-in-rule and bug-in-batch (for queries of the metric costly), bug-in-group and bug-in-delivery, which panic
+//	                   or suspicion, so that a rule which reads costly_too is left alone after a crash that may not be its own
 //	mend WHAT...       the opposite
 //	arrive             lets the requests through that hung while posts failed
 //	elect p=P node=N   moves a leadership; with "unaware" the old leader is not told

@@ -363,7 +363,7 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 		}
 	}
 	answers := make([]*query.Answer, len(requests))
-	for i, a := range s.cfg.Engine.EvaluateBatch(ctx, s.tenantID, cheap, options) {
+	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
 		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
@@ -413,7 +413,7 @@ const (
 	WaitLog        = "log"        // the owner partition takes no entries
 	WaitCatalog    = "catalog"    // for the group's definition
 	WaitTurn       = "turn"       // behind other windows
-	WaitBug        = "bug"        // the group has crashed outside its rules
+	WaitBug        = "bug"        // the group has crashed outside its rules, or a rule may have crashed the node
 )
 
 // A Wait says what a group's next window is waiting for.

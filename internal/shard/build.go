@@ -236,15 +236,15 @@ func (p *periodSource) listMemory(into *seriesList) {
 	var refs []index.Ref
 	for some := range slices.Chunk(docs, seriesPerLock) {
 		refs = into.view.Refs(refs[:0], some)
-		p.mu.RLock()
-		for i, ref := range refs {
-			if p.table.HasKey(ref.Slot, ref.Key) {
-				rec := p.table.Get(ref.Slot)
-				series := diskindex.Series{Key: rec.Key, ID: rec.ID, Lifetime: rec.Lifetime}
-				into.series = append(into.series, listedSeries{Series: series, slot: ref.Slot, doc: some[i]})
+		p.reading(func() {
+			for i, ref := range refs {
+				if p.table.HasKey(ref.Slot, ref.Key) {
+					rec := p.table.Get(ref.Slot)
+					series := diskindex.Series{Key: rec.Key, ID: rec.ID, Lifetime: rec.Lifetime}
+					into.series = append(into.series, listedSeries{Series: series, slot: ref.Slot, doc: some[i]})
+				}
 			}
-		}
-		p.mu.RUnlock()
+		})
 	}
 	into.sort()
 	into.inMemory = len(into.series)

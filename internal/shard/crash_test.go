@@ -89,3 +89,26 @@ func TestASnapshotSealOrMergeThatPanicsNamesTheTenantAndKeepsThePoints(t *testin
 		return err
 	})
 }
+
+// With the lock still held, the partition's log could never be applied again, and nothing would say why.
+func TestASealThatPanicsWhileItListsSeriesReleasesTheShard(t *testing.T) {
+	const start = 1_700_000_000_000
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
+	guard := crashguard.New(crashguard.Config{Clock: clock.System(), Logger: slog.New(slog.DiscardHandler)})
+	sh := openShard(t, New(Config{Blocks: blocks, Guard: guard}), 0, dir, nil)
+	sh.Append("acme", Origin{At: start}, []model.Series{point("acme", start, 0, "n", "1")})
+	sh.Cut(1)
+
+	table := sh.table
+	sh.table = nil
+	_, err := sh.Compact(t.Context(), start, nil)
+	sh.table = table
+	require.ErrorAs(t, err, new(*crashguard.Error))
+	if !sh.mu.TryLock() {
+		sh.mu.RUnlock()
+		t.Fatal("the shard is still locked")
+	}
+	sh.mu.Unlock()
+	settleBlocks(t, sh, start)
+	require.NotEmpty(t, sh.served.Blocks)
+}

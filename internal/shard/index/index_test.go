@@ -164,3 +164,13 @@ func BenchmarkMatch(b *testing.B) {
 		})
 	}
 }
+
+// Queries and seals go on after a panic. With the lock still held, no new series of the tenant could be applied again.
+func TestAReaderThatPanicsReleasesTheIndex(t *testing.T) {
+	ix := New(nil, new(atomic.Int64), 0)
+	v := ix.View()
+	defer v.Close()
+	require.Panics(t, func() { v.Refs(nil, []Doc{1}) })
+	require.True(t, ix.mu.TryLock(), "the index is still locked")
+	ix.mu.Unlock()
+}

@@ -30,11 +30,13 @@ func (v View) Close() { v.release(v.ix.pool) }
 // each calls f for every number in turn, holding the lock a batch at a time.
 func (v View) each(numbers []uint32, f func(uint32)) {
 	for some := range slices.Chunk(numbers, seriesPerLock) {
-		v.ix.mu.RLock()
-		for _, n := range some {
-			f(n)
-		}
-		v.ix.mu.RUnlock()
+		func() {
+			v.ix.mu.RLock()
+			defer v.ix.mu.RUnlock()
+			for _, n := range some {
+				f(n)
+			}
+		}()
 	}
 }
 
