@@ -454,6 +454,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X20](bug-x20-a-resolution-from-a-clock-far-ahead.md): a deleted tenant's young alerts still fired for six hours if Alertmanager's clock was behind.
 - [X21](bug-x21-create-database-under-another-name.md): an agent's CREATE DATABASE by GET was refused under another name.
 - [X22](bug-x22-a-zone-that-only-some-nodes-know.md): a pager could be given a time zone that only some nodes know.
+- [X23](bug-x23-first-rule-blamed-for-the-batch.md): a group's first rule was set aside for a later rule's crash.
+- [X24](bug-x24-crashed-recording-rule-pages.md): a recording rule that crashed made its readers page.
+- [X25](bug-x25-a-bystander-loses-its-windows.md): a healthy rule could lose its windows for a crash that was not its own.
+- [X26](bug-x26-a-panic-keeps-a-lock.md): a panic that was recovered from could keep a lock for good.
+- [X27](bug-x27-a-burst-holds-every-tenant.md): a stranger's short bursts of handshakes held every tenant.
 
 ### Queries, the UI and the commands
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix, and found nothing more by reading. The age is that of the request's latest bytes, so it is never too great, and at worst a refusal is kept back as before.

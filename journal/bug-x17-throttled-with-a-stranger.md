@@ -12,7 +12,7 @@ An address that wasted handshakes was throttled unless a tenant had a connection
 
 A connection that is turned away may be a sender's, so the node now reports that it may have missed senders.
 
-Alone, that would let 50 wasted handshakes a second for each processor hold every tenant, and a fleet whose token has been revoked wastes more for as long as it runs. So the throttle now applies only while the line of handshakes is long. While the node has time for a handshake it signs it, whoever asks, and holds nobody.
+Alone, that would let 50 wasted handshakes a second for each processor hold every tenant, and a fleet whose token has been revoked wastes more for as long as it runs. So the throttle now applies only while the line of handshakes is long, and since [X27](bug-x27-a-burst-holds-every-tenant.md) only once they have also been slow. While the node has time for a handshake it signs it, whoever asks, and holds nobody.
 
 ## The tests
 
@@ -32,4 +32,5 @@ Nothing that was built. Removing the throttle would also have mended this, but a
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test of the cause fail without the report, and ran the slow tests of this bug, of X16 and of C1, which passed. But the fix held tenants more often than it had to: short bursts were enough, which is [X27](bug-x27-a-burst-holds-every-tenant.md).
+The slow test shows this bug only by chance. With that fix in and the report taken out it passed once, in a run in which the host got in after 21 failed writes. The test of the cause is the one to rely on.

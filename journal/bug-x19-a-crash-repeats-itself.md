@@ -26,13 +26,15 @@ Such work now runs through `crashguard`, under a name that has its tenant.
 
 **The kernel kills without last words.** So while a node is over its `--memory`, it notes the seals and merges that are under way. If it dies with such a note on its disk, they are set aside in the same way.
 
-A `kill -9` or a power cut leaves no last words, and those of a `SIGQUIT` are ignored. So neither can set a rule or a notification aside. Every failure is logged with its tenant, and counted in `tidemark_crashed_work_total`, which raises [`TidemarkWorkCrashes`](../docs/runbook.md#tidemarkworkcrashes).
+A `kill -9` or a power cut leaves no last words, and those of a `SIGQUIT` are ignored. So neither can set a rule or a notification aside. Failures are logged with their tenant, once in ten minutes for each kind, and counted in `tidemark_crashed_work_total`. One that repeats raises [`TidemarkWorkCrashes`](../docs/runbook.md#tidemarkworkcrashes).
 
 ## What it leaves
 
 - A crash that cannot be recovered from takes each node that tries the work once, and again after each pause. A dying node cannot tell the others.
 - A rule, a notification or a snapshot is not set aside when the kernel kills a node for its memory. Hundreds of rules are under way at any moment, and nothing tells the guilty one. A snapshot is what frees memory. Their memory is bounded instead.
-- A goroutine keeps the label of the work that started it. If one that outlives its work crashes the node for another reason, that work is set aside once, and says so.
+- A goroutine keeps the label of the work that started it. If one that outlives its work crashes the node for another reason, that work is put off once, and says so. A rule then [loses no window](bug-x25-a-bystander-loses-its-windows.md).
+- An early pass and a group's shared query are work of their own, and still run a rule that is set aside. So such a rule can crash a node up to three times before each pause.
+- The part of a rule's query that another node runs has no label there. If it crashes that node beyond recovery, nothing is set aside.
 - Applying an entry of the log is not guarded, nor are the short parts of a snapshot that hold the shard's lock. Going on after a panic there could give wrong answers.
 - A seal is for a whole partition, so the other tenants' points wait with it, in the replicas' own files. While a partition's snapshots fail, its nodes cannot trim their log, and refuse writes once that is full.
 
@@ -45,7 +47,7 @@ The three real nodes were run again. With the panic none died, and the healthy r
 
 ## What it cost
 
-The data folder has two more files, which earlier releases ignore. Each rule's evaluation sets a label, which was not timed. A seal or merge can be five minutes late if a node that is over its memory is killed for another reason.
+The data folder has two more files, which earlier releases ignore. Naming a rule's evaluation and setting its label took 0.48 to 0.62 µs and 8 allocations in three runs, which for 400,000 rules every 30 s is under a hundredth of a core. A seal or merge can be five minutes late if a node that is over its memory is killed for another reason.
 
 ## What failed first
 
@@ -53,4 +55,5 @@ On paper, a note on the disk before each piece of work. It cannot tell a crash f
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found four bugs in it, all fixed: [X23](bug-x23-first-rule-blamed-for-the-batch.md), [X24](bug-x24-crashed-recording-rule-pages.md), [X25](bug-x25-a-bystander-loses-its-windows.md) and [X26](bug-x26-a-panic-keeps-a-lock.md). They used scenarios, processes that die, and panics under locks.
+They read how a snapshot, a seal and a delivery end after a panic, and found no way to a short answer or a replica that differs. They did not run the three real nodes again, and nobody has yet had the kernel kill a node for its memory.

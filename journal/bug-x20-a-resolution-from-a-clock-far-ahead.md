@@ -27,4 +27,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix, and found nothing more by reading. They did not use a real Alertmanager.

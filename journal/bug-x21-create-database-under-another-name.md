@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix. They read the handler, whose answer depends on nothing but the request, so another site learns no more from it than from `/ping`.

@@ -27,4 +27,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix, and compared the rule with the names of all zones. It refuses none of the program's, and lets through no other file of that machine.
+`Local` passes too. Every node can load it, and as in Alertmanager it means the machine's own zone, so nodes in different zones would disagree about it.

@@ -1,10 +1,12 @@
 # X6: a flood of TLS handshakes holds every tenant's missing-data alerts
 
-**This bug is open** for floods that keep over 50 handshakes waiting for each of a node's processors.
+**This bug is open** for floods that keep a handshake waiting for over a second. That takes over 50 at once for each of a node's processors, or fewer with a key that is slow to sign.
 
 ## How it shows
 
 3,000 clients replayed handshakes from one address, and held a tenant at another: no page came in two minutes, where 10 s is usual. Alerts whose series arrive still page on time. The first case had one open connection with a `read` token, which spares an address from being throttled. Since the fix of [X17](bug-x17-throttled-with-a-stranger.md), a stranger can do it too.
+
+A flood need not be steady. Each second of it holds those alerts for a retry horizon, so one such second in every horizon holds them for good.
 
 ## The cause
 
@@ -40,4 +42,5 @@ A fix needs evidence from outside, such as a list of each tenant's addresses. Un
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the slow tests: the marked one still shows the bug, and with 30 clients the page came after 9.7 s. They found that bursts which the node could have signed held every tenant too, which is [X27](bug-x27-a-burst-holds-every-tenant.md).
+They agree with the proof, but it covers less than is open. A line that is a little over the limit is served newest first, so its oldest wait though the node could sign them all. Choosing the order by how long the oldest has waited might mend that, and was not tried.

@@ -909,6 +909,14 @@ No second reader has checked this yet.
 
 Both now have the line count as long, and assert what they did before. The second no longer calls `CatchUp` first, so the report must come before the connection is closed. `TestWastedHandshakesThatTheNodeHasTimeForHoldNobody` has the idle listener, and a slow test has the flood on a real node.
 
+A second reader agrees. The old tests demanded that an idle node refuse a connection, which was never promised and is the bug's cause. The new ones keep every assertion, the report is due sooner, and they saw it fail without that report.
+Counting an empty line as long hid one thing, that a line may be long for only a moment. That is [X27](bug-x27-a-burst-holds-every-tenant.md).
+
+## A throttle begins with slow handshakes
+
+The same two tests expected to be turned away as soon as the line was long, which is the cause of [X27](bug-x27-a-burst-holds-every-tenant.md). They now first let a handshake wait until `CatchUp` reports it, forget that report, and assert what they did before.
+`TestABurstOfWastedHandshakesThatTheNodeSoonSignsHoldsNobody` has their old setting.
+
 No second reader has checked this yet.
 
 ## Late pages and lost blocks
