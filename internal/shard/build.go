@@ -92,10 +92,11 @@ func (b *builder) run(tenants []*tenant, into *history) error {
 func (b *builder) addTenant(t *tenant) error {
 	minT, maxT := b.retentions[t.number].Cutoff, int64(math.MaxInt64)
 	if b.within != nil {
-		if !b.within.Overlaps(t.number, minT, maxT) {
+		span, wanted := b.within[t.number]
+		if !wanted {
 			return nil
 		}
-		minT, maxT = max(minT, b.within.MinT), b.within.MaxT
+		minT, maxT = max(minT, span.minT), span.maxT
 	}
 	list := seriesList{view: t.index.View(), positions: map[seriestable.Key]int{}, scratch: b.scratchTable}
 	defer list.close()

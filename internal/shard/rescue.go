@@ -37,19 +37,22 @@ func (c *compaction) rescue(logged *block.List) error {
 	if c.next.IsOvertaken(c.objects) || !c.next.MayReplace(c.served.List) {
 		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
 	}
-	added := &history{}
+	// One pass serves all. A copy for each would multiply the blocks whenever leaders with different buckets take turns.
+	unseen := slices.DeleteFunc(slices.Clone(lost), func(m *block.Meta) bool { return c.served.Names(m.Name) })
+	added, err := c.buildAgain(logged, unseen)
+	if err != nil {
+		return err
+	}
 	defer added.release()
-	for _, m := range lost {
-		if c.served.Names(m.Name) {
-			continue // This replica has dropped what it was made of.
+	for _, built := range added.Blocks {
+		// Of two points with one timestamp the earlier block's stands, so a new block takes a lost one's place in the order.
+		at := slices.IndexFunc(c.next.Blocks, func(m *block.Meta) bool {
+			return m.MinT <= built.MaxT && built.MinT <= m.MaxT && slices.Contains(unseen, m)
+		})
+		if at < 0 {
+			at = len(c.next.Blocks)
 		}
-		built, err := c.buildAgain(logged, m)
-		if err != nil {
-			return err
-		}
-		added.blocks = append(added.blocks, built.blocks...)
-		// Of two points with one timestamp the earlier block's stands, so the new blocks take the lost one's place in the order.
-		c.next.Blocks = slices.Insert(slices.Clone(c.next.Blocks), slices.Index(c.next.Blocks, m), built.Blocks...)
+		c.next.Blocks = slices.Insert(slices.Clone(c.next.Blocks), at, built)
 	}
 	c.rescued = rescue{c.next, lost}
 	return c.publish(added)
@@ -62,8 +65,8 @@ func (c *compaction) follow(logged *block.List) {
 	c.checked = true
 }
 
-// buildAgain builds what this replica has of the tenants and times of one of the logged blocks. The result must be released.
-func (c *compaction) buildAgain(logged *block.List, lost *block.Meta) (*history, error) {
+// buildAgain builds what this replica has of the tenants and times of some of the logged blocks. The result must be released.
+func (c *compaction) buildAgain(logged *block.List, lost []*block.Meta) (*history, error) {
 	var sources []source
 	for _, b := range c.served.blocks {
 		if !b.LossRecord && !logged.Names(b.Name) && (c.isListed(b.Meta) || b.bytes.IsLocal()) {
@@ -73,7 +76,7 @@ func (c *compaction) buildAgain(logged *block.List, lost *block.Meta) (*history,
 	for period := c.served.Sealed + 1; period <= logged.Sealed; period++ {
 		sources = append(sources, &periodSource{Shard: c.Shard, period: period})
 	}
-	c.within = lost
+	c.within = spansOf(lost)
 	defer func() { c.within = nil }()
 	all := &history{List: &block.List{}}
 	for _, from := range sources {
@@ -115,7 +118,7 @@ func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byt
 		return nil, err
 	}
 	c.follow(logged)
-	built, err := c.buildAgain(logged, logged.Blocks[i])
+	built, err := c.buildAgain(logged, logged.Blocks[i:i+1])
 	if err != nil {
 		return nil, sh.reportDamage(err)
 	}

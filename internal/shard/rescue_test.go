@@ -251,3 +251,17 @@ func TestPointsThatAReplicaStillHasOutlastTheLossOfTheirBlock(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderCopiesAPointOnceHoweverManyLostBlocksHadIt(t *testing.T) {
+	r, lost := missALostBlock(t)
+	twice := *r[0].logged
+	twice.Version++
+	second := *twice.Blocks[1]
+	second.Name = twice.NewName()
+	twice.Blocks = append(slices.Clone(twice.Blocks), &second)
+	require.NoError(t, publishTo(t, r)(t.Context(), twice.Encode()))
+	_, err := lead(t, r[1], r[0])
+	require.NoError(t, err)
+	require.True(t, r[1].served.Names(lost))
+	require.Len(t, r[1].served.Blocks, len(twice.Blocks)+1)
+}

@@ -83,10 +83,10 @@ type salvageSource struct {
 
 type timeSpan struct{ minT, maxT int64 }
 
-// salvageSource also returns the blocks that it reads, which must be released.
-func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salvageSource, *history) {
+// spansOf returns, by tenant's number, the time that some blocks cover.
+func spansOf(blocks []*block.Meta) map[uint32]timeSpan {
 	spans := map[uint32]timeSpan{}
-	for _, m := range gone {
+	for _, m := range blocks {
 		for _, share := range m.Tenants {
 			span, seen := spans[share.Tenant]
 			if !seen {
@@ -95,6 +95,12 @@ func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salv
 			spans[share.Tenant] = timeSpan{min(span.minT, m.MinT), max(span.maxT, m.MaxT)}
 		}
 	}
+	return spans
+}
+
+// salvageSource also returns the blocks that it reads, which must be released.
+func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salvageSource, *history) {
+	spans := spansOf(gone)
 	var inputs block.List
 	for _, m := range later.Blocks {
 		overlaps := func(s block.Share) bool {

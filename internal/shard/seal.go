@@ -32,8 +32,8 @@ type compaction struct {
 	// objects are the partition's in the bucket, once checkBucket has listed them.
 	objects []string
 	checked bool
-	// within, if set, confines what is built to the tenants and times of a block.
-	within *block.Meta
+	// within, if set, confines what is built to some tenants, by number, and to a time for each.
+	within map[uint32]timeSpan
 }
 
 // SealDue reports whether a period has ended that the log has no blocks for.
