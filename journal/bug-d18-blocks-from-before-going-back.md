@@ -34,4 +34,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader saw the first case fail without the predecessors. They had the simulation of three replicas lose new blocks while leaders changed and went back, with garbage deleted at once, for 500 seeds. No point was lost. Its replicas shared one bucket, so leaders that alternate between two were not tried. Objects were left behind in two ways, [D24](bug-d24-blocks-of-a-first-list-that-failed.md) and [D25](bug-d25-salvage-forgets-the-predecessors.md). Some also stayed under earlier IDs in one seed. By reading, a leader that is far behind can upload under an ID that has been forgotten.
+A second reader saw the first case fail without the predecessors. They had the simulation of three replicas lose new blocks while leaders changed and went back, with garbage deleted at once, for 500 seeds. No point was lost. Nor was one in 120 seeds in which one of the leaders had another bucket. Objects were left behind in two ways, [D24](bug-d24-blocks-of-a-first-list-that-failed.md) and [D25](bug-d25-salvage-forgets-the-predecessors.md). Some also stayed under earlier IDs in one seed. By reading, a leader that is far behind can upload under an ID that has been forgotten.

@@ -24,7 +24,7 @@ A follower changes nothing of its own by answering, so a crash at any step costs
 
 ## The tests
 
-`TestGivingUpABlockLosesNoPointThatAFollowerStillHas` in `shard` was the marked test, and passes unchanged. `TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints` failed without the leader's part. Their neighbours check that a failed attempt drops nothing. `TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints`, a slow test in `test/cluster`, has three real processes, and fails on 16d2cac.
+`TestGivingUpABlockLosesNoPointThatAFollowerStillHas` in `shard` was the marked test, and passes unchanged. `TestALeaderThatNeverSawALostBlockSealsAndSavesItsPoints` failed without the leader's part. Their neighbours check that a failed attempt drops nothing. `TestGivingUpABlockWaitsForAFollowerThatNeverSawItAndKeepsItsPoints`, a slow test in `test/cluster`, has three real processes, and fails with the program from before the fix.
 
 `TestPointsThatAReplicaStillHasOutlastTheLossOfTheirBlock` has the simulation of three replicas lose its newest blocks 30 times in each seed, between restarts, deletions and changes of leader. It demands every point afterwards, and passed 500 seeds.
 
@@ -37,6 +37,10 @@ Without a bucket a follower builds nothing. It refuses, and says that it seals t
 ## What failed first
 
 The leader's part at first copied all of its files, and put the copies at the end of the list. In a trial that forced this way about 800 times, one seed of 90 did not finish compacting within 1,000 steps. That run was not traced. Only the lost block's times are copied now, and none of the 500 seeds reached that limit.
+
+The next version made a copy for each lost block. When leaders with different buckets took turns, each took the other's copies for lost blocks, and a trial of that had not ended after ten minutes. One pass now serves all. `TestALeaderCopiesAPointOnceHoweverManyLostBlocksHadIt` fails without that.
+
+That trial then passed 120 seeds, in which one replica had an empty bucket or a copy for 1,000 steps. No point was lost. In two seeds the list still named blocks that the right bucket lacked once that replica had been corrected. Reads of such blocks are marked until they are given up, which lost nothing.
 
 ## How it was attacked
 

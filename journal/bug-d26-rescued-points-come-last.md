@@ -10,7 +10,7 @@ Of two such points the earlier block's stands, and the rescued blocks were added
 
 ## The fix
 
-They take the lost block's place in the order, and hold only its tenants and times, so that they come before nothing else.
+They take the lost block's place in the order, and hold only the lost blocks' tenants and times.
 
 ## The tests
 
