@@ -281,6 +281,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
 - [H17](bug-h17-a-sender-that-is-always-late.md): a sender that was always a little too late paged for good.
 - [H18](bug-h18-a-full-accept-queue.md): senders that a flood of connections kept out were not awaited.
+- [H19](bug-h19-a-tenant-that-feigns-an-outage.md) (open): a tenant with health checks of its own could hold every other for good.
+- [H20](bug-h20-a-flood-of-connections-holds-all.md) (open): a flood of connections holds every tenant's missing-data alerts while it lasts.
+- [H21](bug-h21-late-senders-without-a-steady-age.md): a sender that was always late still paged, if its age wandered or it collected its points.
+- [H22](bug-h22-another-agent-on-the-same-host.md): a stuck agent held the series of another agent on its host.
+- [H23](bug-h23-an-irregular-series-waited-too-long.md): an irregular series waited longer than a horizon, and a scenario failed now and then.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that kept to a node which was cut off paged after one horizon.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.

@@ -39,7 +39,7 @@ These pages now wait until a stuck sender is mended:
 
 - that of a host which dies as the sender gets stuck, even with addresses;
 - without addresses, that of any scraped series which falls silent meanwhile without a stale marker;
-- those of the target that the request named, even if a second agent on it delivers. Behind one shared address, a request that was never read holds every host's own aggregates and absences.
+- those of the target that the request named, even if a second agent on it delivers, unless that has [another address](bug-h22-another-agent-on-the-same-host.md). Behind one shared address, a request that was never read holds every host's own aggregates and absences.
 
 A series whose intervals wander waits for its next point during a fault. The scenarios of `make test-sim` still meet their targets.
 
@@ -56,4 +56,5 @@ And a host that has always come alone is taken to have one queue unless the requ
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried two agents on one host, and found [H22](bug-h22-another-agent-on-the-same-host.md). The rest was read, and not played: many hosts behind one address wait as stated above, and the proof holds.
+The three weak signs stay unused. Each fits every scraped series or every dead host of the tenant, so alerts whose series have arrived would wait for as long as any sender is stuck.

@@ -30,4 +30,4 @@ Nothing. Believing failed probes without the record was not built: a wrong addre
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran its tests and read the code, for an address that has gone stale across a restart. The record is then never dropped, since the suspicion never ends. That holds only the tenants named under the cost, and a later outage is still noticed. No new case was played.

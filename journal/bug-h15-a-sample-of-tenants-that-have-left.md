@@ -28,4 +28,4 @@ The bound on absent tenants was first applied with each report. At the fifth dep
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran its tests, and read the code for stand-ins that could begin a sign, end one or grow without bound. They found none, and played no new case.

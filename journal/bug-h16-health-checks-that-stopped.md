@@ -13,7 +13,7 @@ Checks that stopped counted only if all writes stopped with them. And a node tha
 
 ## The fix
 
-Checks that stop are a sign for as long as one tenant that stopped with them stays silent, as failed probes are.
+Checks that stop are a sign for as long as one tenant that stopped with them stays silent, as failed probes are. While others go on writing, it holds [only those that stopped](bug-h19-a-tenant-that-feigns-an-outage.md).
 An observer also keeps the regular checkers in the file of [F16](bug-f16-direct-writer-after-a-start.md). After a start it suspects an outage until they have come, or any write has.
 A write must be enough, since a checker is known by its `User-Agent`, which may change with an upgrade.
 
@@ -23,7 +23,7 @@ A write must be enough, since a checker is known by its `User-Agent`, which may 
 
 ## What it cost
 
-If a tenant's hosts all die just as some program stops checking the nodes, alerts wait as in an outage, and that tenant's until it is released. A tenant can do that on purpose, with health checks of its own, and so delay everyone's alerts about missing data by ten minutes and a horizon. An `--external-url` that answers prevents it.
+If a tenant's hosts all die just as some program stops checking the nodes, its alerts wait until it is released. An `--external-url` that answers prevents it.
 The second case needs cluster version 4.
 
 ## What failed first
@@ -32,4 +32,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader had a tenant run checks of its own. As first fixed, that held every tenant for good, and not for ten minutes as this page said: see [H19](bug-h19-a-tenant-that-feigns-an-outage.md).
+A file that outlives its load balancer was only read about: the first write ends its suspicion, and the file is then rewritten.

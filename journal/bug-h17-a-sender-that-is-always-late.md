@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found two senders that are always late and still paged: see [H21](bug-h21-late-senders-without-a-steady-age.md). Requests that are cut differently were only read about: the series with the least hash names one request in each round, and one is enough.

@@ -18,7 +18,7 @@ If the queue is seven eighths full at three heartbeats in a row, the node report
 
 ## What it cost
 
-A stranger who keeps the queue full delays every tenant's alerts about missing data, by about a horizon. Alerts whose series arrive page on time. It is the cost that [X6](bug-x6-handshake-flood-holds-all.md) describes for handshakes, and for the same reason: nothing in a dropped packet says whose it was.
+A stranger who keeps the queue full delays every tenant's alerts about missing data, for as long as that lasts, which is [H20](bug-h20-a-flood-of-connections-holds-all.md). Alerts whose series arrive page on time. It is the cost that [X6](bug-x6-handshake-flood-holds-all.md) describes for handshakes, and for the same reason: nothing in a dropped packet says whose it was.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader played a flood of five minutes in the simulation. A dead host did not page during it, where this page had said that it would be a horizon late.

@@ -34,3 +34,7 @@ Holding a lone tenant whenever all its senders stop would take that page from ev
 ## What an operator can set
 
 Give the nodes an `--external-url` whose probes take the senders' way, which makes the two histories differ. Otherwise choose *w*, with `lateness_seconds` or a `for` in the alert.
+
+## How it was attacked
+
+A second reader looked for a packet that differs between the two histories, and found none. The proof holds.

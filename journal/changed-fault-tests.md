@@ -901,7 +901,8 @@ The first two rows demanded a page that is false if the stuck sender has just go
 | `TestEverySeriesThatAFailingSenderMayHoldIsAwaited` | Four cases, marked as failing | Two of them, and four new ones. The other two are unchanged and still marked, in `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` |
 | `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bug-f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
 
-No second reader has checked this yet.
+A second reader agrees, from the diffs. A sender that moves just as it gets stuck gives the old rows' input, and their page is then false. Each still demands that page after the mend, or beside a case that must not wait.
+An observer without a past has the input of a wrong address, and the new test demands more of one that has a past.
 
 ## Handshakes that are turned away
 
@@ -965,6 +966,14 @@ These demanded that the watermark pass the points of a sender whose lateness is 
 | Two scenarios in `late-requests` | With a horizon of 40 s, that a steady age of 40 s hold nothing, and that other series of that age do | The same, with a horizon of 39 s. A new one has an age within the horizon |
 
 The rows with clocks that are 3 minutes slow are unchanged.
+
+A second reader agrees, from the diffs. The old rows excused points that the brief does not. The new ones allow only the clocks' own lag more, and only in those tenants, and check more points.
+The fault no longer strikes a tenant whose clocks have only just gone slow, in these two rows. The horizon of 39 s keeps both scenarios on the side of the bound that they were written for.
+
+## Health checks that stop with one tenant
+
+The row "checks and one of two tenants stop" of `TestSignsOfAnOutage` demanded a sign that holds every tenant, which is [H19](bug-h19-a-tenant-that-feigns-an-outage.md). It now demands none, and a new row demands it for three tenants of six.
+That the one tenant is still held is demanded by `TestADirectWriterDoesNotHideAnOutageOfTheBalancer`, which is unchanged.
 
 No second reader has checked this yet.
 

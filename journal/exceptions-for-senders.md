@@ -6,11 +6,11 @@ The exceptions' numbers are not those of the bugs whose ids begin with X. Every 
 | Exception | Gone | Left |
 |---|---|---|
 | X1, a sender that reaches no node | A flood of connections ([H18](bug-h18-a-full-accept-queue.md)) | One sender's own way, and a queue in front |
-| X2, a sender later than the lateness | One that is always late, by up to a horizon ([H17](bug-h17-a-sender-that-is-always-late.md)) | Its first late points, and greater ages |
+| X2, a sender later than the lateness | One that is always late, by up to a horizon ([H17](bug-h17-a-sender-that-is-always-late.md), [H21](bug-h21-late-senders-without-a-steady-age.md)) | Its first late points, and greater ages |
 | X9, new series | Those at a stuck sender ([H8](bug-h8-new-series-behind-a-waiting-sender.md)), and those of a scraped or named target ([W14](bug-w14-new-series-of-a-known-host.md)) | Those in a request that names nobody |
 | X10, a stuck relay or a new address | All ([F11](bug-f11-hosts-of-a-stuck-relay.md), [F15](bug-f15-series-not-tied-to-their-sender.md)) but one case | A host that seems to report for itself, and stops later than an unknown sender |
 | X11, a point out of its rhythm | In a silence, unless the series is written by a timer, and in a request that names its target (F15) | In a request that names nobody |
-| X12, the load balancer | The ten minutes and the hour ([F2](bug-f2-waits-ended-on-a-timer.md)), and each outage with a sign ([F16](bug-f16-direct-writer-after-a-start.md), [H15](bug-h15-a-sample-of-tenants-that-have-left.md), [H16](bug-h16-health-checks-that-stopped.md)) | One or two tenants, without any sign |
+| X12, the load balancer | The ten minutes and the hour ([F2](bug-f2-waits-ended-on-a-timer.md)), and each outage with a sign ([F16](bug-f16-direct-writer-after-a-start.md), [H15](bug-h15-a-sample-of-tenants-that-have-left.md), [H16](bug-h16-health-checks-that-stopped.md)) | One or two tenants, without any sign. Without `--external-url`, a tenant that also writes straight to a node ([H19](bug-h19-a-tenant-that-feigns-an-outage.md#what-it-cost)) |
 | X15, backfill and a clock that is ahead | A clock that is ahead by up to a horizon, once senders write (H17) | The rest |
 
 ## No sign at all: X1, X2 and X12
@@ -42,3 +42,7 @@ To await it all the same would stop a tenant's alerts for as long as it imports 
 
 A new single node whose clock is an hour ahead gets the same requests, at the same readings of its clock, as one with a true clock whose senders are all an hour slow, or which has no senders yet.
 It has no peer and no log to ask. So it is the case of a sender that is always far behind, or of no sign at all, and has the same bound. Keep its clock right, or start three nodes.
+
+## A second reader
+
+The proofs hold. The table claimed too much for X2, since two kinds of sender that are always late were not awaited. Those were H21.

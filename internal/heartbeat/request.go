@@ -147,16 +147,17 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	}
 	s, f := r.sender, r.active
 	var first, last []watermark.Stream
-	var backlogSeries model.SeriesID
+	var firstSeries, lastSeries model.SeriesID
 	hasher := model.NewHasher(s.cfg.Seed, f.terms.Tenant)
 	if lateness := f.terms.Lateness; r.began-oldest > lateness/2 {
 		stream, labels := streamOf(batch, newest-lateness, newest)
 		last = []watermark.Stream{{ID: stream, Age: r.began - newest}}
-		backlogSeries = hasher.ID(labels)
+		lastSeries = hasher.ID(labels)
 		first = last
 		if oldest < newest-lateness {
 			// The same series may be at both ends, and each end has an age of its own.
-			stream, _ = streamOf(batch, oldest, oldest+lateness)
+			stream, labels = streamOf(batch, oldest, oldest+lateness)
+			firstSeries = hasher.ID(labels)
 			first = []watermark.Stream{{ID: ^stream, Age: r.began - oldest}}
 		}
 	}
@@ -173,7 +174,7 @@ func (r Request) Covers(batch []model.Series, oldest, newest int64) {
 	f.oldest = oldest
 	f.newest = newest
 	f.first, f.last = first, last
-	f.backlogSeries = backlogSeries
+	f.firstSeries, f.lastSeries = firstSeries, lastSeries
 	if !f.undated {
 		s.time.vote(newest, s.mono())
 		s.cfg.Time.noteTaken(newest)

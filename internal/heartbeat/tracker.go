@@ -65,8 +65,8 @@ type activeRequest struct {
 	newSeries watermark.Patterns
 	// first and last are the streams of its oldest and newest points, if it came late.
 	first, last []watermark.Stream
-	// backlogSeries is one of the series of last.
-	backlogSeries model.SeriesID
+	// firstSeries and lastSeries are one of the series of each.
+	firstSeries, lastSeries model.SeriesID
 }
 
 // A pendingHold is a hold on its way to a tenant's partitions.
@@ -179,8 +179,12 @@ func (tr *tracker) accept(f *activeRequest, now int64) {
 	hold := func(t int64, streams []watermark.Stream) {
 		h := watermark.Hold{Kind: watermark.Backlog, From: t, To: t, Streams: streams, Seen: now, Until: now + min(times*(now-t), longest)}
 		if t == f.newest && now-t >= f.terms.Lateness {
-			h.BacklogSeries = f.backlogSeries
+			h.BacklogSeries = f.lastSeries
 			h.Longest = now + min(3*(now-t), f.terms.Horizon/2)
+		} else if t != f.newest {
+			// This prolongs nothing, unless the partition finds that the sender's oldest points are always late.
+			h.BacklogSeries = f.firstSeries
+			h.Longest = h.Until
 		}
 		switch {
 		case t > h.Until-f.terms.Lateness || h.Until <= now:

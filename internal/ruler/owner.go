@@ -41,8 +41,10 @@ type ownerPartition struct {
 
 type proposal struct {
 	entry []byte
-	done  chan struct{}
-	err   error
+	// stamps go last. They then cover the pages that the entry opens, whichever operation came first.
+	stamps []rulestate.Op
+	done   chan struct{}
+	err    error
 }
 
 // Commit returns nil once the operations have been through the log. Whether they
@@ -68,7 +70,13 @@ func (h *ownerPartition) enqueue(ops []rulestate.Op) *proposal {
 		h.queue = append(h.queue, &proposal{entry: rulestate.Entry(), done: make(chan struct{})})
 	}
 	p := h.queue[len(h.queue)-1]
-	p.entry = rulestate.Append(p.entry, ops...)
+	for _, op := range ops {
+		if _, isStamp := op.(rulestate.Stamp); isStamp {
+			p.stamps = append(p.stamps, op)
+		} else {
+			p.entry = rulestate.Append(p.entry, op)
+		}
+	}
 	if !h.proposing {
 		h.proposing = true
 		go h.propose()
@@ -78,7 +86,7 @@ func (h *ownerPartition) enqueue(ops []rulestate.Op) *proposal {
 
 func (h *ownerPartition) propose() {
 	for p := h.nextProposal(); p != nil; p = h.nextProposal() {
-		h.ProposeRules(p.entry, func(result any, err error) {
+		h.ProposeRules(rulestate.Append(p.entry, p.stamps...), func(result any, err error) {
 			p.err = err
 			if err == nil {
 				p.err, _ = result.(error)

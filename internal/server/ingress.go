@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 // assembleIngress starts this intake's part in watching the load balancer.
@@ -32,6 +33,8 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		Intakes:  func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
 		Probe:    probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
 		Deserted: func() { n.sender.Deserted() },
+		Tenants:  n.catalog.Tenants,
+		Await:    func(t *tenant.Tenant) func() { return n.sender.Await(t) },
 		Seed:     n.catalog.Cluster().Seed,
 		Network:  n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})

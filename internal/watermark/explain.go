@@ -145,6 +145,11 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 		intake = describe(o.intake, s.intakes[i].Name)
 	}
 	c := Cause{Since: o.since, Sender: o.sender, Intake: o.intake, Ceiling: mark, Limit: p.limit(), NewSeries: p.newSeries}
+	if o.reason == ReasonLoadBalancer {
+		c.Reason = ReasonLoadBalancer
+		c.Detail = "the tenant's writes stopped together with some health checks, so the load balancer may be down"
+		return c
+	}
 	switch p.kind {
 	case Refused, Failed:
 		why := o.reason

@@ -23,8 +23,8 @@ type Stream struct {
 // A lateStream is a stream that has come behind the watermark. If it keeps coming
 // at one age, its clock is slow or its path long: a backlog would gain.
 //
-// Its next points will be as late, so the watermark waits for them if that age is within the retry horizon. Older ones hold
-// nothing, in good health or after an outage, or one wrong clock would stop its tenant's alerts. At any other age they do.
+// Its next points will be as late, so the watermark waits for them if they are within the retry horizon, however their age wanders.
+// Older ones hold nothing, in good health or after an outage, or one wrong clock would stop its tenant's alerts. At any other age they do.
 type lateStream struct {
 	usual            int64 // the age that has proved steady, or zero
 	candidate, since int64 // another age at which it has been coming, or zero, and since when
@@ -34,6 +34,11 @@ type lateStream struct {
 // sameAge allows for the time that a sender spends filling a batch.
 func (t Terms) sameAge(age, known int64) bool {
 	return known != 0 && max(age-known, known-age) <= t.Lateness/3
+}
+
+// asLateAs reports whether a stream's age is like one that it has had. Any two will do if the watermark can wait for both.
+func (s *State) asLateAs(t Terms, age, known int64) bool {
+	return t.sameAge(age, known) || (s.version >= release.TrailingWatermarks && known != 0 && max(age, known) <= t.Horizon)
 }
 
 // behind errs towards no, since a hold is seen no earlier than any of its streams.
@@ -55,7 +60,7 @@ func (s *State) trails(h *Hold) bool {
 	known := s.lateStreams[h.Tenant]
 	return s.version >= release.TrailingWatermarks && slices.ContainsFunc(h.Streams, func(stream Stream) bool {
 		usual := known[stream.ID].usual
-		return usual <= h.Horizon && h.sameAge(stream.Age, usual)
+		return usual <= h.Horizon && s.asLateAs(h.Terms, stream.Age, usual)
 	})
 }
 
@@ -68,10 +73,10 @@ func (s *State) observeStream(h *Hold, stream Stream, mark int64) (lateStream, b
 	switch {
 	case h.Kind != Backlog, !ok && len(known) >= maxLateStreams:
 		return was, false
-	case h.sameAge(stream.Age, l.usual):
+	case s.asLateAs(h.Terms, stream.Age, l.usual):
 	case !h.behind(stream, mark):
 		return was, false
-	case !h.sameAge(stream.Age, l.candidate):
+	case !s.asLateAs(h.Terms, stream.Age, l.candidate):
 		l.candidate = stream.Age
 		l.since = h.Seen
 	case h.Seen-l.since >= max(h.Lateness*3/2, second):

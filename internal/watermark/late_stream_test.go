@@ -61,3 +61,19 @@ func TestTheWatermarkFollowsManySendersThatStayBehind(t *testing.T) {
 		assert.Less(t, s.now-s.state.MarkFor(s.terms), 120*second+2*s.terms.Horizon, "%d senders", senders)
 	}
 }
+
+func TestTheWatermarkStaysBehindALateSenderWhoseAgeWanders(t *testing.T) {
+	s := newScenarioAt(t, release.TrailingWatermarks)
+	for request, age := range []int64{40, 25, 50, 30, 60, 45, 20, 55} {
+		at := s.now - age*second
+		if request > 2 {
+			assert.Less(t, s.state.MarkFor(s.terms), at, "request %d", request)
+		}
+		s.playAll("write 1 1 1")
+		s.hold(1, Hold{
+			Kind: Backlog, From: at, To: at, Streams: []Stream{{ID: 1, Age: age * second}},
+			Until: s.now + 10*second, BacklogSeries: model.SeriesID{Lo: 1}, Longest: s.now + 45*second,
+		})
+		s.playAll("wait 60")
+	}
+}

@@ -105,11 +105,18 @@ func (o *Outlook) Series(e Evidence) (watermark int64, awaited bool) {
 func (o *Outlook) firstNaming(e Evidence) int64 {
 	from := int64(never)
 	for _, t := range o.Troubles {
-		if t.Identity.names(e) && !t.NoHoles && !t.Retried {
+		if t.Identity.names(e) && !t.NoHoles && !t.Retried && !t.isPassedElsewhereBy(e) {
 			from = min(from, t.From)
 		}
 	}
 	return from
+}
+
+// isPassedElsewhereBy reports whether a series has gone on beyond a trouble, and has always come from another address. Then
+// it is another sender's, even if the request named its target: a host may have two agents, and two targets one hash.
+func (t Trouble) isPassedElsewhereBy(e Evidence) bool {
+	own := e.Sender.Address()
+	return own != 0 && t.Identity.Address != 0 && own != t.Identity.Address && e.Times[len(e.Times)-1] > t.To
 }
 
 // siblingsOf returns the watermark of the series of the same target that have never been seen, if the reader asks for those.
@@ -162,6 +169,9 @@ func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awai
 		case catchingUp && !g.stale:
 			return max(g.From-1, o.Tenant), true
 		case trouble != never: // The part of the gap that lies before the trouble is like any other gap.
+			if g.ordinary() && g.dueBy < g.after+longestInterval {
+				trouble = max(trouble, o.Limit-o.Horizon) // The series has shown what is ordinary, so each moment waits for one horizon.
+			}
 			return max(g.From-1, o.Tenant, min(trouble-1, o.Unseen)), true
 		case g.To > o.Unseen && (g.stale || g.silent() || mayHaveHoles):
 			watermark = min(watermark, max(g.From-1, o.Unseen))
@@ -181,6 +191,9 @@ type gap struct {
 
 // silent reports whether the series has had no point since.
 func (g gap) silent() bool { return g.To == never }
+
+// ordinary reports whether the gap is a stretch of an irregular series, and no longer than its others.
+func (g gap) ordinary() bool { return g.irregular && g.To < g.dueBy }
 
 // gaps yields a series' gaps that end after a time, in order.
 func (e Evidence) gaps(spacing, endAfter int64) iter.Seq[gap] {
@@ -213,7 +226,7 @@ func (e Evidence) gaps(spacing, endAfter int64) iter.Seq[gap] {
 // troubleBehind returns the start of the first trouble that explains a gap, or never if there is none.
 func (o *Outlook) troubleBehind(g gap, e Evidence) int64 {
 	// Every stretch of an irregular series is a gap. One of ordinary length is given up after a horizon, since the sender has gone on.
-	if g.stale || (g.irregular && g.To < g.dueBy && g.To < o.Limit-o.Horizon) {
+	if g.stale || (g.ordinary() && g.To < o.Limit-o.Horizon) {
 		return never
 	}
 	from := int64(never)

@@ -57,6 +57,7 @@ func TestASeriesThatHasArrivedDoesNotWaitForAStuckSender(t *testing.T) {
 	for name, c := range map[string]stuckCase{
 		"it is in another queue of that sender":   {Identity{Address: here, Targets: SeveralTargets}, here, stuckUntil, false},
 		"its host has the sender's address":       {Identity{here, OneTarget, 8}, here | selfReporting(), stuckUntil, true},
+		"it is another agent's on the same host":  {Identity{here, OneTarget, 7}, elsewhere | selfReporting(), stuckUntil, false},
 		"its host has another address":            {Identity{Address: here}, elsewhere | selfReporting(), stuckUntil, true},
 		"its host died later, at another address": {Identity{Address: here, Targets: SeveralTargets}, elsewhere, stuckSince + minute, false},
 	} {
@@ -111,4 +112,18 @@ func TestAQueueThatStoppedLaterIsAwaitedWhileTheFirstCatchesUp(t *testing.T) {
 	mark, awaited := o.Series(e)
 	assert.True(t, awaited)
 	assert.Less(t, mark, int64(stopped+15*second))
+}
+
+// A host with irregular intervals had a request fail, and has gone on since. Any moment between two of its points could have had another.
+func TestAnIrregularSeriesWaitsForNoMoreThanAHorizon(t *testing.T) {
+	const limit, horizon = 200 * second, 90 * second
+	failed := Trouble{Span: Span{100*second + 1, 120 * second}, Retried: true}
+	o := Outlook{Tenant: 100 * second, Unseen: limit, Limit: limit, Horizon: horizon, Troubles: []Trouble{failed}}
+	e := Evidence{Times: []int64{61 * second}, IsStale: func(int) bool { return false }}
+	for i := range 27 {
+		e.Times = append(e.Times, e.Times[i]+[]int64{9, 2, 5, 3, 7}[(i+1)%5]*second)
+	}
+	mark, awaited := o.Series(e)
+	assert.True(t, awaited)
+	assert.EqualValues(t, limit-horizon-1, mark)
 }

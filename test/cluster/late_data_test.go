@@ -68,6 +68,28 @@ func TestASenderThatIsAlwaysLatePagesOnlyOnceItsHostDies(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.pages(), "NoData fires") })
 }
 
+// A sender delivers its points every 15 s, where its tenant allows 3. The newest of each request are fresh. Its host is alive until 60 s.
+func TestASenderThatCollectsItsPointsPagesOnlyOnceItsHostDies(t *testing.T) {
+	t.Parallel()
+	const every, dies = 15_000, 60_000
+	r := startScrapeRig(t, 1, `{"lateness_seconds": 3, "retry_horizon_seconds": 30}`)
+	r.sender(0, func(at int64) []prompb.TimeSeries {
+		if at > dies || at%every != 0 {
+			return []prompb.TimeSeries{r.point(at, 1, "load", "host", "b")}
+		}
+		collected := r.point(at-every+scrapeEvery, 1, "load", "host", "a")
+		for t := at - every + 2*scrapeEvery; t <= at; t += scrapeEvery {
+			collected.Samples = append(collected.Samples, r.point(t, 1, "load").Samples...)
+		}
+		return []prompb.TimeSeries{collected}
+	})
+	r.until(33)
+	r.put(`{name: g, interval: 1s, rules: [{alert: NoData, expr: 'absent_over_time(load{host="a"}[5s])'}]}`)
+	r.until(dies/1000 + 2)
+	require.Empty(t, r.pages(), "a false page")
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.pages(), "NoData fires") })
+}
+
 // An exporter that gives its own timestamps freezes at 10 s. Its scraper goes on sending the last point, and every request is accepted.
 func TestAPointThatIsSentAgainAndAgainHoldsNothing(t *testing.T) {
 	t.Parallel()

@@ -84,7 +84,7 @@ func (e *evidence) advance() {
 	e.now += interval
 	gone := func(_ uint64, h *history) bool {
 		if e.regular(h) {
-			return e.now-h.last > longestOutage && !e.stoppedWithSign(h) && h.missedSince == 0
+			return e.now-h.last > longestOutage && !e.stoppedWithSign(h) && h.missedSince == 0 && !h.stoppedWithChecks
 		}
 		return e.now-h.last > longestBackoff
 	}
@@ -141,6 +141,7 @@ func (e *evidence) outage() string {
 		e.since = e.now
 	}
 	e.noteMissed()
+	e.noteStoppedWithChecks()
 	return sign
 }
 
@@ -170,43 +171,25 @@ func (e *evidence) signAge() time.Duration {
 	return e.now - latest
 }
 
+// answers reports whether a probe has just come through the load balancer.
+func (e *evidence) answers() bool { return e.probed != 0 && e.now-e.probed <= probeOverdue }
+
 func (e *evidence) sign() string {
-	answers := e.probed != 0 && e.now-e.probed <= probeOverdue
 	switch {
-	case e.probed != 0 && !answers && e.believesProbes(e.probed):
+	case e.probed != 0 && !e.answers() && e.believesProbes(e.probed):
 		return "the cluster does not answer at --external-url"
 	case e.own.flaps(e.now) && e.believesProbes(e.own.first):
 		return "the cluster answers only now and then at --external-url"
 	case e.fellSilent():
 		// The probes take the nodes' way to the load balancer, which may work while that of the senders does not.
 		return "most tenants stopped writing at the same moment"
-	case answers:
+	case e.answers():
 		return ""
 	}
 	if e.checksStopped() {
-		return "health checks and a tenant's writes stopped at the same moment"
+		return "health checks and writes stopped at the same moment"
 	}
 	return ""
-}
-
-func (e *evidence) checksStopped() bool {
-	for _, checker := range e.checkers {
-		if e.overdue(checker) && e.tenantStoppedWith(checker) {
-			return true
-		}
-	}
-	return false
-}
-
-// tenantStoppedWith reports whether some tenant has been missed ever since a checker was. Others may write straight to a node.
-// Anyone may check a node's health and then stop, so that alone is no sign.
-func (e *evidence) tenantStoppedWith(checker *history) bool {
-	for _, h := range e.tenants {
-		if e.overdue(h) && h.due() >= checker.last && h.last <= checker.due()+interval {
-			return true
-		}
-	}
-	return false
 }
 
 // believesProbes reports whether probes that have been failing since a time are a sign. The address may

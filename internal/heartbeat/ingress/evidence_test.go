@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const sec = time.Second
@@ -100,7 +102,8 @@ func TestSignsOfAnOutage(t *testing.T) {
 		"the only two tenants die":           {outages(nil, several(2, gone)), nil},
 		"checks and the only tenant stop":    {outages(nil, balancer, several(1, minuteAway)), []int{6, 61}},
 		"the same, while other checks go on": {outages(nil, balancer, several(1, minuteAway), checker(steady)), []int{6, 61}},
-		"checks and one of two tenants stop": {outages(nil, balancer, several(1, minuteAway), several(1, steady)), []int{6, 61}},
+		"checks and one of two tenants stop": {outages(nil, balancer, several(1, minuteAway), several(1, steady)), nil},
+		"checks and three of six stop":       {outages(nil, balancer, several(3, minuteAway), several(3, steady)), []int{6, 61}},
 		"checks go on, and the tenant dies":  {outages(nil, checker(steady), several(1, gone)), nil},
 		"checks stop, and later the tenant":  {outages(nil, checker(gone), several(1, goneLater)), nil},
 		"the tenant dies, and later checks":  {outages(nil, checker(goneLater), several(1, gone)), nil},
@@ -295,4 +298,15 @@ func TestAnOldSignDoesNotCutALaterOutageShort(t *testing.T) {
 			require.Equal(t, c.awaited, e.signAge() <= mended-cut, "the sign is %v old", e.signAge())
 		})
 	}
+}
+
+// A tenant stops its own health checks and its writes for ten seconds. The only other tenant writes every 15 s.
+func TestATenantCannotFeignAnOutageBetweenAnothersWrites(t *testing.T) {
+	if knownbug.Open(t, "H19", "every tenant is held") {
+		return
+	}
+	writes := sender{every: sec, silentFrom: start, silentUntil: start + 10*sec}
+	checks := writes
+	checks.checks = true
+	assert.Empty(t, outages(nil, []sender{{every: 15 * sec}, writes, checks}), "every tenant is held")
 }

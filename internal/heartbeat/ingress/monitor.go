@@ -7,7 +7,8 @@
 //     address may be wrong, so that counts only until the first write. A node remembers across a restart that one has.
 //   - Most tenants stop writing at the same moment.
 //   - A program that has been checking the nodes' health stops, and a tenant stops with it. That serves for one or two
-//     tenants. After a restart, it is that neither such a program nor any write has come.
+//     tenants. While others go on writing, it holds only those that stopped. After a restart, the sign is that
+//     neither such a program nor any write has come.
 //
 // One intake may see too little traffic to tell. So all of them report to the first three, the observers,
 // which also send the probes. An observer that sees a sign says so in its heartbeats, and that holds the watermarks.
@@ -32,6 +33,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -55,6 +57,9 @@ type Config struct {
 	Probe func(context.Context) bool
 	// Deserted, if it is set, is called when the load balancer seems unable to reach this one intake.
 	Deserted func()
+	// Tenants lists them all. Await begins a wait for one of them alone, which lasts for as long as its result keeps being called.
+	Tenants func() []*tenant.Tenant
+	Await   func(*tenant.Tenant) (prolong func())
 	// Memory is what Monitor.Memory returned before the node last stopped, for the same external URL.
 	Memory Memory
 	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
@@ -165,12 +170,14 @@ func (m *Monitor) Run(ctx context.Context) error {
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
 	own := desertion{seen: newEvidence(Memory{})}
+	var waits map[uint64]func()
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()
 		observers := intakes[:min(len(intakes), observerCount)]
 		isObserver := slices.Contains(observers, self)
 		r, failed := m.endInterval()
 		m.observe(r, failed, isObserver)
+		waits = m.prolongWaits(waits)
 		if own.begins(r) && m.cfg.Deserted != nil {
 			m.cfg.Deserted()
 		}
@@ -243,6 +250,38 @@ func (m *Monitor) observe(own report, failed, isObserver bool) {
 		m.cfg.Logger.Info("the load balancer is no longer taken to be down; senders have one retry horizon to come back")
 	}
 	m.sign = sign
+}
+
+// prolongWaits holds each tenant that has stopped with some health checks. It takes the waits of the last interval, by
+// the tenants' hashes, and returns those that go on.
+func (m *Monitor) prolongWaits(earlier map[uint64]func()) map[uint64]func() {
+	waits := map[uint64]func(){}
+	m.mu.Lock()
+	if m.evidence != nil {
+		for hash, h := range m.evidence.tenants {
+			if h.stoppedWithChecks {
+				waits[hash] = earlier[hash]
+			}
+		}
+	}
+	m.mu.Unlock()
+	for hash := range waits {
+		if waits[hash] == nil {
+			waits[hash] = m.await(hash)
+		}
+		waits[hash]()
+	}
+	return waits
+}
+
+// await begins the wait for the tenant with a hash. There is none for a tenant that has been deleted.
+func (m *Monitor) await(hash uint64) (prolong func()) {
+	for _, t := range m.cfg.Tenants() {
+		if xxh3.HashStringSeed(t.ID, m.cfg.Seed) == hash {
+			return m.cfg.Await(t)
+		}
+	}
+	return func() {}
 }
 
 func (m *Monitor) send(ctx context.Context, observer rpc.NodeID, r report) {

@@ -3,6 +3,8 @@ package alerts
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
@@ -60,6 +62,8 @@ func (w *world) addSmallTenants(settings tenant.Settings) {
 func (l *life) newMonitor() *ingress.Monitor {
 	cfg := ingress.Config{Network: l, Memory: l.remembered, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
 	cfg.Deserted = func() { l.sender.Deserted() }
+	cfg.Tenants = func() []*tenant.Tenant { return slices.Collect(maps.Values(l.view.Load().tenants)) }
+	cfg.Await = func(t *tenant.Tenant) func() { return l.sender.Await(t) }
 	if l.w.sign == byProbe {
 		cfg.Probe = l.probeBalancer
 	}

@@ -1,0 +1,79 @@
+//go:build slow
+
+package alerts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// checkHealth has a program that is not the load balancer ask every node whether it is ready, whenever it is running.
+func checkHealth(w *world, running func() bool) {
+	if running() {
+		for _, n := range w.nodes {
+			n.life.monitor.Checked("curl")
+		}
+	}
+	w.After(checkEvery, func() { checkHealth(w, running) })
+}
+
+// feignOutages has the second tenant run health checks of its own, and stop them together with its writes for 12 s of each minute.
+func feignOutages(w *world) {
+	honest, feigning := w.teams[0], w.teams[1]
+	checkHealth(w, func() bool { return w.Now >= feigning.agents[0].restUntil })
+	for range 4 {
+		w.Pass(48 * sec)
+		for _, a := range feigning.agents {
+			a.restUntil = w.Now + 12*sec
+			w.After(12*sec, a.send)
+		}
+		w.Pass(12 * sec)
+	}
+	w.Require(honest.late(honest.fleet) < onTime, "alerts stalled: the other tenant is %v late", honest.late(honest.fleet))
+}
+
+func TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
+		w.teams[0].agents[1].every = sec / 2
+		feignOutages(w)
+	})
+}
+
+// The tenant that has stopped with the checks is held as it would be by any outage: until it is released.
+func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
+		w.teams[0].agents[1].every = sec / 2
+		gone, end := w.teams[1], w.Now+time.Minute
+		checkHealth(w, func() bool { return w.Now < end })
+		w.Pass(end - w.Now)
+		for _, a := range gone.agents {
+			a.deadUntil, a.restUntil = end+time.Hour, end+time.Hour
+			a.scraped = a.scraped[:a.batched]
+		}
+		w.Pass(3 * time.Minute)
+		w.Require(gone.late(gone.fleet) > 2*time.Minute, "not held: the tenant is only %v late", gone.late(gone.fleet))
+		releaseTenant(w, gone)
+		w.Pass(time.Minute)
+		w.Require(gone.late(gone.fleet) < onTime, "alerts stalled: the tenant is %v late", gone.late(gone.fleet))
+	})
+}
+
+// A flood keeps one node's accept queue full, which the node reports with each heartbeat. Meanwhile a host dies.
+func TestAFloodOfConnectionsHoldsNoDeadHostsPage(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "H20", "no page") {
+		return
+	}
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.Every(sec/2, func() { w.nodes[0].life.sender.Missed("its accept queue stays full") })
+		w.Pass(30 * sec)
+		dead := w.teams[0].agents[1]
+		dead.deadUntil = w.Now + time.Hour
+		w.Pass(5 * time.Minute)
+		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dead.host}})) == 0, "no page: the host is down")
+	})
+}
