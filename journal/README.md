@@ -199,6 +199,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L35](bug-l35-a-nodes-command-misses-its-state.md): a node that was started by its command in `cluster.json` missed its peers file.
 - [L36](bug-l36-new-clusters-merge-with-former-peers.md): a new cluster merged with whatever its former peers had become.
 - [L37](bug-l37-a-fresh-start-waits-for-ever.md): a fresh start waited for ever for peers whose folders were gone.
+- [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md): snapshots that shared a node's limit all came too late, again and again.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

@@ -42,4 +42,4 @@ Only a name for the cluster in the flags could tell the two apart, which is what
 
 A second reader of the first rule added the case of two addresses, which led to the second rule.
 
-No second reader has attacked it yet.
+Another reader found that the peers file had opened a new way to be swallowed, which is [L36](bug-l36-new-clusters-merge-with-former-peers.md). The second rule itself was only read.

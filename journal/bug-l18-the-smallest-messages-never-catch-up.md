@@ -16,7 +16,7 @@ Such a read now fetches at least 4 KiB, however small the messages are. So does 
 
 `TestReplicasCatchUpThroughTheSmallestMessages` in `test/sim/logs` gives every seed such limits. It failed at seed 41 without the fix, and passes. The original seed had stopped failing earlier, as other fixes had shifted its timing.
 
-That story also passed for 2,000 seeds. Of seeds 1 to 3,500 of the whole simulation, one did not heal for another reason, which was [a mistake in the test](changed-fault-tests.md#a-snapshot-cannot-come-faster-than-its-limit).
+That story also passed for 2,000 seeds. Of seeds 1 to 3,500 of the whole simulation, one did not heal for another reason, which was partly [a mistake in the test](changed-fault-tests.md#a-snapshot-cannot-come-faster-than-its-limit), and partly [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md).
 
 ## What it cost
 
@@ -30,4 +30,4 @@ With the floor on reads of the log alone, two of 2,000 seeds of this story still
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took both floors away, and saw the story fail at seed 41 again. Following up the seed that had been put down to the test found L38.

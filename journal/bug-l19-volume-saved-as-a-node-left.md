@@ -38,4 +38,5 @@ The file also misses a rollback of only the last third of a second before the no
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader looked for a good folder that is made to wait. With one of three nodes dead, the other two were killed under writes and started again eight times, and never took themselves for rolled back. A cluster that was put back from cold copies of all its folders served, and some seconds later survived a restart without one node.
+A node that was started by its command in `cluster.json` looked for the file in the wrong place, which is [L35](bug-l35-a-nodes-command-misses-its-state.md).

@@ -26,6 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-Only by those runs.
-
-No second reader has attacked it yet.
+A second reader ran the case on real processes, and started and killed each survivor alone after the recovery. Together they then served the point and the newer setting, and two empty nodes with the old flags joined them.

@@ -30,4 +30,4 @@ Nothing.
 
 A second reader read the change, and reran its test with the race detector, but tried no new case.
 
-No second reader has attacked it yet.
+Another paused the three nodes that knew of the move, and started the peer that had missed it and the old machine before the moved node. Once the three were resumed the old machine stopped, the moved node ran on, and answers were whole.

@@ -28,4 +28,4 @@ Nothing.
 
 With EIO from strace on the log, a lone node kept trying for 16 seconds without gathering open files, and was refilled once its peers started. Two of three nodes with empty identities kept their disks while all three ran, and came back with every point once the files were put back.
 
-No second reader has attacked it yet.
+A second reader stopped such a node with SIGTERM while it waited, and it ended. With only one of its two peers up it kept its disk for 15 seconds, and with both it was refilled and served the point.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the change, and saw the test in `internal/cluster/recovery` fail once earlier origins were no longer carried over. No new case was tried.

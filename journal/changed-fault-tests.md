@@ -954,7 +954,8 @@ So the tests in `displaced_test.go`, `began_alone_test.go` and `founding_test.go
 
 The marked tests of L12, L20 and K8 pass with their faults as they were, and the first two assert more. Each has a new, marked neighbour for what is left. The test of S6 has one more assertion. That of L28 became a helper that takes the number of rounds, and is the same with one.
 
-No second reader has checked this yet.
+A second reader compared each with its earlier form, and agrees. They only delete files that did not exist before, so the faults are the same, and each narrowed mark has a neighbour with the whole of the old assertion.
+None of them started a node as an outsider would, which hid [L35](bug-l35-a-nodes-command-misses-its-state.md). `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` has since become stricter, for [L37](bug-l37-a-fresh-start-waits-for-ever.md).
 
 ## A sender that is always late
 
@@ -998,3 +999,6 @@ The judge now works out from the record whether another delta of that series and
 With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
 
 No second reader has checked this yet.
+A second reader disagreed in part. It is not true that no system can heal there: the same history healed once the node fetched one snapshot at a time. That was a bug, [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md), which is fixed and has a story at the full pace.
+The estimate did need the limit, since in that seed's last calm a single snapshot takes about 1.4 s and the log lasts about one. But it had divided the limit among all the groups, and now leaves each at least half, which is nowhere looser. With the whole limit for each, that calm still did not heal.
+With the first change in place, the story of L18 still failed at seed 41 without its fix.

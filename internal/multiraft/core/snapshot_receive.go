@@ -28,6 +28,7 @@ type snapshotReceiver struct {
 
 	asked     ticks
 	throttled bool
+	heldUp    bool // it has been throttled at some time
 	busy      bool // a job is using the download
 	complete  bool
 	aborted   bool
@@ -61,7 +62,7 @@ func (n *Node) startReceivers() {
 	first := n.cfg.Rand.IntN(len(n.replicaList))
 	for i := 0; i < len(n.replicaList) && n.receivers < maxReceivers; i++ {
 		r := n.replicaList[(first+i)%len(n.replicaList)]
-		if !r.needsSnapshot() {
+		if !r.needsSnapshot() || (r.outrun() && slices.ContainsFunc(n.replicaList, (*replica).receivesAgain)) {
 			continue
 		}
 		if from := r.snapshotSource(); from != 0 {
@@ -71,6 +72,12 @@ func (n *Node) startReceivers() {
 		}
 	}
 }
+
+// outrun reports whether a replica that needs a snapshot has got no further than its last one, which the node's limit held up.
+// The log had turned over by then. Such replicas take turns, since each would be too late again if they shared the limit.
+func (r *replica) outrun() bool { return r.slowSnapshot != 0 && r.slowSnapshot == r.machine.applied }
+
+func (r *replica) receivesAgain() bool { return r.receiver != nil && r.outrun() }
 
 func (r *replica) needsSnapshot() bool {
 	m := &r.machine
@@ -114,6 +121,7 @@ func (rx *snapshotReceiver) request() {
 	if rx.download != nil {
 		rx.throttled = n.receiveBudget <= 0
 		if rx.throttled {
+			rx.heldUp = true
 			return
 		}
 		file, offset, _ := rx.download.Next()
@@ -277,6 +285,10 @@ func (r *replica) installSnapshot() {
 		if err != nil {
 			r.abortReceive()
 			return
+		}
+		r.slowSnapshot = 0
+		if rx.heldUp {
+			r.slowSnapshot = manifest.Index
 		}
 		r.n.observe(SnapshotInstalled)
 		r.endReceive()

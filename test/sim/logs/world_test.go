@@ -164,3 +164,25 @@ func (w *world) send(l link, deliver func()) {
 		}
 	}
 }
+
+// Each of a new node's snapshots can arrive before the log has turned over, but not while they all share the node's limit.
+// Such a log and such messages must carry the full pace, whatever the estimate of capacity says.
+func TestANewNodeCatchesUpThroughATightLimitOnSnapshots(t *testing.T) {
+	t.Parallel()
+	sim.RunSeed(t, 2206, func(t *testing.T, seeded *sim.World) {
+		w := &world{World: seeded}
+		w.Play(func() {
+			w.bootstrap()
+			w.limits.WALBytes, w.limits.MessageBytes, w.limits.SnapshotBytesPerSecond = 1<<20, 16<<10, 10<<10
+			w.startClients()
+			w.Require(len(w.nodes) == 3 && len(w.groups) == 4 && w.pace == 20*ms, "this story needs three nodes, four groups and the fastest pace")
+			w.Pass(5 * time.Second)
+			for _, g := range w.groups {
+				w.want(g, []rpc.NodeID{1, 2, 3})
+			}
+			w.Pass(200 * time.Second)
+			w.replace(w.nodes[0])
+			w.calm()
+		}, w.describe)
+	})
+}
