@@ -25,7 +25,7 @@ A machine is known by its host name. One that has been renamed waits for its for
 
 ## What failed first
 
-Nothing.
+A peer that had put its damaged disk aside, catalog and all, at first counted as empty. It now says that it has belonged to a cluster. And a node with an old disk stopped waiting for the peers in its bucket, which an existing test caught.
 
 ## How it was attacked
 

@@ -341,7 +341,7 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.
 		n.cfg.Logger.Warn("this node has belonged to a cluster, so it will join one but found none; " +
 			"to start afresh, move the folder discarded/ out of its --data")
-		cfg.Expect = 0
+		cfg.Expect, cfg.Discarded = 0, true
 	}
 	if saved != nil {
 		if was, member := saved.Members[n.self.ID]; member {

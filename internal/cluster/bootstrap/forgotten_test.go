@@ -40,6 +40,8 @@ func TestAFounderCreatesNoClusterWhileAForgottenPeerHasTheOldOne(t *testing.T) {
 		saved := snapshot(formerCluster, 0, 2, 1)
 		f.node(2, Config{Saved: &saved})
 		f.start(1, 0, forgetting(1, 2))
+		f.node(6, Config{Discarded: true})
+		f.start(5, 0, forgetting(1, 6))
 		f.nodes.Wait()
 		require.Zero(t, f.created)
 

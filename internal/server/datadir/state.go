@@ -101,8 +101,9 @@ func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 		if p.Host != s.host {
 			continue
 		}
-		saved, err := Dir{FS: vfs.OS(p.Data)}.Catalog()
-		if err != nil || (saved != nil && saved.InitialCluster.Cluster.ID == cluster) {
+		dir := Dir{FS: vfs.OS(p.Data)}
+		saved, err := dir.Catalog()
+		if err != nil || (saved == nil && dir.HasDiscarded()) || (saved != nil && saved.InitialCluster.Cluster.ID == cluster) {
 			return false
 		}
 		emptied = true
