@@ -44,4 +44,4 @@ The tests write to the same names afterwards, and require those points.
 
 A second reader showed that a later tenant still read the earlier one's points if only the replica had lagged, and its node had heard of the deletion. The catalog now keeps the places of a tenant's deletion in the logs too. `TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed` was seen to fail without that.
 
-Replicas that had been rebuilt elsewhere were covered later. A second reader saw `TestADeletionIsForgottenOnceNoReplicaLacksIt` fail once a silent node no longer counted, and checked that removed members do not count. No new case was tried.
+Replicas that had been rebuilt elsewhere were covered later. A second reader saw `TestADeletionIsForgottenOnceNoReplicaLacksIt` fail once a silent node no longer counted, and checked that removed members do not count. A missed deletion of one host and twenty seconds took only its own point after the recovery, and spared one that was then written into that range, also after a restart.

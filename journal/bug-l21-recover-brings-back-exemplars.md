@@ -26,6 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-Nothing beyond that test.
-
-No second reader has attacked it yet.
+A second reader had the missed deletion cover one host and twenty seconds. After the recovery only that exemplar was gone, and those of other times, hosts and tenants were there. One that was then written into the deleted range outlived a restart of all nodes.

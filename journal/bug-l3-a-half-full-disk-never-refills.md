@@ -18,7 +18,7 @@ Each discarded replica is deleted as soon as its group's move is complete, which
 
 ## What it cost
 
-Nothing.
+Nothing. By reading, one replica must still fit beside what was put aside. So a cluster of a single partition does not refill a disk that is over half full.
 
 ## What failed first
 
