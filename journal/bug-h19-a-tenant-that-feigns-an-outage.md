@@ -18,7 +18,7 @@ The hold dates from when the wait began, so a release ends it for good.
 ## The tests
 
 `TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther` is the first case, and fails without the fix. `TestADirectWriterDoesNotHideAnOutageOfTheBalancer` is unchanged, and shows that H16 stays mended.
-`TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks` covers the remedy. [One row of a unit test](changed-fault-tests.md#health-checks-that-stop-with-one-tenant) was replaced. None of this was played on real processes.
+`TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks` covers the remedy. [One row of a unit test](changed-fault-tests.md#health-checks-that-stop-with-one-tenant) was replaced. By hand, on one real node, the tenant that stopped was held until its release, and the other was not.
 
 ## What it cost
 
