@@ -229,7 +229,7 @@ func TestTheSilenceFormRefusesMatchersThatItWouldMisread(t *testing.T) {
 	b := startBrowser(t, node)
 	for _, text := range []string{
 		`env!=prod alertname=Slow`, `{env!="prod"`, `Slow{env!=prod}`, `env!==prod`, `env != 'prod'`, `env!=prod}`, `env!=“prod”`,
-		`“env!=prod”`, `'env!=prod'`, `'env'!=prod`, `env!=prod”`, `env!=«prod»`,
+		`“env!=prod”`, `'env!=prod'`, `'env'!=prod`, `env!=prod”`, `env!=«prod»`, "env!=prod\u200b", `env!=prod’`, `env!=「prod」`,
 	} {
 		b.open("/silences", "matchers", text)
 		b.sees(".form .affected, .form p.bad", "")

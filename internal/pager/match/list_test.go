@@ -33,6 +33,12 @@ func TestAListIsReadAsItWasMeantOrRefused(t *testing.T) {
 		`env!=prod”`:                      "",
 		`env!=«prod»`:                     "",
 		`team=Bob's own`:                  `team false false "Bob's own";`,
+		"env!=prod\u200b":                 "",
+		"env!=\ufeffprod":                 "",
+		`env!=prod’`:                      "",
+		`env!=‹prod›`:                     "",
+		`env!=「prod」`:                     "",
+		`env!="prod’"`:                    `env false true "prod’";`,
 		`{}`:                              "",
 	} {
 		matchers, err := ParseList(text)

@@ -109,6 +109,10 @@ func Parse(text string) (*pagerstate.Matcher, error) {
 // a brace or a curly double quote, or begin with any kind of quote. web/src/alerting/matchers.ts has the same rule.
 var listed = regexp.MustCompile(`^\s*((?:"(?:[^"\\]|\\.)*"|[\pL\pN_.:/-]+)\s*(?:=~|!~|!=|=)\s*(?:"(?:[^"\\]|\\.)*"|[^\s",=~{}'\x60“”„«»‘’][^",=~{}“”„«»]*|))\s*(?:,\s*|$)`)
 
+// misleading finds what a value is unlikely to be meant with: an invisible character, a quotation mark of any script at its
+// start, or one at its end.
+var misleading = regexp.MustCompile(`\p{Cf}|[=~]\s*[\p{Pi}\p{Pf}‚「『＂＇]|[\p{Pi}\p{Pf}」』＂＇'\x60]\s*$`)
+
 // ParseList reads one or more matchers with commas between them, such as {env!="prod", job=~"api.*"}. The braces may be left out.
 func ParseList(text string) (matchers []*pagerstate.Matcher, _ error) {
 	text = strings.TrimSpace(text)
@@ -119,6 +123,9 @@ func ParseList(text string) (matchers []*pagerstate.Matcher, _ error) {
 		first := listed.FindStringSubmatch(text)
 		if first == nil {
 			return nil, errors.New(`matchers must be like name="value", with =, !=, =~ or !~, and have commas between them`)
+		}
+		if misleading.MatchString(first[1]) && !strings.HasSuffix(first[1], `"`) {
+			return nil, fmt.Errorf("%+q has an invisible character or a quotation mark in its value; leave that out, or put the value in double quotes", first[1])
 		}
 		m, err := Parse(first[1])
 		if err != nil {
