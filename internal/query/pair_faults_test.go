@@ -160,13 +160,28 @@ func TestASlowPairPagesNobodyWhenOnlyOneHalfLosesTheTarget(t *testing.T) {
 }
 
 func TestAPairThatScrapesEveryHourCountsOnce(t *testing.T) {
+	for _, offset := range []float64{200, 1800, 3000} {
+		p := newPairedNode(t)
+		p.Reshard("t", tenant.Span{From: afterEpoch(37_000), ShardSize: 16})
+		for host := range 10 {
+			p.send("n", fmt.Sprint(host), p.preferred, risingCounter, scrapeTimes(3600, 0, 108_000)...)
+			p.send("n", fmt.Sprint(host), p.other, risingCounter, scrapeTimes(3600, offset, 108_000)...)
+		}
+		assert.Equal(t, []float64{10 * 24}, p.at(`sum(count_over_time(n[1d]))`, 100_000), "the points of a day")
+		for at := 36_050.0; at < 46_800; at += 600 {
+			assert.Equal(t, []float64{10}, p.at(`sum(count_over_time(n[1h]))`, at), "the points of the hour until %v", at)
+		}
+	}
+}
+
+func TestAPairThatScrapesEveryTwoHoursCountsOnce(t *testing.T) {
 	if knownbug.Open(t, "Q9", "the points of a day") {
 		return
 	}
 	p := newPairedNode(t)
-	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(3600, 0, 108_000)...)
-	p.send("n", "h", p.other, risingCounter, scrapeTimes(3600, 200, 108_000)...)
-	assert.InDelta(t, 24, p.at(`count_over_time(n[1d])`, 100_000)[0], 1, "the points of a day")
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(7200, 0, 108_000)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(7200, 200, 108_000)...)
+	assert.InDelta(t, 12, p.at(`count_over_time(n[1d])`, 100_000)[0], 1, "the points of a day")
 }
 
 func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {

@@ -26,7 +26,7 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	}
 	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
 	split := r.splitAtResharding(tasks)
-	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool { return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, pair.Reach)) })
+	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool { return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, pair.History)) })
 	results, err := r.scan(ctx, tasks)
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func (r *read) isPipelineWithSeam(t scan.Task) bool {
 func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
 	var margin int64
 	if r.hasPairs {
-		margin = pair.Reach
+		margin = pair.History
 	}
 	for i := range tasks {
 		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout, margin); ok {

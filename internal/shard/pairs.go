@@ -21,7 +21,7 @@ import (
 // merges their points as they are read.
 
 // margins are those with which a pair.Merger may ask for the halves.
-var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach}
+var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach, pair.History}
 
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
@@ -39,7 +39,7 @@ func (f *finder) hasHalves() bool {
 // of its partner's are shown, so it searches a wider one.
 func (s *Store) selectPairs(ctx context.Context, sel Selection) (*Set, error) {
 	wide := sel
-	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.Reach)
+	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.History)
 	wide.MaxSeries = 0
 	f, err := s.findSeries(ctx, wide)
 	if err != nil {
@@ -199,14 +199,19 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 	pr.labels = set.Labels(i, pr.labels)
 	_, from, to := set.Halves(i)
 	pr.Begin(pr.labels, sh.clock.Load())
-	for margin := pr.merger.Margin(); ; margin = pair.Reach {
+	for margin := pr.merger.Margin(); ; {
 		readFrom, readTo := pair.Widen(minT, set.f.sel.MaxT, margin)
 		if err := pr.readHalves(ctx, &set.pairs.halves[slices.Index(margins[:], margin)], from, to, readFrom, into.Room); err != nil {
 			into.take(&chunk.Points{T: into.T[:0], V: into.V[:0]})
 			return err
 		}
 		pr.merge(minT, set.f.sel.MaxT, set.f.sel.Latest, into)
-		if margin == pair.Reach || !pr.merger.NeedsMore(readFrom, readTo) {
+		switch {
+		case margin < pair.Reach && pr.merger.NeedsMore(readFrom, readTo):
+			margin = pair.Reach
+		case margin == pair.Reach && pr.merger.NeedsHistory(minT, set.f.sel.MaxT):
+			margin = pair.History
+		default:
 			return nil
 		}
 		pr.Begin(pr.labels, sh.clock.Load())
@@ -299,7 +304,8 @@ func (m *PairMerger) Add(s *Samples) (bytes int) {
 	return bytes + bytesPerPoint*(1+len(half.Points)+len(half.Markers))
 }
 
-// Merge replaces the contents of into with the pair's points between two times. The halves must reach pair.Reach further.
+// Merge replaces the contents of into with the pair's points between two times. The halves must have a margin of
+// pair.History.
 func (m *PairMerger) Merge(minT, maxT int64, into *Samples) { m.merge(minT, maxT, false, into) }
 
 func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {

@@ -22,13 +22,13 @@ type Seam struct {
 func (t *Task) Seam(l tenant.Layout) (s Seam, ok bool) {
 	s.MinT, s.MaxT = math.MaxInt64, math.MinInt64
 	for _, span := range l.Spans[1:] {
-		from, to := max(t.MinT, span.From-pair.Reach), min(t.MaxT, span.From-1+pair.Reach)
+		from, to := max(t.MinT, span.From-pair.Reach), min(t.MaxT, span.From-1+pair.History)
 		if from <= to {
 			s.MinT, s.MaxT = min(s.MinT, from), max(s.MaxT, to)
 		}
 	}
 	s.Halves = Task{Kind: Halves, Matchers: t.Matchers}
-	s.Halves.MinT, s.Halves.MaxT = pair.Widen(s.MinT, s.MaxT, pair.Reach)
+	s.Halves.MinT, s.Halves.MaxT = pair.Widen(s.MinT, s.MaxT, pair.History)
 	return s, s.MinT <= s.MaxT && (t.Kind == Points || t.Kind == Pipeline)
 }
 

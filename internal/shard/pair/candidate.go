@@ -64,6 +64,9 @@ func (c candidate) view(horizon int64) (_ candidate, interval int64) {
 // own, as they are stored.
 func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
 	t := whole.point().T
+	if m.Up && isFailure(whole.point()) && m.confirmsAFailure(t, preferred.Points, half.Points) {
+		return true
+	}
 	horizon := int64(Near)
 	c, interval := whole.view(horizon)
 	if interval > shortInterval {
@@ -80,6 +83,9 @@ func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
 			preferred.Points = slices.DeleteFunc(slices.Clone(near), isFailure)
 		}
 		whole = candidate{preferred: preferred.Points, next: countUntil(preferred.Points, t), other: half.Points, at: countUntil(half.Points, t) - 1}
+		if len(m.stored) > 2 {
+			whole.all = placesWithin(m.successPlaces(), t-Reach, t+Reach)
+		}
 		c, interval = whole.view(horizon)
 	}
 	before, after := c.distances()
@@ -98,7 +104,7 @@ func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
 		return !c.contradicts(interval, falls) || !isRising(c.preferred, c.next) || !isRising(c.other, c.at)
 	}
 	missed := before+after > interval*3/2
-	return missed && (c.isNeeded(interval) || m.isNeededForNow(c, half, interval)) && !c.contradicts(interval, falls) && !c.contradicts(interval, leaps)
+	return missed && (c.isNeeded(interval) || m.isNeededForNow(c, half, interval)) && !c.contradicts(interval, falls) && !c.contradicts(interval, c.leaps)
 }
 
 // isNeeded reports whether a candidate at the edge of a gap helps to fill it. It does not if its own half has the same
@@ -145,7 +151,7 @@ func falls(earlier, later []Point, interval int64) bool {
 }
 
 // leaps recognises two points that may have been measured much further apart, which irate would take for a burst.
-func leaps(earlier, later []Point, interval int64) bool {
+func (c *candidate) leaps(earlier, later []Point, interval int64) bool {
 	from, to := earlier[len(earlier)-1], later[0]
 	usual := 0.0
 	if len(earlier) > 1 {
@@ -153,6 +159,11 @@ func leaps(earlier, later []Point, interval int64) bool {
 	}
 	if len(later) > 1 {
 		usual = max(usual, slope(to, later[1]))
+	}
+	if len(earlier) == 1 && len(later) == 1 && len(c.other) > 1 {
+		// The candidate's half has points only on the side of the preferred one.
+		i := max(c.at, 1)
+		usual = max(usual, slope(c.other[i-1], c.other[i]))
 	}
 	return to.T-from.T < interval/4 && slope(from, to) > 2*usual
 }

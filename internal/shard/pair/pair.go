@@ -11,9 +11,10 @@
 // Invariants:
 //   - The result follows from the points, and not from the order or the time of their arrival. Only at the newest end
 //     does the clock matter, to tell a half that has stopped from one whose point is on its way.
-//   - Whether a point is used depends only on the stored points within [Reach] of it, and never on what the merge has
-//     made of a third half. So a reader gets the same points whatever range it reads, if it takes [Merger.Margin] more on
-//     either side, or Reach when [Merger.NeedsMore] says so.
+//   - Whether a point is used depends only on the stored points from [History] before it until [Reach] after it, and never
+//     on what the merge has made of a third half. So a reader gets the same points whatever range it reads, if it takes
+//     [Merger.Margin] more on either side, Reach when [Merger.NeedsMore] says so, and then History before the range
+//     when [Merger.NeedsHistory] does.
 //   - A change of half leaves no gap of over an interval, unless the point that would fill it contradicts its neighbour.
 //   - A stale marker ends the series only when the other half has ended too.
 package pair
@@ -32,9 +33,11 @@ const (
 	// unless there is no shorter one.
 	Far             = longestInterval*3/2 + deliveryTime
 	longestInterval = 10*60_000 + 10_000
-	// Reach is how far a point can have an effect. Which points of a half are failures or short runs depends on those
-	// within Far, and the merge looks at what is left. It is also the longest interval that the merge can see.
+	// Reach is how far a point can have an effect on earlier ones. Which points of a half are failures or short runs depends on those
+	// within Far, and the merge looks at what is left.
 	Reach = 2 * Far
+	// History is how far the merge looks back from a point that stands alone. It is the longest interval that it can see.
+	History = 2 * Reach
 
 	// unknown is the interval of points that are too few to show one. Where one is needed, usualInterval is assumed.
 	unknown       = Reach + 1
@@ -70,6 +73,11 @@ type Merger struct {
 	markers []int64
 	// far has the times around which the last merge looked further than Near.
 	far []int64
+	// historic has the times from which it looked back further than Reach.
+	historic []int64
+	// hidden and places are made when they are first needed, which they are only for slow halves.
+	hidden map[Point]bool
+	places []place
 	// disputes has the times at which it left out a point for another with a different value.
 	disputes []int64
 	// stored has the halves of the last merge, and spells says in which order they have sent.
@@ -83,20 +91,22 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
 	m.far = m.far[:0]
+	m.historic = m.historic[:0]
+	m.hidden, m.places = nil, nil
 	m.disputes = m.disputes[:0]
 	m.stored = halves
 	m.spells.reset(halves)
-	var slowFailures map[Point]bool
 	if m.Up {
-		halves, slowFailures = m.withoutFailures(halves)
+		halves = m.withoutFailures(halves)
 	}
 	if shown := m.withoutShortRuns(halves); len(shown) == 2 {
 		m.fillGaps(shown)
 	} else {
 		m.fillGapsOfMany(shown)
 	}
-	if slowFailures != nil {
-		m.points = slices.DeleteFunc(m.points, func(p Point) bool { return slowFailures[p] })
+	m.hideSlowRepeats()
+	if m.hidden != nil {
+		m.points = slices.DeleteFunc(m.points, func(p Point) bool { return m.hidden[p] })
 	}
 	for n, half := range halves {
 		for _, at := range half.Markers {
@@ -116,9 +126,10 @@ func (m *Merger) Margin() int64 {
 	return Near
 }
 
-// Widen returns a range with a margin on either side, as far as there are such times.
+// Widen returns a range with a margin on either side, as far as there are such times. After the range it is Reach at most.
 func Widen(minT, maxT, margin int64) (from, to int64) {
-	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-margin) + margin
+	ahead := min(margin, Reach)
+	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-ahead) + ahead
 }
 
 // NeedsMore reports whether the last merge, of halves that were read between two times, must be done again with a margin
@@ -163,10 +174,10 @@ func (m *Merger) admits(c *candidate, preferred, own int) bool {
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points
 // then stand in, as they do for the target's other series.
 //
-// For a slow half that is known only from points within Reach, so no other point may depend on it. Such failures are
-// kept, and returned in slow, to be left out once the halves are merged.
-func (m *Merger) withoutFailures(halves []Series) (kept []Series, slow map[Point]bool) {
-	kept = slices.Clone(halves)
+// For a slow half that is known only from distant points, so no other point may depend on it. Such failures are kept
+// here, and hidden.
+func (m *Merger) withoutFailures(halves []Series) []Series {
+	kept := slices.Clone(halves)
 	for n, half := range halves {
 		if !slices.ContainsFunc(half.Points, isFailure) {
 			continue
@@ -181,17 +192,14 @@ func (m *Merger) withoutFailures(halves []Series) (kept []Series, slow map[Point
 					}
 					continue
 				}
-				if !known && i > 0 && p.T-half.Points[i-1].T <= Reach && m.isExcused(n, p.T, min((p.T-half.Points[i-1].T)*5/4, Reach)) {
-					if slow == nil {
-						slow = map[Point]bool{}
-					}
-					slow[p] = true
+				if !known && m.isSlowlyExcused(n, p.T) {
+					m.hide(p)
 				}
 			}
 			kept[n].Points = append(kept[n].Points, p)
 		}
 	}
-	return kept, slow
+	return kept
 }
 
 // isExcused reports whether a half other than n was reaching the target at t, by scrapes that are no further than recent from it.

@@ -10,8 +10,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const second, jitter = 1000, 20
@@ -192,17 +190,23 @@ func disorder(r *rand.Rand, count int, interval int64) []Series {
 	return halves
 }
 
-// mergeBetween merges as a reader does, who finds only the halves that have something within Reach of the range.
+// mergeBetween merges as a reader does, who finds only the halves that have something within the widest margin of the range.
 func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
-	for margin := m.Margin(); ; margin = Reach {
+	for margin := m.Margin(); ; {
+		ahead := min(margin, Reach)
 		var read []Series
 		for _, half := range halves {
-			if hasPoint(half, from-Reach, to+Reach) || hasMarker(half, from-Reach, to+Reach) {
-				markers := slices.DeleteFunc(slices.Clone(half.Markers), func(at int64) bool { return at <= from-margin || at > to+margin })
-				read = append(read, Series{Points: between(half.Points, from-margin, to+margin), Markers: markers})
+			if hasPoint(half, from-History, to+Reach) || hasMarker(half, from-History, to+Reach) {
+				markers := slices.DeleteFunc(slices.Clone(half.Markers), func(at int64) bool { return at <= from-margin || at > to+ahead })
+				read = append(read, Series{Points: between(half.Points, from-margin, to+ahead), Markers: markers})
 			}
 		}
-		if merged := m.Merge(read); margin == Reach || !m.NeedsMore(from+1-margin, to+margin) {
+		switch merged := m.Merge(read); {
+		case margin < Reach && m.NeedsMore(from+1-margin, to+margin):
+			margin = Reach
+		case margin == Reach && m.NeedsHistory(from+1, to):
+			margin = History
+		default:
 			return between(merged.Points, from, to)
 		}
 	}
@@ -210,8 +214,8 @@ func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
 
 func TestThePointsOfAnyNumberOfHalvesDoNotDependOnTheRange(t *testing.T) {
 	r := rand.New(rand.NewPCG(7, 8))
-	for range 600 {
-		interval := []int64{1, 15, 30, 60, 70, 120, 300, 600, 900, 1800}[r.IntN(10)] * second
+	for range 720 {
+		interval := []int64{1, 15, 30, 60, 70, 120, 300, 600, 900, 1800, 2700, 3600}[r.IntN(12)] * second
 		halves := disorder(r, []int{2, 2, 3, 5, 12, 40}[r.IntN(6)], interval)
 		m := Merger{Up: r.IntN(3) == 0}
 		whole := slices.Clone(m.Merge(halves).Points)
@@ -243,10 +247,9 @@ func TestManyHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
 }
 
 func TestManySlowHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
-	if knownbug.Open(t, "Q19", "the gap after") {
-		return
+	for _, interval := range []int64{300, 600, 900, 1800, 3600} {
+		requireNoGapBesideAWholeHalf(t, interval*second)
 	}
-	requireNoGapBesideAWholeHalf(t, 900*second)
 }
 
 // One half misses nothing. The others come and go, and may be more preferred or less.

@@ -1,0 +1,90 @@
+package pair
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// scrapesOfUp returns a half that scrapes at each character: 1 succeeds, 0 fails, and a dot is missed.
+func scrapesOfUp(half int, first, interval int64, results string) (s Series) {
+	for i, result := range results {
+		if result != '.' {
+			s.Points = append(s.Points, Point{T: first + int64(i)*interval, V: float64(result - '0'), Index: half})
+		}
+	}
+	return s
+}
+
+// secondsDown is for how long a rule finds up == 0. It sees only the points that have been scraped by then.
+func secondsDown(halves ...Series) (seconds int) {
+	const step, lookback = 10, 300 * second
+	for now := int64(0); now < 8*3600*second; now += step * second {
+		var sent []Series
+		for _, half := range halves {
+			sent = append(sent, Series{Points: between(half.Points, -1, now)})
+		}
+		if seen := mergeBetween(&Merger{Up: true, Now: now}, sent, now-lookback, now); len(seen) > 0 && isFailure(seen[len(seen)-1]) {
+			seconds += step
+		}
+	}
+	return seconds
+}
+
+// A query finds a 0 for five minutes, or until a half has reached the target again.
+func TestASlowPairPagesForOneScrapeThatBothHalvesFail(t *testing.T) {
+	for _, interval := range []int64{600 * second, 900 * second, 1800 * second, 3600 * second} {
+		for offset := int64(20 * second); offset < interval; offset += interval / 7 {
+			halves := []Series{scrapesOfUp(0, 0, interval, "111110111"), scrapesOfUp(1, offset, interval, "111110111")}
+			for range 2 {
+				require.GreaterOrEqual(t, secondsDown(halves...), int(min(220, (interval-offset)/second-10)), "every %d ms, %d ms apart", interval, offset)
+				slices.Reverse(halves)
+			}
+		}
+	}
+}
+
+func TestASlowHalfThatStartsWithAFailurePagesNobody(t *testing.T) {
+	for _, interval := range []int64{900 * second, 1800 * second, 3600 * second} {
+		for _, results := range []string{"....00111", "111..0111"} {
+			for offset := int64(20 * second); offset < interval; offset += interval / 7 {
+				halves := []Series{scrapesOfUp(0, 0, interval, results), scrapesOfUp(1, offset, interval, "111111111")}
+				for range 2 {
+					require.Zero(t, secondsDown(halves...), "%s every %d ms, %d ms apart", results, interval, offset)
+					slices.Reverse(halves)
+				}
+			}
+		}
+	}
+}
+
+// The other half scraped every minute, and died twenty minutes before the failure.
+func TestAFastHalfThatHasDiedDoesNotExcuseASlowOne(t *testing.T) {
+	slow, fast := scrapesOfUp(0, 0, 1800*second, "1101"), scrapesOfUp(1, 1800*second, 60*second, "11111111111")
+	require.Equal(t, 300, secondsDown(slow, fast))
+	require.Equal(t, 300, secondsDown(fast, slow))
+}
+
+// Each half is down once, but never both, and the scrapes are up to some milliseconds late.
+func TestAPairThatScrapesUpToAnHourApartLooksLikeOneSender(t *testing.T) {
+	const results, whole = "111111111111111111111111111111", 30
+	r := rand.New(rand.NewPCG(13, 14))
+	for n := range 2000 {
+		interval := []int64{2000, 2700, 3600}[r.IntN(3)] * second
+		halves := make([]Series, 2)
+		for i, offset := range []int64{0, r.Int64N(interval)} {
+			down := 3 + 12*((i+n)%2) + r.IntN(4)
+			halves[i] = scrapesOfUp(i, offset, interval, results[:down]+"..."+results[down+3:])
+			for j := range halves[i].Points {
+				halves[i].Points[j].T += r.Int64N(jitter)
+			}
+		}
+		merged := new(Merger).Merge(halves).Points
+		require.InDelta(t, whole+2, len(merged), 2, "the first scrape, and that after an outage, may count twice")
+		for i := 1; i < len(merged); i++ {
+			require.LessOrEqual(t, merged[i].T-merged[i-1].T, interval+jitter)
+		}
+	}
+}
