@@ -157,7 +157,7 @@ func (f *finder) withMargin(series []int32, margin int64) *finder {
 	return &wide
 }
 
-func lessReach(t int64) int64 { return min(t, t-pair.Ahead) }
+func lessReach(t int64) int64 { return min(t, t-pair.Reach) }
 
 // noteWrite records that a series is given points from minT on. Those of a pair may then read differently from earlier
 // still, and any series of a tenant that has pairs may be part of one.

@@ -22,7 +22,7 @@ type Seam struct {
 func (t *Task) Seam(l tenant.Layout) (s Seam, ok bool) {
 	s.MinT, s.MaxT = math.MaxInt64, math.MinInt64
 	for _, span := range l.Spans[1:] {
-		from, to := max(t.MinT, span.From-pair.Ahead), min(t.MaxT, span.From-1+pair.History)
+		from, to := max(t.MinT, span.From-pair.Reach), min(t.MaxT, span.From-1+pair.History)
 		if from <= to {
 			s.MinT, s.MaxT = min(s.MinT, from), max(s.MaxT, to)
 		}

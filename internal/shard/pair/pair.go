@@ -37,9 +37,7 @@ const (
 	// within Far, and the merge looks at what is left.
 	Reach = 2 * Far
 	// History is how far the merge looks back from a point that stands alone. It is the longest interval that it can see.
-	History = 25 * 3600_000
-	// Ahead is how far it looks ahead from such a point, for the other half's next scrape.
-	Ahead = History / 2
+	History = 2 * Reach
 
 	// unknown is the interval of points that are too few to show one. Where one is needed, usualInterval is assumed.
 	unknown       = Reach + 1
@@ -130,7 +128,7 @@ func (m *Merger) Margin() int64 {
 
 // Widen returns a range with a margin on either side, as far as there are such times. After the range it is Reach at most.
 func Widen(minT, maxT, margin int64) (from, to int64) {
-	ahead := min(margin, Ahead)
+	ahead := min(margin, Reach)
 	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-ahead) + ahead
 }
 

@@ -193,10 +193,10 @@ func disorder(r *rand.Rand, count int, interval int64) []Series {
 // mergeBetween merges as a reader does, who finds only the halves that have something within the widest margin of the range.
 func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
 	for margin := m.Margin(); ; {
-		ahead := min(margin, Ahead)
+		ahead := min(margin, Reach)
 		var read []Series
 		for _, half := range halves {
-			if hasPoint(half, from-History, to+Ahead) || hasMarker(half, from-History, to+Ahead) {
+			if hasPoint(half, from-History, to+Reach) || hasMarker(half, from-History, to+Reach) {
 				markers := slices.DeleteFunc(slices.Clone(half.Markers), func(at int64) bool { return at <= from-margin || at > to+ahead })
 				read = append(read, Series{Points: between(half.Points, from-margin, to+ahead), Markers: markers})
 			}

@@ -59,13 +59,16 @@ func (m *Merger) hideSlowRepeats() {
 // that its point has come is known within half an interval. Of two points in a row, only one can pass this test.
 func (m *Merger) isAboutToBeRepeated(t int64) bool {
 	places := m.successPlaces()
-	until, after := placesWithin(places, t-History, t), placesWithin(places, t+1, t+Ahead)
+	until, after := placesWithin(places, t-History, t), placesWithin(places, t+1, t+Reach)
+	if len(after) == 0 {
+		return false
+	}
 	m.needHistory(t)
-	if len(after) == 0 || len(until) < 3 {
+	if len(until) < 3 {
 		return false
 	}
 	first, second, own, next := until[len(until)-3], until[len(until)-2], until[len(until)-1], after[0]
-	takeTurns := own.half != next.half && first.half == own.half && second.half == next.half && first.t < second.t && second.t < own.t
+	takeTurns := first.half == own.half && second.half == next.half && first.t < second.t && second.t < own.t
 	isNearerToNext := func(before, p, after place) bool {
 		return after.t-p.t < p.t-before.t || (after.t-p.t == p.t-before.t && after.half < p.half)
 	}
