@@ -101,7 +101,6 @@ func (m *Merger) Merge(halves []Series) Series {
 	}
 	if shown := m.withoutShortRuns(halves); len(shown) == 2 {
 		m.fillGaps(shown)
-		m.moveToSlots(shown[0].Points)
 	} else {
 		m.fillGapsOfMany(shown)
 	}
