@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/model"
 )
@@ -23,15 +22,13 @@ type pointLayout struct{ attributes, flags, exemplars uint64 }
 func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f fields) error) error {
 	const noRecordedValue = 1
 	d.point.reset()
-	d.t, d.stale, d.times = 0, false, [2]uint64{}
+	d.t, d.stale = 0, false
 	d.exemplars = d.exemplars[:0]
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
-		case 2<<3 | wireFixed64:
-			d.times[0] = f.number
 		case 3<<3 | wireFixed64:
-			d.t, d.times[1] = int64(f.number/1e6), f.number
+			d.t = int64(f.number / 1e6)
 		case layout.attributes<<3 | wireBytes:
 			f.check(d.point.add(f.bytes, d.b))
 		case layout.flags<<3 | wireVarint:
@@ -43,20 +40,7 @@ func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f f
 		}
 	}
 	sortPairs(d.point.pairs)
-	if d.delta && !d.stale && f.err == nil && d.refusal == "" {
-		d.storeIdentity()
-	}
 	return cmp.Or(f.err, d.b.err)
-}
-
-// storeIdentity adds a delta whose value is a hash of the point's start time and nanoseconds. A retry has the same, and
-// an equal delta of another stream has not, so the leader that reads it back refuses that one.
-func (d *otlpDecoder) storeIdentity() {
-	times := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, d.times[0]), d.times[1]%1e6)
-	if d.open("_identity") {
-		d.b.Point(d.t, float64(xxh3.Hash(times)>>24))
-		d.b.End()
-	}
 }
 
 // open begins a series of the current point. It is false if the series is refused, and closed again.
