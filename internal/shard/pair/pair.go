@@ -186,7 +186,7 @@ func (m *Merger) withoutFailures(halves []Series) []Series {
 		for i, p := range half.Points {
 			if isFailure(p) {
 				interval, known := m.intervalAround(half.Points, i, p.T)
-				if m.isExcused(n, p.T, interval*5/4) {
+				if m.isExcused(n, p.T, interval) {
 					if m.hasSuccessAt(p.T) {
 						m.disputes = append(m.disputes, p.T)
 					}
@@ -202,9 +202,23 @@ func (m *Merger) withoutFailures(halves []Series) []Series {
 	return kept
 }
 
-// isExcused reports whether a half other than n was reaching the target at t, by scrapes that are no further than recent from it.
-func (m *Merger) isExcused(n int, t, recent int64) bool {
-	return slices.ContainsFunc(m.spells.before(t), func(o int) bool { return o != n && reaches(m.stored[o].Points, t, recent) })
+// isExcused reports whether a half other than n was reaching the target at t. Its scrapes must be about as near to t as
+// the interval of half n, or as its own if that is longer.
+func (m *Merger) isExcused(n int, t, interval int64) bool {
+	if len(m.stored) > 2 {
+		m.far = append(m.far, t) // A slow half may be running, of which nothing has been read.
+	}
+	return slices.ContainsFunc(m.spells.before(t), func(o int) bool {
+		up := m.stored[o].Points
+		if o == n {
+			return false
+		}
+		if reaches(up, t, interval*5/4) {
+			return true
+		}
+		own, known := m.intervalAround(up, countUntil(up, t)-1, t)
+		return known && own > interval && reaches(up, t, own*5/4)
+	})
 }
 
 // hasSuccessAt reports whether some half reached the target at exactly the time t.

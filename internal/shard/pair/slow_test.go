@@ -3,6 +3,7 @@ package pair
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,6 +86,40 @@ func TestAPairThatScrapesUpToAnHourApartLooksLikeOneSender(t *testing.T) {
 		require.InDelta(t, whole+2, len(merged), 2, "the first scrape, and that after an outage, may count twice")
 		for i := 1; i < len(merged); i++ {
 			require.LessOrEqual(t, merged[i].T-merged[i-1].T, interval+jitter)
+		}
+	}
+}
+
+// A new scrape interval has been given to one server, and not yet to the other.
+func TestAHalfExcusesTheFailuresOfOneThatScrapesMoreOften(t *testing.T) {
+	for _, interval := range []int64{30 * second, 60 * second, 300 * second} {
+		fast := scrapesOfUp(0, 0, 15*second, strings.Repeat("1", 100)+strings.Repeat("0", 100)+"1")
+		slow := scrapesOfUp(1, 4*second, interval, strings.Repeat("1", 120))
+		require.Zero(t, secondsDown(fast, slow), "every %d ms", interval)
+		require.Zero(t, secondsDown(slow, fast), "every %d ms", interval)
+	}
+}
+
+func TestThePointsOfHalvesWithDifferentIntervalsDoNotDependOnTheRange(t *testing.T) {
+	r := rand.New(rand.NewPCG(15, 16))
+	for range 400 {
+		var halves []Series
+		shortest := []int64{15, 60, 300, 900}[r.IntN(4)] * second
+		for i := range 2 + r.IntN(3) {
+			half := disorder(r, 1, shortest*[]int64{1, 2, 4}[r.IntN(3)])[0]
+			for j := range half.Points {
+				half.Points[j].Index = i
+			}
+			halves = append(halves, half)
+		}
+		m := Merger{Up: r.IntN(2) == 0}
+		whole := slices.Clone(m.Merge(halves).Points)
+		for range 20 {
+			from := r.Int64N(200 * shortest)
+			to := from + r.Int64N(3*shortest)
+			if want, got := between(whole, from, to), mergeBetween(&m, halves, from, to); !slices.Equal(want, got) {
+				require.Equal(t, want, got, "%d halves, every %d ms or more, up: %t", len(halves), shortest, m.Up)
+			}
 		}
 	}
 }
