@@ -484,9 +484,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
 - [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
 - [Q18](bug-q18-long-dashboards-were-refused.md): making long ranges exact refused dashboards that had been answered.
-- [Q19](bug-q19-a-gap-among-three-senders.md) **(partly open)**: with three senders or more, a series had a gap that one of them did not have.
+- [Q19](bug-q19-a-gap-among-three-senders.md): with three senders or more, a series had a gap that one of them did not have.
 - [Q21](bug-q21-a-hidden-failure-was-not-told.md): an answer did not say that it had hidden one target's `up` of 0 behind another's 1.
 - [Q22](bug-q22-a-slow-pair-pages-for-one-half.md): a pair with an interval of over ten minutes paged when only one half lost the target.
+- [Q23](bug-q23-a-slow-pair-misses-a-page.md): a slow pair did not page for a scrape that both halves failed.
+- [Q24](bug-q24-a-slow-half-starts-with-a-failure.md): a slow pair's failures were judged by the wrong half's interval.
+- [Q26](bug-q26-halves-with-different-intervals.md): halves with different intervals paged when only the faster one lost the target.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.
@@ -499,6 +502,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [U13](bug-u13-silence-form-misreads.md): the UI and `silence add` still misread some matchers as one that mutes every alert.
 - [U14](bug-u14-stray-brace-in-a-silence.md): a stray brace or curly quotes made a silence mute every alert.
 - [Q20](bug-q20-quotes-around-a-matcher.md): so did curly quotes or brackets around the whole matcher.
+- [Q25](bug-q25-an-invisible-character-in-a-matcher.md): and an invisible character or a stray quotation mark in a value.
 - [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.

@@ -1,7 +1,5 @@
 # Q19: with three senders or more, a series had a gap that one of them did not have
 
-**Part of this bug is [open](#what-is-still-open).**
-
 ## How it showed
 
 A second reader of [Q8](bug-q8-pair-depends-on-the-range.md) let one sender miss nothing, and up to 19 others come and go, with true clocks. In 1,500 histories of 200 scrapes at an interval of 15 s, the merge left a gap of over an interval in 3 with three senders, and in 46 with twenty. A `rate` over two intervals has a hole there, which can resolve a firing alert. The merge before that fix did so in 136 and 305.
@@ -12,11 +10,13 @@ A point could be kept out by one that was not shown itself. Let the first sender
 
 ## The fix
 
-A point at the edge of a gap is also shown if any other half goes on into that gap. This looks no further than one and a half intervals, so the answer still does not depend on the range. Two halves are merged as before.
+A point at the edge of a gap is also shown if any other half goes on into that gap. This looks no further than one and a half intervals, so the answer still does not depend on the range. With an interval of over ten minutes it goes by the stored points within 31 minutes, which is enough, since the scrape that is kept out is less than an interval away.
+
+A second cause showed from five minutes on. The point at the edge was taken for a burst, because neither it nor its neighbour had another point on its far side to show the usual slope. The slope of its own half is now used then, with two halves as well.
 
 ## The tests
 
-`TestManyHalvesHaveNoGapThatOneOfThemLacks` in `internal/shard/pair` failed without the fix. The first case now has no such gap with 3, 4, 6 or 20 senders.
+`TestManyHalvesHaveNoGapThatOneOfThemLacks` in `internal/shard/pair` failed without the fix. The first case now has no such gap with 3, 4, 6 or 20 senders. `TestManySlowHalvesHaveNoGapThatOneOfThemLacks` was marked as failing at a quarter of an hour, and now passes at five intervals from five minutes to an hour.
 
 ## What it cost
 
@@ -24,12 +24,8 @@ Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-cou
 
 ## What failed first
 
-Nothing.
-
-## What is still open
-
-With an interval of over ten minutes, three senders can still leave such a gap, as in 11 of 150 histories at a quarter of an hour. `TestManySlowHalvesHaveNoGapThatOneOfThemLacks` shows it. One and a half such intervals can reach past the margin that a reader takes, so the fix does not apply there. We tried no other.
+The first fix left out intervals of over ten minutes. Taking those in still left a gap in up to 5 of 1,000 histories, from the second cause.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran 1,000 histories of three to eight senders at each of nine intervals from 15 s to an hour. The first fix held at 15 s, but not at five and ten minutes, where it was thought to. They wrote the later parts, after which none of the 9,000 has a gap. Of those parts: No second reader has attacked it yet.

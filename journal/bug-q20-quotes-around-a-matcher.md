@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader gave the command's parser 14 more spellings. Spaces that do not break are trimmed or refused. But invisible characters and other quotation marks in a value were taken, which was [Q25](bug-q25-an-invisible-character-in-a-matcher.md). They also ran the form's test in a browser.

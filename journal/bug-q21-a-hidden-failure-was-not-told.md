@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader followed each way in which a failure is left out, the slow one included, and found none that hides a success of the same time in silence. They only read the code and ran its test.

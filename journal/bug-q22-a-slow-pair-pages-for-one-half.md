@@ -10,7 +10,7 @@ The merge saw intervals of up to half an hour when it chose among points, but on
 
 ## The fix
 
-Where no shorter interval is seen, a failure is judged by the time since its own half's last scrape. A stale marker that comes over ten minutes after its half's last point ends nothing, if another half has sent within 31 minutes and has no marker since.
+Where no shorter interval is seen, a failure is judged by the time since its own half's last scrape, and since [Q24](bug-q24-a-slow-half-starts-with-a-failure.md) by the other half's interval too. A stale marker that comes over ten minutes after its half's last point ends nothing, if another half has sent within 31 minutes and has no marker since.
 
 ## The tests
 
@@ -18,7 +18,7 @@ Where no shorter interval is seen, a failure is judged by the time since its own
 
 ## What it cost
 
-If a target goes down and the preferred half finds that first, the 0 is shown only once the other has failed too, which can be an interval later. `up == 0` looks back five minutes, so it can miss an outage of a single scrape. `min_over_time` over two intervals does not.
+If a target goes down and the preferred half finds that first, the 0 is shown only once the other has failed too, which can be an interval later.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ We first left these failures out before the merge, as the others are. `TestThePo
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader asked as a rule does, with only the points that had been sent, and with mixed intervals. They found a page that never came ([Q23](bug-q23-a-slow-pair-misses-a-page.md)), a false one and a missed one ([Q24](bug-q24-a-slow-half-starts-with-a-failure.md)), and a false one between halves with different intervals ([Q26](bug-q26-halves-with-different-intervals.md)). They only read the rule about stale markers: at worst it leaves a series for the five minutes that a query looks back. Both tests with two real Prometheus servers passed, before and after those fixes.

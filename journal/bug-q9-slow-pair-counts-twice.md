@@ -14,15 +14,19 @@ The halves were read three minutes beyond the range, so no interval could be tak
 
 If three minutes around a point show no short interval, the merge looks fifteen and a half, and tells the reader, which reads that series again with the wider margin. That serves intervals of up to ten minutes. If it finds none of those either, it looks at the stored points within 31 minutes, which the reader has by then. That serves intervals of up to half an hour.
 
+A point that has no neighbour in its half even then, but is followed by one of another half, makes the reader fetch 62 minutes before it. If the halves take turns there at one interval, the earlier of each two near points is left out, whichever half is preferred. That serves intervals of up to an hour. It needs to look no further ahead than before, so cached steps settle as soon as they did, and a half that dies leaves no gap.
+
 Reading the wide margin always would have made a rule's window read about three times the points. It is one of six bugs in the merge of a pair, which [the page of Q6](bug-q6-pair-has-no-rate.md) describes as a whole.
 
 ## The tests
 
-`TestAPairThatScrapesEveryFiveMinutesCountsOnce` in `internal/query` is the first case. It failed without the fix. `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` was marked as failing, and now passes. `TestManyHalvesThatRunAtOnceCountOnce` in `internal/shard/pair` has half an hour.
+`TestAPairThatScrapesEveryFiveMinutesCountsOnce` in `internal/query` is the first case. It failed without the fix. `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` was marked as failing, and now passes. `TestManyHalvesThatRunAtOnceCountOnce` in `internal/shard/pair` has half an hour. `TestAPairThatScrapesEveryHourCountsOnce` was marked too, and now demands the exact count, across a resharding. `TestAPairThatScrapesUpToAnHourApartLooksLikeOneSender` has random outages, and `TestAnHourlyPairCountsOnceThoughItIsForgottenBetweenScrapes` in `internal/shard` has blocks.
 
 ## What it cost
 
-Pairs with intervals of over 72 s, and series that have just begun or ended, are read twice.
+Pairs with intervals of over 72 s, and series that have just begun or ended, are read twice, and those whose points stand alone three times. Every query of a pair searches the index 62 minutes back and not 31. Queries of pairs are slower for 62 minutes after a resharding and not 31, and fetch up to half as much again there. We did not time either.
+
+At an interval of over half an hour, a series' first scrape counts twice, and so can the first after an outage of a half. A rule sees the earlier of two near points until the later has come.
 
 ## What failed first
 
@@ -30,12 +34,14 @@ Nothing.
 
 ## What is still open
 
-A pair with an interval of over half an hour counts twice, as `TestAPairThatScrapesEveryHourCountsOnce` in `internal/query` shows. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
+A pair with an interval of over an hour counts twice, as `TestAPairThatScrapesEveryTwoHoursCountsOnce` in `internal/query` shows, and its `up` is 0 at times if only one half fails. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
 
-A margin that follows the series was worked out on paper, and not built. Any point without a neighbour would have to look far back, which for a short-lived pod finds nothing, and makes rules depend on old blocks in the bucket. To fill gaps it would have to look as far ahead, so no cached step of such an answer would be settled. And the halves would have to be fetched for as long around a resharding. Doubling the fixed margin would serve an hour, but no panel of an hour could then reuse a step.
+We built a margin that follows the series: only a point that stands alone read 25 hours back, and half of that ahead. The marked test passed, and so did all others in `internal/query`. But the cache and the coordinator must choose their margins before they have seen any series, so pairs that scrape every 15 s paid for it. A panel of six hours reused none of its 361 steps, where it had reused 328. And `sum(rate(n[5m]))` over ten series was refused for its memory on a node with 4 MiB for queries, ten minutes after a resharding and still six hours after it, where it had been answered. A rule that is refused pages nobody, which is worse than this bug, so we took it back.
+
+Looking only back would not do. The other half's scrape can be half an interval later, and a point that is left out before that has come leaves a gap if that half has died. What is left to try is to store the longest interval of each tenant's pairs, so that only such a tenant pays.
 
 ## How it was attacked
 
 The random histories include intervals of 2, 5 and 10 minutes.
 
-A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. A second reader tried 400 random histories each at 5, 15 and 30 minutes, in which one half missed nothing. With true clocks a pair had no gap and no reset. But from 15 minutes on it paged for one half's failures, which was [Q22](bug-q22-a-slow-pair-pages-for-one-half.md). They did not try to mend the hourly pair.
+A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. A second reader tried 400 random histories each at 5, 15 and 30 minutes, in which one half missed nothing. With true clocks a pair had no gap and no reset. But from 15 minutes on it paged for one half's failures, which was [Q22](bug-q22-a-slow-pair-pages-for-one-half.md). The part for intervals of up to an hour is newer. No second reader has attacked it yet.

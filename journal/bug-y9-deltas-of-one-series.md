@@ -46,7 +46,15 @@ Two deltas of one series and millisecond in different requests still count once 
 
 No fix is possible for that test. In one history, a Collector has dropped the attribute that told two streams apart, and sends each in a request of its own. In the other, it has missed the answer to the first request and sends it again. The same bytes come from the same address. The first history must count 2 or be refused, and the second must count 1 and be acknowledged, or a stored retry would be reported as lost.
 
-Equal deltas whose start times or nanoseconds differ could be told apart, if those were stored with each point. They are not, and we have not tried that change of every format of points. The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once.
+Equal deltas whose start times or nanoseconds differ can be told apart, if those are stored. We built that without a new format: beside each delta the decoder wrote a hash of the two, as a delta of a second series, and the leader read it back. On a real node, an equal delta with another start time or 5 ns later then got 400, and a retry got 200. We took it back, for these reasons:
+
+- It misses the usual cause. OpenTelemetry's Go SDK gave all three streams of one counter the same start time and the same time, to the nanosecond, in both exports that we looked at. Once an attribute is dropped, they are the bytes of the proof above. It helps only where two processes have the same labels, the same millisecond and the same value.
+- The second delta still did not count. It was only refused.
+- Every series of sums took two. A tenant with `max_series` of 100 got 503 for 70 of them, which it had been able to send, and a selector without a name counted twice as many series.
+
+A field beside each point, in the log, the head and the blocks, would avoid the last of these and not the first. We have not built that.
+
+The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once.
 
 ## How it was attacked
 
@@ -54,4 +62,4 @@ We tried times that differ only below a millisecond, stale markers before and af
 
 A second reader ran the first case again, and it passed. The fix made a retry in the same request count twice, which was [Q13](bug-q13-retry-in-one-batch.md).
 
-Reading back is newer. A second reader sent sums with awkward values, such as NaN and -0, stale markers, and exponential histograms whose scales and buckets change, from four days old to five minutes ahead. They sent them all again once they were in blocks, after a resharding, while leaders changed, after restarts, and to a cluster that was restored from a backup. Every retry got 200, and every request with other values for those times was refused. That is now `TestARetryOfDeltasIsNeverTakenForAConflict` in `test/cluster`. They did not run a real Collector, and did not try to store nanoseconds.
+Reading back is newer. A second reader sent sums with awkward values, such as NaN and -0, stale markers, and exponential histograms whose scales and buckets change, from four days old to five minutes ahead. They sent them all again once they were in blocks, after a resharding, while leaders changed, after restarts, and to a cluster that was restored from a backup. Every retry got 200, and every request with other values for those times was refused. That is now `TestARetryOfDeltasIsNeverTakenForAConflict` in `test/cluster`. They did not run a real Collector.
