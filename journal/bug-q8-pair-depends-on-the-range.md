@@ -12,7 +12,7 @@ The merge judged a gap by both its ends, however far apart, and a half with no p
 
 Each point is judged only by those within a fixed distance, which every reader takes as a margin. A selection that meets halves searches again with that margin. It is one of six bugs in the merge of a pair, which [the page of Q6](bug-q6-pair-has-no-rate.md) describes as a whole.
 
-Within 31 minutes of a resharding, the coordinator fetches the halves from both partitions and merges them itself, in [slices](bug-q3-rules-fail-after-resharding.md). The nodes tell it that there are pairs, so other tenants pay nothing.
+From 31 minutes before a resharding until 62 after it, the coordinator fetches the halves from both partitions and merges them itself, in [slices](bug-q3-rules-fail-after-resharding.md). The nodes tell it that there are pairs, so other tenants pay nothing.
 
 It would have been shorter to let a partition add no stand-in near its ends. But a pair whose preferred half is dead would then have a hole at each resharding, and its answers would still differ.
 
