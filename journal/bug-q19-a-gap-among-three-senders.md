@@ -14,18 +14,20 @@ A point at the edge of a gap is also shown if any other half goes on into that g
 
 A second cause showed from five minutes on. The point at the edge was taken for a burst, because neither it nor its neighbour had another point on its far side to show the usual slope. The slope of its own half is now used then, with two halves as well.
 
+A third was rarer still. Two halves that both miss scrapes show a multiple of the true interval, by which two scrapes are one. A third half that shows a fraction of it now corrects that.
+
 ## The tests
 
-`TestManyHalvesHaveNoGapThatOneOfThemLacks` in `internal/shard/pair` failed without the fix. The first case now has no such gap with 3, 4, 6 or 20 senders. `TestManySlowHalvesHaveNoGapThatOneOfThemLacks` was marked as failing at a quarter of an hour, and now passes at five intervals from five minutes to an hour.
+`TestManyHalvesHaveNoGapThatOneOfThemLacks` in `internal/shard/pair` failed without the fix. The first case now has no such gap with 3, 4, 6 or 20 senders. `TestManySlowHalvesHaveNoGapThatOneOfThemLacks` was marked as failing at a quarter of an hour, and now passes at five intervals from five minutes to an hour. `TestHalvesThatMissScrapesDoNotHideThoseOfAThird` failed without the last part.
 
 ## What it cost
 
-Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-counts-extra.md). The most points that a history of 200 scrapes had went from 208 to 213. With clocks that differ, the gaps of [Q7](bug-q7-pair-looks-like-a-reset.md#what-is-still-open) remain.
+Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-counts-extra.md). The most points that a history of 200 scrapes had went from 208 to 213. With clocks that differ, the gaps of [Q7](bug-q7-pair-looks-like-a-reset.md#what-is-still-open) remain. A merge of more than two halves can sort their points once more.
 
 ## What failed first
 
-The first fix left out intervals of over ten minutes. Taking those in still left a gap in up to 5 of 1,000 histories, from the second cause.
+The first fix left out intervals of over ten minutes. Taking those in still left a gap in up to 5 of 1,000 histories, from the second cause. With that mended the test passed, but other seeds found 5 gaps in 105,000 histories, from the third.
 
 ## How it was attacked
 
-A second reader ran 1,000 histories of three to eight senders at each of nine intervals from 15 s to an hour. The first fix held at 15 s, but not at five and ten minutes, where it was thought to. They wrote the later parts, after which none of the 9,000 has a gap. Of those parts: No second reader has attacked it yet.
+A second reader ran 1,000 histories of three to eight senders at each of nine intervals from 15 s to an hour. The first fix held at 15 s, but not at five and ten minutes, where it was thought to. They wrote the later parts, after which none of those 105,000 has a gap. That is a search, and no proof. Of those parts: No second reader has attacked it yet.

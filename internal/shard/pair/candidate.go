@@ -60,9 +60,10 @@ func (c candidate) view(horizon int64) (_ candidate, interval int64) {
 	return c, min(intervalAt(preferred, c.next-1), intervalAt(preferred, c.next), intervalAt(other, c.at))
 }
 
-// standsIn reports whether a candidate is a measurement that the preferred half lacks. It is also given that half and its
-// own, as they are stored.
-func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
+// standsIn reports whether a candidate is a measurement that the preferred half lacks. It is also given the numbers of
+// that half and its own.
+func (m *Merger) standsIn(whole candidate, preferredNumber, ownNumber int) bool {
+	preferred, half := m.stored[preferredNumber], m.stored[ownNumber]
 	t := whole.point().T
 	if m.Up && isFailure(whole.point()) && m.confirmsAFailure(t, preferred.Points, half.Points) {
 		return true
@@ -87,6 +88,9 @@ func (m *Merger) standsIn(whole candidate, preferred, half Series) bool {
 			whole.all = placesWithin(m.successPlaces(), t-Reach, t+Reach)
 		}
 		c, interval = whole.view(horizon)
+	}
+	if len(m.stored) > 2 && interval != unknown {
+		interval = m.intervalByOthers(t, interval, horizon, preferredNumber, ownNumber)
 	}
 	before, after := c.distances()
 	switch nearest := min(before, after); {

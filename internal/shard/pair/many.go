@@ -108,6 +108,28 @@ func (m *Merger) fillGapsOfMany(halves []Series) {
 	}
 }
 
+// intervalByOthers corrects the interval that two halves show around t. If both miss scrapes there, it is a multiple of
+// the true one, which the points of a third within the horizon may show.
+func (m *Merger) intervalByOthers(t, interval, horizon int64, first, second int) int64 {
+	places := m.successPlaces()
+	before, after := placesWithin(places, t-horizon, t), placesWithin(places, t+1, t+horizon)
+	shortest := interval
+	for _, side := range [...][]place{before[max(len(before)-mostCompared, 0):], after[:min(len(after), mostCompared)]} {
+		for _, p := range side {
+			points := m.stored[p.half].Points
+			i := countUntil(points, p.t) - 1
+			if p.half == first || p.half == second || i == 0 || points[i-1].T < t-horizon {
+				continue
+			}
+			gap := p.t - points[i-1].T
+			if times := (interval + gap/2) / gap; times >= 2 && max(interval-times*gap, times*gap-interval) <= gap/100 {
+				shortest = min(shortest, gap)
+			}
+		}
+	}
+	return shortest
+}
+
 // nearestPreferred returns, for each place, the nearest in one direction that is of a more preferred half, or -1.
 func nearestPreferred(places []place, direction int) []int {
 	nearest := make([]int, len(places))

@@ -75,7 +75,7 @@ type Merger struct {
 	far []int64
 	// historic has the times from which it looked back further than Reach.
 	historic []int64
-	// hidden and places are made when they are first needed, which they are only for slow halves.
+	// hidden and places are made when they are first needed, which a healthy pair with a short interval never does.
 	hidden map[Point]bool
 	places []place
 	// disputes has the times at which it left out a point for another with a different value.
@@ -168,7 +168,7 @@ func (m *Merger) admits(c *candidate, preferred, own int) bool {
 		}
 		return false
 	}
-	return !c.isInStep() && (c.isAlone() || m.standsIn(*c, m.stored[preferred], m.stored[own]))
+	return !c.isInStep() && (c.isAlone() || m.standsIn(*c, preferred, own))
 }
 
 // withoutFailures leaves out each 0 of the metric up at which another half was reaching the target. That half's points

@@ -252,6 +252,15 @@ func TestManySlowHalvesHaveNoGapThatOneOfThemLacks(t *testing.T) {
 	}
 }
 
+// The first two halves show an interval of 1800 s, by which the point at 325 s is the same scrape as that at 0 s.
+func TestHalvesThatMissScrapesDoNotHideThoseOfAThird(t *testing.T) {
+	halves := []Series{parse(0, "0 1800 2700"), parse(1, "325"), parse(2, "210 1110"), parse(3, "-1180 -280 620 1520 2420")}
+	merged := between(new(Merger).Merge(halves).Points, -1, 1800*second)
+	for i := 1; i < len(merged); i++ {
+		require.LessOrEqual(t, merged[i].T-merged[i-1].T, int64(900*second), "the gap after %v", merged[i-1])
+	}
+}
+
 // One half misses nothing. The others come and go, and may be more preferred or less.
 func requireNoGapBesideAWholeHalf(t *testing.T, interval int64) {
 	const scrapes = 100
