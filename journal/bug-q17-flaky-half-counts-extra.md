@@ -40,7 +40,7 @@ An outage still adds one point if the run before it was longer than that quarter
 
 No choice among the points that were sent can mend all of it. Let each half miss one scrape in turn, for ever. A merge that leaves no gap of over an interval must change halves each time. A change there and back takes two steps which add up to one interval, so it adds a point. Leaving that point out brings back Q6, which resolved firing alerts. Where one half is whole, a longer short run would make the error smaller, but only a margin without bound would make it 0: where both halves are whole as far as the merge looks, it shows one of them, and that one may be the one that misses a scrape further on.
 
-That leaves points that nobody sent, and we built that too. The points that stand in for a short outage were moved to the times of the missed scrapes, and the one too many was left out. The marked test passed, with 960 points and not 968. But with halves 7 s apart, a counter that rises by exactly 1 a second had an `irate` from 0.53 to 1.47, and a `rate` over a minute of up to 1.16, where both had been exactly 1. That is a false page for a count that was under 1% too high. It also failed three tests in `internal/shard/pair`, one of them that no point of an uneven series is hidden. We took it back. Interpolating would keep that rate, but would give a gauge values that it never had, such as an `up` or a status code between two others, so we did not build it.
+That leaves points that nobody sent, and we built that too, in `f58ed331`. The points that stand in for a short outage were moved to the times of the missed scrapes, and the one too many was left out. The marked test passed, with 960 points and not 968. But with halves 7 s apart, a counter that rises by exactly 1 a second had an `irate` from 0.53 to 1.47, and a `rate` over a minute of up to 1.16, where both had been exactly 1. That is a false page for a count that was under 1% too high. It also failed three tests in `internal/shard/pair`, one of them that no point of an uneven series is hidden. We took it back. Interpolating would keep that rate, but would give a gauge values that it never had, such as an `up` or a status code between two others, so we did not build it.
 
 ## How it was attacked
 

@@ -36,7 +36,7 @@ Nothing.
 
 A pair with an interval of over an hour counts twice, as `TestAPairThatScrapesEveryTwoHoursCountsOnce` in `internal/query` shows, and its `up` is 0 at times if only one half fails. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
 
-We built a margin that follows the series: only a point that stands alone read 25 hours back, and half of that ahead. The marked test passed, and so did all others in `internal/query`. But the cache and the coordinator must choose their margins before they have seen any series, so pairs that scrape every 15 s paid for it. A panel of six hours reused none of its 361 steps, where it had reused 328. And `sum(rate(n[5m]))` over ten series was refused for its memory on a node with 4 MiB for queries, ten minutes after a resharding and still six hours after it, where it had been answered. A rule that is refused pages nobody, which is worse than this bug, so we took it back.
+We built a margin that follows the series, in `37f54b76`: only a point that stands alone read 25 hours back, and half of that ahead. The marked test passed, and so did all others in `internal/query`. But the cache and the coordinator must choose their margins before they have seen any series, so pairs that scrape every 15 s paid for it. A panel of six hours reused none of its 361 steps, where it had reused 328. And `sum(rate(n[5m]))` over ten series was refused for its memory on a node with 4 MiB for queries, ten minutes after a resharding and still six hours after it, where it had been answered. A rule that is refused pages nobody, which is worse than this bug, so we took it back.
 
 Looking only back would not do. The other half's scrape can be half an interval later, and a point that is left out before that has come leaves a gap if that half has died. What is left to try is to store the longest interval of each tenant's pairs, so that only such a tenant pays.
 

@@ -46,7 +46,7 @@ Two deltas of one series and millisecond in different requests still count once 
 
 No fix is possible for that test. In one history, a Collector has dropped the attribute that told two streams apart, and sends each in a request of its own. In the other, it has missed the answer to the first request and sends it again. The same bytes come from the same address. The first history must count 2 or be refused, and the second must count 1 and be acknowledged, or a stored retry would be reported as lost.
 
-Equal deltas whose start times or nanoseconds differ can be told apart, if those are stored. We built that without a new format: beside each delta the decoder wrote a hash of the two, as a delta of a second series, and the leader read it back. On a real node, an equal delta with another start time or 5 ns later then got 400, and a retry got 200. We took it back, for these reasons:
+Equal deltas whose start times or nanoseconds differ can be told apart, if those are stored. We built that without a new format, in `77ad5986`: beside each delta the decoder wrote a hash of the two, as a delta of a second series, and the leader read it back. On a real node, an equal delta with another start time or 5 ns later then got 400, and a retry got 200. We took it back, for these reasons:
 
 - It misses the usual cause. OpenTelemetry's Go SDK gave all three streams of one counter the same start time and the same time, to the nanosecond, in both exports that we looked at. Once an attribute is dropped, they are the bytes of the proof above. It helps only where two processes have the same labels, the same millisecond and the same value.
 - The second delta still did not count. It was only refused.
