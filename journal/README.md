@@ -371,6 +371,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D25](bug-d25-salvage-forgets-the-predecessors.md): after two leaders had gone back, the earlier blocks stayed in the bucket.
 - [D26](bug-d26-rescued-points-come-last.md): a rescued point gave way to a later one with its timestamp.
 - [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) **(open)**: a majority that is given a copy of the bucket seals into the copy.
+- [D28](bug-d28-kept-catalog-is-overwritten.md): a catalog that was kept from before a recovery could be overwritten.
+- [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.
+- [D30](bug-d30-damaged-block-stops-a-rescue.md): a damaged block kept a lost one from ever being given up.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

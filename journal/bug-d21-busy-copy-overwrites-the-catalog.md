@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader saw the first case fail with the marks turned off, and pass with them. By reading, a change that comes between the snapshot and its mark is saved the next time, and a failed first save looks at the bucket again. Also by reading, a kept catalog is named by its version alone, so two starts from old disks that each keep the same version leave only the later. That was not tried.
+A second reader saw the first case fail with the marks turned off, and pass with them. By reading, a change that comes between the snapshot and its mark is saved the next time, and a failed first save looks at the bucket again. Also by reading, a kept catalog is named by its version alone, so two starts from old disks that each keep the same version leave only the later. That became [D28](bug-d28-kept-catalog-is-overwritten.md).

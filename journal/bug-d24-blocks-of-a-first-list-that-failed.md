@@ -18,7 +18,7 @@ With a bucket, the first version of the list is empty, and the first blocks are 
 
 ## What it cost
 
-One more entry in each partition's life. No format changed. What earlier attempts have left stays in the bucket. By reading, so do the uploads of a [salvage](bug-s6-a-recovery-from-before-a-merge.md) whose proposal fails, which must build under the new ID.
+One more entry in each partition's life. No format changed. What earlier attempts have left stays in the bucket.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader made the same demand of the simulation that loses blocks, and found three more ways to leave a block behind. They are [D29](bug-d29-uploads-under-an-unknown-id.md).

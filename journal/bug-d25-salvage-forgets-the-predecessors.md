@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader had the log refuse the first attempt at the copy, whose uploads then stayed in the bucket. That is part of [D29](bug-d29-uploads-under-an-unknown-id.md).

@@ -885,9 +885,9 @@ A second reader agrees, and saw it fail when the limits were not put back. In a 
 
 ## The bucket at the end of the shard's simulation
 
-The simulation of three replicas demanded that the bucket have exactly the listed blocks, but looked only under the list's present ID. It now looks at every object, which found [D24](bug-d24-blocks-of-a-first-list-that-failed.md). Only the new test that loses blocks, and so changes IDs, leaves out the other IDs' unlisted objects. No seed, fault or load has changed.
+The simulation of three replicas demanded that the bucket have exactly the listed blocks, but looked only under the list's present ID. It now looks at every object, which found [D24](bug-d24-blocks-of-a-first-list-that-failed.md). Only the new test that loses blocks, and so changes IDs, left out the other IDs' unlisted objects. No seed, fault or load has changed.
 
-No second reader has checked this yet.
+A second reader agrees that the old check was too weak, and that the new one demands all that it did. The exception was not right, since it hid [D29](bug-d29-uploads-under-an-unknown-id.md). It is gone: in every test the bucket may end with only the listed blocks, the present list's saved copy and the pointer to that.
 
 ## A stuck sender's address, and an observer's past
 

@@ -154,13 +154,20 @@ func (s CatalogSaver) keepWhatWasLost(ctx context.Context, record changingRecord
 	if err != nil || !now.Catalog.MayHaveLost(saved.Catalog) || reflect.DeepEqual(restoredParts(now.Catalog), restoredParts(saved.Catalog)) {
 		return saved.Catalog.SaveMarks, err
 	}
-	kept := fmt.Sprintf("%s-before-recovery-%d", record.name, saved.Catalog.Version)
-	if err := bucket.WriteRecord(ctx, s.Bucket, kept, data); err != nil {
+	kept, err := record.keep(ctx, s.Bucket, data, saved.Catalog.Version)
+	if err != nil {
 		return nil, err
 	}
 	s.Logger.Warn("the bucket has settings or rules from before the recovery that the cluster lacks; "+
 		"bring them back with tidemark restore --from-bucket and --cluster-id, or delete the object", "object", kept, "cluster_id", path.Base(kept))
 	return saved.Catalog.SaveMarks, nil
+}
+
+// keep copies a saved catalog to a name of its own, and returns that. The version alone would not do as
+// a name, since a cluster that starts from old disks goes through the same versions again.
+func (r changingRecord) keep(ctx context.Context, b bucket.Bucket, data []byte, version uint64) (name string, _ error) {
+	name = fmt.Sprintf("%s-before-recovery-%d-%016x", r.name, version, xxh3.Hash(data))
+	return name, bucket.WriteRecord(ctx, b, name, data)
 }
 
 func restoredParts(s catalog.Snapshot) []any {

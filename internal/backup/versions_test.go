@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -107,4 +108,23 @@ func TestASaveFromDisksThatAreOlderThanTheUpgradeIsRead(t *testing.T) {
 	r.save(release.RecordEras, "the original's", 0, 500)
 	r.save(release.VersionedRecords, "the copy's", 0, 5)
 	require.Equal(t, "the copy's", r.read())
+}
+
+// A cluster that starts twice from the same old disks can lose two different catalogs of one version.
+func TestAKeptCatalogIsNotReplacedByAnotherOfItsVersion(t *testing.T) {
+	r := newSavedRecord(t)
+	kept := map[string]string{}
+	for _, text := range []string{"first", "second", "second"} {
+		name, err := catalogRecord("cluster").keep(t.Context(), r.bucket, []byte(text), 7)
+		require.NoError(t, err)
+		kept[text] = path.Base(name)
+	}
+	for text, name := range kept {
+		got, err := catalogRecord(name).read(t.Context(), r.bucket)
+		require.NoError(t, err)
+		require.Equal(t, text, string(got))
+	}
+	names, err := r.bucket.List(t.Context(), catalogsFolder)
+	require.NoError(t, err)
+	require.Len(t, names, 2, "a save that is tried again keeps no further copy")
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -334,12 +335,7 @@ func (w *world) heal() {
 	if w.useBucket {
 		objects, err := leader.shard.blocks.Objects(w.t.Context())
 		require.NoError(w.t, err)
-		if w.reached["lost a block"] > 0 {
-			// The list has had other IDs then, and a member that is far behind may upload under one that is forgotten.
-			objects = slices.DeleteFunc(objects, func(name string) bool {
-				return !log.logged.Names(name) && (!strings.HasPrefix(name, fmt.Sprintf("%016x", log.logged.ID)) || name == log.logged.ObjectName())
-			})
-		}
+		objects = slices.DeleteFunc(objects, func(name string) bool { return name == log.logged.ObjectName() || name == block.LatestListPointer })
 		require.Equal(w.t, names, objects)
 	}
 	for _, m := range w.members {

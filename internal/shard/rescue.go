@@ -81,6 +81,9 @@ func (c *compaction) buildAgain(logged *block.List, lost []*block.Meta) (*histor
 	all := &history{List: &block.List{}}
 	for _, from := range sources {
 		built, err := c.build("rescue", from)
+		if err != nil && c.hasLost(from) {
+			continue
+		}
 		if err != nil {
 			all.release()
 			return nil, err
@@ -89,6 +92,16 @@ func (c *compaction) buildAgain(logged *block.List, lost []*block.Meta) (*histor
 		all.Blocks = append(all.Blocks, built.Blocks...)
 	}
 	return all, nil
+}
+
+// hasLost reports whether a source is a block of which nobody has a good copy, so that waiting for it would stop the rescue for good.
+func (c *compaction) hasLost(from source) bool {
+	blocks, isBlock := from.(*blockSource)
+	if !isBlock {
+		return false
+	}
+	good, err := blocks.inputs[0].bytes.HasGoodCopy(c.ctx, true)
+	return !good && err == nil
 }
 
 // rescueForLeader is the replica's blockstore.Rescuer. It changes nothing here: the replica

@@ -265,3 +265,34 @@ func TestALeaderCopiesAPointOnceHoweverManyLostBlocksHadIt(t *testing.T) {
 	require.True(t, r[1].served.Names(lost))
 	require.Len(t, r[1].served.Blocks, len(twice.Blocks)+1)
 }
+
+// The damaged block stays in the bucket after it has been given up, since nothing older than a missing block is deleted.
+func TestADamagedBlockThatWasGivenUpStopsNoRescue(t *testing.T) {
+	for _, leader := range []int{0, 1} {
+		shared := emptyBucket()
+		r := replicasOn(t, shared, shared)
+		for i := range int64(3) {
+			for _, each := range r {
+				each.Append("a", Origin{At: start}, []model.Series{point("a", longAgo+i*30*24*hour, 1, "__name__", "m")})
+				each.Cut(uint64(i + 1))
+			}
+			require.NoError(t, r[1].Adopt(t.Context()))
+			_, err := lead(t, r...)
+			require.NoError(t, err)
+		}
+		damaged, lost := r[0].served.Blocks[0], r[0].served.Blocks[2]
+		require.NoError(t, r[0].blocks.WriteRecord(t.Context(), damaged.Name, make([]byte, damaged.Size)))
+		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost.Name))
+		require.NoError(t, r[0].GiveUp(t.Context(), damaged.Name, publishTo(t, r)))
+		if leader == 1 {
+			// With one of its own blocks gone, it cannot go back.
+			gone := r[0].served.Blocks[0].Name
+			require.NoError(t, r[0].blocks.DeleteObject(t.Context(), gone))
+			require.NoError(t, r[0].SaveList(t.Context(), nil))
+			require.NoError(t, r[0].GiveUp(t.Context(), gone, publishTo(t, r)))
+			_, err := lead(t, r[1], r[0])
+			require.NoError(t, err)
+		}
+		require.Equal(t, []int{2 - leader, 2 - leader}, giveUp(t, lost.Name, r[leader], r[1-leader]))
+	}
+}

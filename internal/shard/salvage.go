@@ -26,6 +26,10 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
+	logged, err := c.confirmLatest()
+	if err != nil {
+		return false, err
+	}
 	source, inputs := c.salvageSource(later, gone)
 	defer inputs.release()
 	next := *c.served.List
@@ -33,6 +37,10 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 	next.Version = c.next.Version
 	next.Predecessors = predecessors
 	c.next = &next
+	if slices.Equal(predecessors, logged.Lineage()) {
+		// Under the logged ID the new blocks are collected in their time, whether or not the log accepts the new one.
+		c.namedFor = &block.List{ID: logged.ID, Version: next.Version}
+	}
 	c.checked = true // It may have none of the served blocks, but the later list shows that this is the partition's bucket.
 	built, err := c.build("salvage", source)
 	if err != nil {
@@ -46,6 +54,20 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 	defer built.release()
 	c.next.Blocks = block.Replace(c.next.Blocks, gone, built.Blocks)
 	return true, c.publish(built)
+}
+
+// confirmLatest returns the logged list, unless the log has a later one that this replica had yet to apply. To a leader that is merely
+// stale the bucket looks as it does after a recovery, and what it uploaded under an ID that the log refuses would never be deleted.
+func (c *compaction) confirmLatest() (*block.List, error) {
+	// The log takes no version twice, so this entry changes nothing.
+	logged, _ := c.lists()
+	if err := c.propose(c.ctx, logged.Encode()); err != nil {
+		return nil, err
+	}
+	if logged, _ = c.lists(); logged.Version+1 != c.next.Version {
+		return nil, errors.New("the list of blocks has changed meanwhile")
+	}
+	return logged, nil
 }
 
 // findReplaced returns the last list that was saved under the served one's ID, and the served blocks that it has replaced

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"testing"
@@ -128,4 +129,16 @@ func TestAnswersStayIncompleteIfTheMergedBlockIsLostToo(t *testing.T) {
 	require.NotEqual(t, s.merged.ID, s.logged.ID, "it goes on under a list of its own")
 	_, err := query(t, s.store, everything("red"))
 	require.ErrorAs(t, err, new(*Unreadable))
+}
+
+// It has been paused, and has yet to hear that the others went on with the same log.
+func TestAStaleLeaderUploadsNoCopyOfAMergedBlock(t *testing.T) {
+	s := missAMerge(t)
+	before, err := s.blocks.Objects(t.Context())
+	require.NoError(t, err)
+	_, err = s.Compact(t.Context(), start+30, func(context.Context, []byte) error { return errors.New("not the leader") })
+	require.ErrorContains(t, err, "not the leader")
+	after, err := s.blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, before, after, "no deletion would ever reach the new objects")
 }

@@ -34,6 +34,8 @@ type compaction struct {
 	checked bool
 	// within, if set, confines what is built to some tenants, by number, and to a time for each.
 	within map[uint32]timeSpan
+	// namedFor, if set, is the list whose ID and version new blocks carry in their names, in place of next's.
+	namedFor *block.List
 }
 
 // SealDue reports whether a period has ended that the log has no blocks for.

@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -119,8 +120,9 @@ func TestNothingFromBeforeALeaderWentBackIsGarbageUntilItHasSealedAsFar(t *testi
 	require.Equal(t, []string{first.served.ObjectName()}, garbage, "a restore would read the earlier list, which has no later deletion")
 }
 
-func TestAListForgetsAPredecessorThatHasLeftTheBucket(t *testing.T) {
-	_, leader := goBack(t)
+// A leader that was paused, or a request that was delayed, brings a block when all others of its ID have been deleted.
+func TestABlockThatIsUploadedLateUnderAnEarlierIDIsGarbage(t *testing.T) {
+	first, leader := goBack(t)
 	leader.DeleteTenant("a")
 	leader.Cut(4)
 	settleBlocks(t, leader.Shard, start)
@@ -132,7 +134,22 @@ func TestAListForgetsAPredecessorThatHasLeftTheBucket(t *testing.T) {
 	}
 	endPeriod(leader.period.number, start+2, leader)
 	settleBlocks(t, leader.Shard, start)
-	require.Empty(t, leader.served.Predecessors)
+
+	stale := *first.served.List
+	stale.Version++
+	late := stale.NewName()
+	require.NoError(t, first.blocks.WriteRecord(t.Context(), late, nil))
+	garbage, err = leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, garbage, late)
+}
+
+func TestAListForgetsAnOldPredecessorThatHasLeftTheBucket(t *testing.T) {
+	var list block.List
+	for id := range uint64(block.RememberedPredecessors + 2) {
+		list.Predecessors = append(list.Predecessors, block.Predecessor{ID: id})
+	}
+	require.Equal(t, list.Predecessors[1:], list.UncollectedPredecessors([]string{(&block.List{ID: 1}).NewName()}))
 }
 
 // The leader's log is an old copy, and the original has saved a later list, which may name any of the earlier blocks.
@@ -281,6 +298,14 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), name))
 	}
 	step(2)
+	// The log does not accept its first attempt.
+	_, err := r[1].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+		if decodeList(t, list).Version > r[1].logged.Version {
+			return errors.New("not the leader")
+		}
+		return publishTo(t, r)(ctx, list)
+	})
+	require.ErrorContains(t, err, "not the leader")
 	step(1)
 	got, err := query(t, r[1].store, everything("a"))
 	require.NoError(t, err)
@@ -292,4 +317,7 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 	garbage, err := r[1].Garbage(t.Context())
 	require.NoError(t, err)
 	require.Contains(t, garbage, merged, "the bucket still has the deleted points")
+	objects, err := r[1].blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.Subset(t, append(garbage, block.LatestListPointer), objects, "the bucket still has copies of the deleted points")
 }

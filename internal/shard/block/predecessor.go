@@ -30,14 +30,20 @@ func (p Predecessor) isOvertaken(objects []string) bool {
 	return (&List{ID: p.ID, Version: p.Version + 1}).IsOvertaken(objects)
 }
 
-// UncollectedPredecessors leaves out those of which nothing is left among the bucket's objects.
+// RememberedPredecessors is how many of the latest predecessors a list keeps although nothing is left of them.
+// A leader that was paused, or a request that the bucket carries out late, may still add an object under such an ID.
+const RememberedPredecessors = 32
+
+// UncollectedPredecessors leaves out the older ones of which nothing is left among the bucket's objects.
 func (l *List) UncollectedPredecessors(objects []string) []Predecessor {
 	if !l.hasCaughtUp() {
 		return l.Predecessors
 	}
-	return slices.DeleteFunc(slices.Clone(l.Predecessors), func(p Predecessor) bool {
+	older := max(0, len(l.Predecessors)-RememberedPredecessors)
+	uncollected := slices.DeleteFunc(slices.Clone(l.Predecessors[:older]), func(p Predecessor) bool {
 		return !slices.ContainsFunc(objects, func(name string) bool { return hasID(name, p.ID) })
 	})
+	return append(uncollected, l.Predecessors[older:]...)
 }
 
 func hasID(name string, id uint64) bool {
