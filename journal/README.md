@@ -263,6 +263,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F13](bug-f13-short-absence-short-wait.md): after a short absence of a node, senders got less than their retry horizon.
 - [F14](bug-f14-failure-at-every-try.md) **(open)**: a sender that met a new failure at every try was given up. One that has never been seen still is.
 - [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) **(open)**: a sender that keeps to a lost node only later looks like a dead host.
+- [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md): a host that died as a node was killed or stopped never paged.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
@@ -287,7 +288,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H21](bug-h21-late-senders-without-a-steady-age.md): a sender that was always late still paged, if its age wandered or it collected its points.
 - [H22](bug-h22-another-agent-on-the-same-host.md): a stuck agent held the series of another agent on its host.
 - [H23](bug-h23-an-irregular-series-waited-too-long.md): an irregular series waited longer than a horizon, and a scenario failed now and then.
-- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md): a sender that kept to a node which was cut off paged after one horizon.
+- [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
 - [W5](bug-w5-repeated-point-held-for-good.md): one point that was sent again and again held its tenant for good.

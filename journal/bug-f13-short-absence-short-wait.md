@@ -27,4 +27,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found that a clean stop for good also held the hosts that died with it, which is [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md). With that mended, the scenario `gone` shows that a clean stop holds for exactly one horizon.
+Random runs of stops, losses and restarts never moved the watermark back.

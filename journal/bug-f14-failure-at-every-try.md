@@ -20,6 +20,7 @@ and then holds only those series and strangers. A horizon without any loss ends 
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
 Two more limits come from reading the code. A loss takes over the series of one that ended at most 3 minutes before, which matters to a tenant with a longer horizon. And a partition keeps 1,024 losses, which is some 500 restarts in a row.
+[F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) lists two more, for senders that roam.
 
 ## The tests
 
@@ -29,7 +30,7 @@ Two more limits come from reading the code. A loss takes over the series of one 
 ## What it cost
 
 If one of a tenant's series ends without a stale marker during a run of failures, its wide alerts wait until a horizon after the last. That includes a rolling restart without pauses.
-In the simulation's `crash-loop`, a node is killed every minute for ten minutes. Doubtful pages took 75 s at the median and 465 s at most, against 17 s and 106 s before. Alerts whose series had arrived took 17 s.
+In the simulation's `crash-loop`, one node is killed every minute for ten minutes, which is no run for series that roam. Doubtful pages took 63 s at the median and 104 s at most, against 17 s and 106 s before. Alerts whose series had arrived took 17 s.
 A pod that is hot from its start now waits for up to a horizon there, which is the cost of [F13](bug-f13-short-absence-short-wait.md).
 
 ## What failed first
@@ -42,4 +43,6 @@ A loss that only a run keeps now passes nothing on. In the first 20 minutes of t
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found that one node in a crash loop kept a dead host from paging for as long as the loop lasted: 465 s in `crash-loop`. That is part of [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md). Two nodes that keep failing in turn still do so.
+In 1,000 more random runs of losses, with refusals among them, the watermark never went back. That reader also ran `fault-storm` to its end, with one seed.
+Alerts whose series had arrived took 42 s at the 99th percentile, and 105 s at most. Doubtful ones took 174 s at the median, and 603 s at most.

@@ -1,6 +1,6 @@
 # F17: a sender that keeps to a lost node only later looks like a dead host
 
-**This bug is open.** It is what is left of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md).
+**This bug is open.** It is part of what is left of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md).
 
 ## How it shows
 
@@ -16,7 +16,12 @@ Only series that stop within 8 s of a loss are stranded by it.
 
 ## Why it is not fixed
 
-Take two histories. In one, a node is cut off on every port, and ten minutes later a sender begins to keep to it. In the other, the node has died, and ten minutes later the host dies. The other nodes see the same in both.
-To wait in both means that no host's death pages for as long as any node is away, though the cluster is meant to carry on without one. A longer span than 8 s only moves the line, and takes in more hosts that have really died.
+Take two histories. In both, a node is cut off on every port. In one, a sender begins to keep to it ten minutes later. In the other, the host dies ten minutes later. The other nodes see the same in both.
+To wait in both means that no host's death pages for as long as any node is cut off or without power, though the cluster is meant to carry on without one. A longer span than 8 s only moves the line, and takes in more hosts that have really died.
 
 A load balancer that checks `/-/ready` never sends there, since a node that is cut off is not ready.
+
+## How it was attacked
+
+The proof first had the node die in the second history. A second reader showed that a process which has ended [can be told](bug-f18-a-host-that-died-with-a-node-never-paged.md) from a node that is cut off.
+The proof holds without that, as it now stands: only the node that is cut off knows of the sender, and it can reach nobody.

@@ -39,4 +39,4 @@ A stale marker takes the place of the intake in what a series remembers. That co
 
 A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.
 
-The look back of 20 minutes came later. No second reader has attacked it yet.
+The look back of 20 minutes came later. A second reader read it, and ran its tests again after [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), which leaves such series awaited whether or not the node is gone. Nothing was found.

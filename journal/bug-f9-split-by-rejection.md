@@ -27,7 +27,7 @@ The first version used only the probes of `--external-url`, which the script doe
 
 ## How it was attacked
 
-We tried an answer that a node gave just before it died. If the firewall rejects everything between the sides and there is no `--external-url`, nothing tells the far side from dead processes.
+We tried an answer that a node gave just before it died. If the firewall rejects everything between the sides and there is no `--external-url`, it is not seen as a split. The [lifelines](bug-f18-a-host-that-died-with-a-node-never-paged.md) that came later could tell, but only the wait for stranded series uses them.
 A single node that is cut off is no such split: that case is [P14](bug-p14-sender-keeps-to-a-cut-off-node.md).
 
 No second reader has attacked it yet.

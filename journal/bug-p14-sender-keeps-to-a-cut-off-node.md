@@ -1,5 +1,7 @@
 # P14: a sender that kept to a node which was cut off paged after one horizon
 
+**This bug is still open if the node has ended, or seems to have.**
+
 ## How it showed
 
 A sender had been using three nodes in turn. One was cut off from the other two, and the sender kept trying only that one, which answered 503. Its "no data" alert paged 97 s later. This was found together with [F9](bug-f9-split-by-rejection.md).
@@ -10,26 +12,40 @@ Series that roam between nodes got one retry horizon, since their senders were t
 
 ## The fix
 
-The wait for stranded series no longer asks how a sender chooses its nodes. Any series that stopped with the loss, and has been silent since without a stale marker, is stranded, through whichever node it last came.
-"With the loss" is from 62 s before it to 8 s after. The wait is the one from [F2](bug-f2-waits-ended-on-a-timer.md), and ends as that does. The same rule mends [F14](bug-f14-failure-at-every-try.md), and a sender that was lately pointed at the node.
+Any series that stopped with the loss, and has been silent since without a stale marker, is stranded, through whichever node it last came. "With the loss" is from 62 s before it to 8 s after.
+The wait is the one from [F2](bug-f2-waits-ended-on-a-timer.md). For series that roam it lasts only while the node may still be running, which [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) tells from how its connections ended.
 
-We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too, so the node looks just like a process that has died.
+We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too.
 
-A sender that gets round the node at first, and keeps to it only later, is not covered. That is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).
+## What is left
+
+A sender that roams, and then keeps to a node whose process has ended, gets one horizon. So does one that was pointed at that node within its last four requests.
+Take two histories in which a node is killed, and a series that roamed falls silent with it. In one its sender keeps trying that address, and in the other its host has died. The other nodes see the same in both.
+To wait in both is what we first built, and it [lost pages](bug-f18-a-host-that-died-with-a-node-never-paged.md) after the commonest of faults.
+
+The same holds for a node that only seems to have ended, since it refuses connections and no lifeline says otherwise. That takes one of these:
+
+- a proxy between the nodes that closes their connections, and refuses new ones;
+- a firewall that first drops packets, and later rejects them;
+- a firewall that rejects, and a partition's leader that has restarted since, or has never called that node.
+
+The last could be mended, by logging that the node was seen to be behind a firewall. We have not built that.
+A sender that gets round the node at first, and keeps to it only later, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).
 
 ## The tests
 
-`TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now. The scenarios in `patient` show where the wait begins and ends.
+`TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now, as does `TestSendersThatKeepToANodeBehindAFirewallAreAwaited`.
+`TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited` is marked as failing. The scenarios in `patient` and `gone` show where the wait begins and ends.
 
-We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s, and the fixed one paged nobody.
+We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s. The first fix paged nobody, and nor did the narrower one.
 
 ## What it cost
 
-Availability of pages, at cluster version 4. A host that dies together with a node now pages only when that node is back, ten minutes after its removal, or on a release, also behind a load balancer. Its tenant's wide aggregates and absences wait as long, and `TidemarkAlertsDelayed` says so.
-One pod that ends in that minute without a stale marker has the same effect, so a large tenant whose senders send no markers should expect it at every loss.
+Availability of pages, at cluster version 4. A host that dies as a node loses power, is paused or is cut off pages only when that node is back or removed, or on a release, also behind a load balancer. Its tenant's wide aggregates and absences wait as long, and `TidemarkAlertsDelayed` says so.
+One pod that ends in that minute without a stale marker has the same effect, so a large tenant whose senders send no markers should expect it at every such loss.
 
-In the simulation's `node-and-hosts-lost`, a node and a third of the hosts are dead for 12 minutes. The alerts that have to wait for those hosts took 590 s at the median, and 820 s at most. No doubtful page took over 103 s before.
-Alerts whose series had arrived still took 17 s, and the other doubtful ones 125 s at the 99th percentile. [Some checks were replaced](changed-fault-tests.md#series-that-stop-with-a-lost-node).
+In the simulation's `rack-lost`, a node and a third of the hosts have no power for 12 minutes. The alerts that have to wait for those hosts took 600 s at the median, and 820 s at most. No doubtful page took over 103 s before.
+Alerts whose series had arrived still took 17 s, and the other doubtful ones 122 s at the 99th percentile. [Some checks were replaced](changed-fault-tests.md#series-that-stop-with-a-lost-node).
 
 Each replica counts its series four times at a loss, also at a restart, and five times every 10 s while it waits. It was once. Snapshots have two new fields.
 
@@ -37,6 +53,8 @@ Each replica counts its series four times at a loss, also at a restart, and five
 
 At first the last horizon after the node's return held as much as an ordinary loss. That delayed every host that had missed a scrape during the outage, by up to 100 s. It now does so only if some of the series know no other node.
 
+The fix that first landed waited after every loss, also of a node that was killed or had said goodbye. That was F18.
+
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found F18, and narrowed the fix. That reader also showed that a firewall which rejects can be told from a process that has died, which this page had denied.

@@ -933,7 +933,7 @@ The 404 keeps the default bound, which is the shortest, so no check on missed pa
 
 The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-short-absence-short-wait.md) and [F14](bug-f14-failure-at-every-try.md) wait where these checks demanded giving up. No check on false pages, missed pages or early watermarks has changed, nor any seed or load, but for the one script that is named.
 
-| Check | It demanded | It now demands |
+| Check | It demanded | It then demanded |
 |---|---|---|
 | `TestFaults`: both rolling restarts, and the clean stop of 8 s | A delay of 47 s or 65 s at most, which is less than a horizon | 140 s, as for a crash, and 115 s |
 | `TestFaults`: a crash "as hosts die" | That hosts which die with a node are given up within 140 s | That of hosts which die 65 s before it. A second script has them die with it, brings the node back after 300 s, and allows one horizon more |
@@ -946,6 +946,22 @@ The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-sho
 The simulation now orders a call that times out after a like one that begins at the same moment. They had been in no order, so a seed with a cut link and a watched load balancer did not replay.
 
 The watermark's scenarios that show the earlier rules are unchanged, and now run at cluster version 3. The others only changed their wording, or list one more cause or trouble.
+
+A second reader checked each row. Several had been loosened to fit a fix that lost pages, which is [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md).
+
+| Check | Verdict |
+|---|---|
+| `TestFaults`: a crash "as hosts die" | **Restored.** No sign lasts after a process has ended. Its two stand-ins are gone, and a new row has a clean stop for good, with the same limit |
+| The target of `crash-loop` | **Restored,** at 120 s for the 99th percentile. A pod in its first horizon stays doubtful there, by F13 |
+| `node-and-hosts-lost`, in `verify` | **Restored** |
+| The same, in the simulation | **Restored,** for a node that is killed, as in `verify`. Its node had lost power, which looks like a split of one node, so that fault keeps the later check, as `rack-lost` |
+| "alerts stalled" | **Restored** |
+| Both rolling restarts, the clean stop of 8 s, `quick-restart`, `short-pause` and `disturbed` | The change stands. They demanded giving up within a sender's retry horizon, which is a false page. The new limits allow that horizon and no more than a crash does |
+| The target of `fault-storm` | The change stands, and is a real cost. Its faults meet different nodes every 30 s, so 360 s demands giving up on a sender that has met one at every try, which is F14's false page. The slowest doubtful page takes 603 s |
+
+To tell the two faults apart, a call to a process that was killed is now refused in the simulation, as it is on a real machine. It used to fail as one to a machine without power does.
+That reader wrote these restorations, and nobody else has checked them.
+
 ## Nodes that lose their machines
 
 A node now keeps its peers and its progress outside its data folder, for [L12](bug-l12-a-node-that-began-alone.md), [L20](bug-l20-founders-return-empty.md) and [L19](bug-l19-volume-saved-as-a-node-left.md). With those files, a wiped node waits where some tests in `test/cluster` need it to run alone, and other tests would pass without the protection that they are about.

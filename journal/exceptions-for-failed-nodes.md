@@ -17,7 +17,8 @@ F8 is still open for senders that are slower than 20 minutes. The wait also ends
 
 ## X5: a sender that was lately pointed at the node, or keeps to it
 
-Removed by the fix of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), for senders that stop with the node. The story `late-split` pages nobody now.
+Narrowed by the fix of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), which awaits senders that stop with a node that may only be cut off. The story `late-split` pages nobody now.
+It stays for a node whose process has ended, since waiting there [lost pages](bug-f18-a-host-that-died-with-a-node-never-paged.md).
 One that keeps to the node only later, or writes less often than once a minute, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md), whose page has the two histories.
 
 ## X6: a short wait after a short absence
@@ -27,7 +28,7 @@ Removed by the fix of [F13](bug-f13-short-absence-short-wait.md).
 ## X7: the wrong side of a split
 
 The ten minutes went with F2, as `TestASplitHoldsForAsLongAsItLasts` shows. A split by a firewall that rejects is seen since [F9](bug-f9-split-by-rejection.md), if any probe gets through.
-If none does, or the split is partial, the far nodes still count as lost. So the senders that stop with them are now awaited until it heals, as in P14. Those that get through at first, and are sent only to the far side later, are F17 again. We did not run a partial split.
+If none does, or the split is partial, the far nodes still count as lost. So the senders that stop with them are now awaited until it heals, within the limits on the page of P14. Those that get through at first, and are sent only to the far side later, are F17 again. We did not run a partial split.
 
 ## X8: a lost answer, and a failure at every try
 
@@ -35,3 +36,7 @@ The first half stays. A request is stored and answered with 2xx, and then its se
 Waiting a horizon in both would delay every page about a dead host by 90 s, in good health. A tenant that wants that can have it, by raising `lateness_seconds`. If the answer was slow, there is a sign, and Tidemark waits: see `TestLostAnswers`.
 
 The second half is removed by the fix of [F14](bug-f14-failure-at-every-try.md), but for the limits on that page.
+
+## How these were attacked
+
+A second reader read each argument. Those for X3, X4 and X8 hold. X5 and X7 claimed more than a sound fix gives, and are corrected above.

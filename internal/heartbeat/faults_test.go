@@ -317,17 +317,17 @@ func intakeFaults() []fault {
 	}
 	return []fault{
 		{name: "intake crashed for good", within: oneLoss, settle: 10 * sec, script: func(w *trial) { w.nodes[0].kill() }},
-		{name: "same, soon after hosts die", within: oneLoss, settle: 10 * sec, script: func(w *trial) {
+		{name: "same, as hosts die", within: oneLoss, settle: 10 * sec, script: func(w *trial) {
 			w.pass(300 * sec)
 			w.oneAgentIn(4, func(a *agent) { a.dead = true })
-			w.pass(65 * sec)
 			w.nodes[0].kill()
 		}},
-		// They look like senders that keep trying that node, so they are awaited until it is back.
-		{name: "crashed for 300 s, as hosts die", within: oneFreeze + 305*sec, script: func(w *trial) {
+		{name: "stopped for good, as hosts die", within: oneLoss, settle: 10 * sec, script: func(w *trial) {
 			w.pass(300 * sec)
 			w.oneAgentIn(4, func(a *agent) { a.dead = true })
-			w.crash(w.nodes[0], 300*sec)
+			w.nodes[0].leave()
+			w.pass(2 * sec)
+			w.nodes[0].kill()
 		}},
 		{name: "intake paused 120 s", script: pauseOne},
 		{name: "same, with enough agents to page", crowd: 4, needs: freeze, script: pauseOne},

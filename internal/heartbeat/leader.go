@@ -55,6 +55,7 @@ type round struct {
 	senders    []rpc.NodeID            // the keys of arrivals, sorted
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
+	gone            []rpc.NodeID    // those of absent whose processes have ended
 	version         release.Version // the cluster's
 }
 
@@ -109,6 +110,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
+	tick.Gone = r.newsOfGone(state, tick.Lost)
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]

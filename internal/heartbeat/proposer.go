@@ -49,12 +49,14 @@ type ProposerConfig struct {
 type Proposer struct {
 	cfg         ProposerConfig
 	loggedBytes prometheus.Counter
+	pings       sync.WaitGroup
 
 	mu       sync.Mutex
 	arrivals map[rpc.NodeID]*arrival
 	offsets  map[rpc.NodeID]clockOffset
 	skews    map[rpc.NodeID]int64 // of the intakes whose heartbeats are ignored
 	disputes map[rpc.NodeID]int64 // the skews of those that are ahead, and may be right
+	fates    map[rpc.NodeID]*fate // of the absent intakes
 	leaders  map[model.Partition]*leaderState
 	next     *roundResult
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
@@ -89,6 +91,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 		cfg.ClusterVersion = newestVersion
 	}
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
+	p.fates = map[rpc.NodeID]*fate{}
 	if cfg.Time == nil {
 		p.cfg.Time = NewNodeTime(cfg.Clock, 0)
 	}
@@ -97,6 +100,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 		Name: "tidemark_heartbeat_logged_bytes_total", Help: "Bytes of heartbeats that this node has proposed to its partitions' logs.",
 	})
 	cfg.Network.Handle(methodSend, p.receive)
+	cfg.Network.Handle(methodPing, answerPing)
 	rpc.HandleJSON(cfg.Network, methodTime, p.tellTime)
 	return p
 }
@@ -152,6 +156,7 @@ func (p *Proposer) receive(ctx context.Context, _ rpc.NodeID, body []byte) ([]by
 // Run writes one tick a second to every partition that this node leads, until
 // ctx ends. All nodes do so at the same moment, so that the ticks share an fsync.
 func (p *Proposer) Run(ctx context.Context) error {
+	defer p.pings.Wait()
 	now := p.cfg.Clock.Now().UnixMilli()
 	for clock.Sleep(ctx, untilPhase(now, tickPhase)) {
 		began := p.mono()
@@ -196,6 +201,7 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	if len(leaders) > 0 {
 		p.ledRounds++
 	}
+	p.findGone(ctx, round)
 
 	finished := make(chan struct{}, len(leaders))
 	proposed := 0

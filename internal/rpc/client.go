@@ -161,6 +161,9 @@ func (l *clientConn) failure() error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
 	}
 	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
+		if l.path.mayBeRunning() {
+			return fmt.Errorf("node %s is %w: %w, %w", l.to, ErrUnreachable, ErrConnectionRefused, ErrMayBeRunning)
+		}
 		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrConnectionRefused)
 	}
 	return fmt.Errorf("node %s is %w: %v", l.to, ErrUnreachable, context.Cause(l.ctx))

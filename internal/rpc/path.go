@@ -44,6 +44,9 @@ type path struct {
 	silence atomic.Int32
 	// heard says that something has come since the last check began.
 	heard atomic.Bool
+	// lifeline is a lifelineState, and answered says that something has come since the last lifeline.
+	lifeline atomic.Int32
+	answered atomic.Bool
 
 	// These are guarded by Network.mu.
 	relay     NodeID // zero for a direct path
@@ -58,6 +61,7 @@ func (p *path) noteSent() { p.silence.CompareAndSwap(0, 1) }
 func (p *path) noteHeard() {
 	p.silence.Store(0)
 	p.heard.Store(true)
+	p.answered.Store(true)
 }
 
 // A watchedConn notes each read, so that a large answer on a slow network does not count as silence.
@@ -114,6 +118,7 @@ func (n *Network) watchPaths() {
 	for clock.Sleep(n.ctx, tick) {
 		n.mu.Lock()
 		for id, p := range n.paths {
+			n.renewLifeline(id, p)
 			if p.heard.Load() {
 				p.failed = false
 				p.pause = 0

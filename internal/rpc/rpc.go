@@ -83,8 +83,10 @@ var (
 	// ErrUnreachable means that there is no connection. The call may have been carried out.
 	ErrUnreachable = errors.New("unreachable")
 	// ErrConnectionRefused comes with ErrUnreachable if the other machine refused the connection, which shows
-	// that the node is not running.
+	// that the node is not running, or that a firewall rejects connections to it.
 	ErrConnectionRefused = errors.New("nothing listens at its address")
+	// ErrMayBeRunning comes with ErrConnectionRefused if the node was running before, and has not been seen to end.
+	ErrMayBeRunning = errors.New("or a firewall rejects connections to it")
 	// ErrRejected, from CallAddress, means that the other node is of another cluster or release.
 	ErrRejected = errors.New("turned this node away")
 	// ErrBacklog means that too much is waiting to be sent to the peer. The call was not sent.

@@ -18,6 +18,7 @@ func (t *Tick) Encode() []byte {
 		Heartbeats: codec.Convert(t.Heartbeats, Heartbeat.ToProto),
 		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
 		Removed:    codec.Convert(t.Removed, func(id rpc.NodeID) uint64 { return uint64(id) }),
+		Gone:       codec.Convert(t.Gone, func(id rpc.NodeID) uint64 { return uint64(id) }),
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -72,6 +73,7 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Heartbeats: codec.Convert(m.Heartbeats, d.heartbeat),
 		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 		Removed:    codec.Convert(m.Removed, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
+		Gone:       codec.Convert(m.Gone, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin

@@ -17,6 +17,8 @@ type Tick struct {
 	Heartbeats     []Heartbeat
 	// Lost are the intakes that have fallen silent, and Removed those that are away and no longer members of the cluster.
 	Lost, Removed []rpc.NodeID
+	// Gone are intakes, lost now or earlier, whose processes are known to have ended.
+	Gone []rpc.NodeID
 	// Version, unless it is zero, is the cluster version by whose rules the partition applies this entry and all that follow.
 	Version release.Version
 }

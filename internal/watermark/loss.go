@@ -64,6 +64,7 @@ type loss struct {
 	at         int64 // when it was recorded
 	freezeFrom int64 // when its freeze runs from: that, or the last sign of a split
 	returned   int64 // when the intake came back, or zero
+	goneAt     int64 // when its process was known to have ended, or zero: see gone.go
 	last       int64 // the latest time from which any tenant's retry horizon runs
 
 	rollCall

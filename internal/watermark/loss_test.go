@@ -181,3 +181,27 @@ func TestLossesInARowNeverMoveTheWatermarkBack(t *testing.T) {
 		})
 	}
 }
+
+// The same with few nodes, which often fail twice in a row, and whose processes are found to have ended at any time.
+func TestNodesThatAreGoneNeverMoveTheWatermarkBack(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, s := rand.New(rand.NewPCG(seed, 3)), newScenario(t)
+			s.playAll("horizon 30")
+			for range 30 {
+				id := 1 + random.IntN(2)
+				verbs := []string{"start %d", "lose %d", "goodbye %d", "write %d 1 3", "roam %d 3 6", "roam %d 1 6", "refuse %d"}
+				if s.intakes[rpc.NodeID(id)] == nil {
+					verbs = []string{"start %d", "gone %d"}
+				}
+				verb := verbs[random.IntN(len(verbs))]
+				s.playAll(fmt.Sprintf(verb, id))
+				if verb == "start %d" && random.IntN(2) == 0 {
+					s.playAll(fmt.Sprint("unready ", id), "wait 1", fmt.Sprint("ready ", id))
+				}
+				s.playAll(fmt.Sprint("wait ", 1+random.IntN(15)))
+			}
+		})
+	}
+}

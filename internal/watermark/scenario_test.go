@@ -29,6 +29,7 @@ const zero = 1_800_000_000 * second
 //	wait S              one tick a second, with a heartbeat from each running intake
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I, remove I
+//	gone I              the leader finds that the process of I has ended
 //	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
 //	split I, whole I    I's heartbeats say that the cluster may have split, and no longer do
 //	unreachable I       they say that the load balancer is down; again I is a new sign of that, and reachable I the end
@@ -75,6 +76,7 @@ type scenario struct {
 	intakes       map[rpc.NodeID]*Heartbeat // running
 	idle          map[rpc.NodeID]*Heartbeat
 	lost, removed []rpc.NodeID
+	gone          []rpc.NodeID
 	series        map[int64]lastWrite
 	log           [][]byte
 	out           strings.Builder
@@ -122,6 +124,8 @@ func (s *scenario) play(words []string) {
 		delete(s.intakes, id)
 	case "remove":
 		s.removed = append(s.removed, id)
+	case "gone":
+		s.gone = append(s.gone, id)
 	case "return":
 		s.intakes[id] = s.idle[id]
 	case "unready", "ready":
@@ -184,7 +188,7 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 
 func (s *scenario) tick() {
 	s.now += second
-	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Version: s.version}
+	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Gone: s.gone, Version: s.version}
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now
@@ -197,7 +201,7 @@ func (s *scenario) tick() {
 			delete(s.intakes, id)
 		}
 	}
-	s.lost = nil
+	s.lost, s.gone = nil, nil
 	s.apply(tick.Encode())
 }
 

@@ -114,7 +114,7 @@ func (l *loss) toProto() *watermarkpb.Loss {
 		lasting = 1
 	}
 	return &watermarkpb.Loss{
-		Lasting: lasting, Patient: l.patient,
+		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt,
 		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
 		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
@@ -135,7 +135,7 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 	}
 	l := &loss{
 		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1, patient: m.Patient,
-		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, last: m.Last, inherited: map[string]ceiling{},
+		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, goneAt: m.GoneAt, last: m.Last, inherited: map[string]ceiling{},
 		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
 	}
 	for _, h := range m.Inherited {

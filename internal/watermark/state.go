@@ -233,6 +233,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 		s.applyHeartbeat(hb, shard)
 	}
 	s.noteRemovals(t.Removed)
+	s.noteGone(slices.Concat(t.Gone, t.Removed), shard)
 	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(t.Removed, in.ID) })
 	if !served && s.anyInService() && s.anyLeaving() {
 		s.recordOutage() // Load balancers had nowhere to send, and the goodbye that would call a roll is still to come.
@@ -294,8 +295,11 @@ func (s *State) applyHeartbeat(hb Heartbeat, shard Shard) {
 		in.Away = true
 	case in.Epoch != hb.Epoch && hb.Goodbye:
 		s.markAway(in, silent, shard) // It may have missed senders, and it stays away: that takes a freeze and a roll call.
-	case in.Epoch != hb.Epoch:
+	case in.Epoch != hb.Epoch && !in.Away:
 		s.markAway(in, restarted, shard)
+		if hb.Unready { // One that is ready has been running all along, and turning senders away.
+			s.noteGone([]rpc.NodeID{in.ID}, shard)
+		}
 	}
 	in.Epoch = hb.Epoch
 	in.At = hb.At

@@ -13,6 +13,7 @@ import (
 // But a series that has been silent ever since, without a stale marker, is evidence of a sender that has not got through.
 // It is stranded if it stopped with the loss, or has only ever come through the lost node, however seldom.
 // Such series get a second loss beside the ordinary one, whose rolls have no deadline. In return it holds little: see loss.strandedOutlook.
+// Series that roam keep it open only while the node may still be running: see gone.go.
 //
 // A tenant's roll is closed when its last series has turned up, when the node is back, when the tenant is released, or
 // maxRollCall after the node was removed from the cluster. It then holds for a last horizon. A loss within that horizon
@@ -34,7 +35,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 		idleBefore = of.clock - reachBack
 	}
 	for _, earlier := range s.losses {
-		sameSenders := earlier.address == l.address || (l.patient && earlier.returned != 0)
+		sameSenders := earlier.address == l.address || (l.patient && (earlier.returned != 0 || earlier.goneAt != 0))
 		if earlier.kind == stranded && sameSenders && earlier.last > of.clock-reachBack {
 			l.since = min(l.since, earlier.since) // Its senders may not have had a try since.
 		}
@@ -59,6 +60,9 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 	l.openRolls = len(l.rolls)
 	if l.hasOpenRolls() {
 		s.insertLoss(len(s.losses)-1, &l)
+		if l.patient && of.kind == saidGoodbye {
+			s.markGone(&l, shard)
+		}
 	}
 }
 
@@ -123,8 +127,14 @@ func (s *State) callStranded(l *loss, shard Shard) {
 		if r.closed {
 			continue
 		}
-		r.missing = c.count(tenant, r.includesIdle).All
-		if r.missing == 0 || s.now >= l.deadline {
+		n := c.count(tenant, r.includesIdle)
+		awaited := n.All
+		if l.goneAt != 0 {
+			awaited = n.Sticky
+		}
+		r.missing = awaited
+		if awaited == 0 || s.now >= l.deadline {
+			r.missing = n.All
 			s.closeStranded(l, tenant)
 		}
 	}
@@ -218,7 +228,7 @@ func (l *loss) strandedOutlook(t Terms, clock int64) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
 	span := Span{From: mark + 1, To: l.stoppedBy()}
 	awaited := []Trouble{{Span: span, Via: l.address, Strangers: true}}
-	if l.patient {
+	if l.awaitsRoamers(t, clock) {
 		awaited = append(awaited, Trouble{Span: span, NoHoles: true})
 	}
 	return Outlook{Tenant: mark, Unseen: clock - t.Lateness, Limit: clock - t.Lateness, Troubles: awaited}

@@ -259,3 +259,19 @@ func TestANodeThatTheBalancerCannotReachHoldsItsTenants(t *testing.T) {
 	r.until(75)
 	assert.Empty(t, r.pages(), "a false page")
 }
+
+// A host takes the nodes in turn. It dies just as one of them is killed for good, which the others must tell from a firewall.
+func TestAHostThatDiesAsANodeIsKilledPages(t *testing.T) {
+	t.Parallel()
+	r := startScrapeRig(t, 3, `{"lateness_seconds": 4, "retry_horizon_seconds": 10}`)
+	r.put(`{name: g, interval: 1s, rules: [{alert: Gone, expr: 'count_over_time(load[1h]) unless count_over_time(load[10s])'}]}`)
+	for i := range 10 {
+		r.until(int64(i))
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusNoContent, post(r.nodes[i%3].URL, remoteWrite(r.point(r.now(), 1, "load", "host", "a"))).status)
+		})
+	}
+	r.nodes[2].Kill()
+	r.until(r.now()/1000 + 20)
+	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.pages(), "Gone fires") })
+}

@@ -115,7 +115,9 @@ type Tick struct {
 	Lost           []uint64     `protobuf:"fixed64,5,rep,packed,name=lost,proto3" json:"lost,omitempty"`
 	Removed        []uint64     `protobuf:"fixed64,6,rep,packed,name=removed,proto3" json:"removed,omitempty"`
 	// If it is not 0, the cluster version by whose rules this entry and all later ones are applied.
-	Version       uint32 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint32 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
+	// The intakes whose processes are known to have ended. It is set only from cluster version 4 on.
+	Gone          []uint64 `protobuf:"fixed64,8,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,13 @@ func (x *Tick) GetVersion() uint32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Tick) GetGone() []uint64 {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
 }
 
 // A Release lets go of all that held a tenant's watermark at a time.
@@ -1106,7 +1115,9 @@ type Loss struct {
 	// 0 if the loss is from before cluster version 3, 1 if it lasts as long as its sign, and 2 if it has also been narrowed.
 	Lasting uint32 `protobuf:"varint,17,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	// The loss was recorded at cluster version 4 or later.
-	Patient       bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
+	Patient bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
+	// In the stranded series of a patient loss, when the node was known to take no more requests, or 0.
+	GoneAt        int64 `protobuf:"varint,19,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1265,6 +1276,13 @@ func (x *Loss) GetPatient() bool {
 		return x.Patient
 	}
 	return false
+}
+
+func (x *Loss) GetGoneAt() int64 {
+	if x != nil {
+		return x.GoneAt
+	}
+	return 0
 }
 
 // Inherited is what a loss keeps of one tenant's troubles.
@@ -1522,7 +1540,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\xfb\x01\n" +
+	"\x05entry\"\x8f\x02\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1533,7 +1551,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"heartbeats\x12\x12\n" +
 	"\x04lost\x18\x05 \x03(\x06R\x04lost\x12\x18\n" +
 	"\aremoved\x18\x06 \x03(\x06R\aremoved\x12\x18\n" +
-	"\aversion\x18\a \x01(\rR\aversionB\r\n" +
+	"\aversion\x18\a \x01(\rR\aversion\x12\x12\n" +
+	"\x04gone\x18\b \x03(\x06R\x04goneB\r\n" +
 	"\v_all_within\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
@@ -1613,7 +1632,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x89\x04\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xa2\x04\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1634,7 +1653,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aaddress\x18\x0f \x01(\aR\aaddress\x12\x14\n" +
 	"\x05since\x18\x10 \x01(\x03R\x05since\x12\x18\n" +
 	"\alasting\x18\x11 \x01(\rR\alasting\x12\x18\n" +
-	"\apatient\x18\x12 \x01(\bR\apatient\"Z\n" +
+	"\apatient\x18\x12 \x01(\bR\apatient\x12\x17\n" +
+	"\agone_at\x18\x13 \x01(\x03R\x06goneAt\"Z\n" +
 	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
 	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\x91\x02\n" +

@@ -44,7 +44,7 @@ func (c *Checker) class(e world.Episode) delay.Class {
 		return delay.Arrived
 	}
 	reads := c.w.Covered(world.Question{Rack: e.Rack, Host: e.Host})
-	if slices.ContainsFunc(reads, func(host int) bool { return c.blocks(host, e.Fires) }) || c.awaitsLostHosts(reads, e.Fires) {
+	if slices.ContainsFunc(reads, func(host int) bool { return c.blocks(host, e.Fires) }) {
 		return delay.Blocked
 	}
 	if e.Rule != world.Breach && e.Rule != world.Sustained {
@@ -73,14 +73,6 @@ func (c *Checker) strangersArrived(e world.Episode) (at time.Duration) {
 		}
 	}
 	return at
-}
-
-// awaitsLostHosts reports whether an alert has to wait for hosts that died together with a node. They look like
-// senders that keep trying that node, and so may be holding new series for any aggregate.
-func (c *Checker) awaitsLostHosts(reads []int, window int64) bool {
-	_, to := c.w.MishapSpan()
-	isLost := func(host int) bool { return c.w.Hosts[host].Lost }
-	return c.w.Mishap.Kind == world.HostsLost && window < to+c.w.Horizon.Milliseconds() && (len(reads) > 1 || slices.ContainsFunc(reads, isLost))
 }
 
 func (c *Checker) blocks(host int, window int64) bool {

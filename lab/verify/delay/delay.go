@@ -26,7 +26,7 @@ const (
 	Arrived Class = "arrived"
 	// Doubtful is any other alert: an aggregate, an alert about missing data, or one whose own series were late or irregular.
 	Doubtful Class = "doubtful"
-	// Blocked is an alert that reads a sender that is itself the fault, or a host that died together with a node. It has no target.
+	// Blocked is an alert that reads a sender that is itself the fault, or a host that lost power together with a node. It has no target.
 	Blocked Class = "blocked"
 )
 
@@ -88,15 +88,15 @@ func TargetOf(scenario string) Target {
 		return Target{Arrived: {P99: 20 * s}, Doubtful: {Max: 110 * s}}
 	case "quick-restart", "short-pause":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 60 * s, Max: 110 * s}}
-	case "crash-loop": // A series that ends in a run of failures is awaited until a horizon after the last.
-		return Target{Arrived: {P99: 25 * s}, Doubtful: {P50: 120 * s, Max: (600 + 110) * s}}
-	case "node-and-hosts-lost":
+	case "crash-loop":
+		return Target{Arrived: {P99: 25 * s}, Doubtful: {P99: 120 * s}}
+	case "node-and-hosts-lost", "rack-lost":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P99: 150 * s}}
 	case "link-cut":
 		return Target{Arrived: {P99: 25 * s}, Doubtful: {P99: 110 * s}}
 	case "alertmanager-unreachable":
 		return Target{Arrived: {P99: 40 * s}, Doubtful: {P99: 40 * s}}
-	case "fault-storm":
+	case "fault-storm": // A series that ends while one node after another fails is awaited until a horizon after the last.
 		return Target{Arrived: {P99: 80 * s}, Doubtful: {P50: 360 * s, Max: (1200 + 110) * s}}
 	}
 	return nil

@@ -107,7 +107,6 @@ func (w *World) loseHosts() {
 	from, to := w.MishapSpan()
 	for i := 2; i < len(w.Hosts); i += 3 {
 		w.Hosts[i].deaths = append(w.Hosts[i].deaths, w.scrapesBetween(i, from, to))
-		w.Hosts[i].Lost = true
 	}
 }
 

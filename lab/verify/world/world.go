@@ -113,8 +113,6 @@ type Host struct {
 	Every, Jitter int64
 	// Ends is the first scrape that it does not take, because it has been replaced, or 0.
 	Ends int
-	// Lost says that it dies together with a node.
-	Lost bool
 	// Faulty says that the Mishap keeps its points from arriving.
 	Faulty bool
 

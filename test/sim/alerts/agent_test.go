@@ -30,7 +30,7 @@ type agent struct {
 	deadUntil, busyUntil time.Duration
 	// An agent that has ended scrapes no more, but may first send stale markers.
 	ended, marksStale bool
-	// strandedUntil is the end of the wait for a host that died together with a node.
+	// strandedUntil is the end of the wait for a host that lost power together with a node.
 	strandedUntil time.Duration
 
 	scraped []model.Point

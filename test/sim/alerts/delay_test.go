@@ -60,7 +60,8 @@ func scenarios() []scenario {
 				w.After(i*minute, func() { w.nodes[0].bounce(5 * sec) })
 			}
 		}},
-		{name: "node-and-hosts-lost", lasts: 12 * minute, begin: loseNodeAndHosts},
+		{name: "node-and-hosts-lost", lasts: 12 * minute, begin: func(w *world, _ *team, end time.Duration) { loseNodeAndHosts(w, end, false) }},
+		{name: "rack-lost", lasts: 12 * minute, begin: func(w *world, _ *team, end time.Duration) { loseNodeAndHosts(w, end, true) }},
 		{name: "link-cut", lasts: 10 * minute, begin: func(w *world, _ *team, end time.Duration) { w.cutLink(w.nodes[0], w.nodes[1], end) }},
 		{name: "alertmanager-unreachable", lasts: 10 * minute, begin: func(w *world, t *team, end time.Duration) {
 			w.logs[t.fleet.owner].leader.pagerLostUntil = end
@@ -253,13 +254,16 @@ func abandonBodies(w *world, t *team, end time.Duration) {
 	w.bodiesLost = true
 }
 
-func loseNodeAndHosts(w *world, _ *team, end time.Duration) {
-	w.nodes[0].kill(true)
+// loseNodeAndHosts ends a node, and a third of the hosts with it. A node without power looks like one that is cut off.
+func loseNodeAndHosts(w *world, end time.Duration, power bool) {
+	w.nodes[0].kill(power)
 	w.After(end-w.Now, w.nodes[0].start)
 	for _, t := range w.teams {
 		for i := 2; i < len(t.agents); i += 3 {
 			t.agents[i].deadUntil = end
-			t.agents[i].strandedUntil = end + t.widest.Settings.RetryHorizon() + 2*scrapeEvery
+			if power {
+				t.agents[i].strandedUntil = end + t.widest.Settings.RetryHorizon() + 2*scrapeEvery
+			}
 		}
 	}
 }

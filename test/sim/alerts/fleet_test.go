@@ -178,9 +178,6 @@ func (t *team) replacePod() {
 	}
 	w.Reached["pod_replaced"]++
 	old.ended, old.marksStale = true, w.OneIn(2)
-	if !old.marksStale {
-		t.endedUnmarked = w.Now
-	}
 	if len(w.nodes) == 1 || (w.aloneUntil != 0 && w.Now < w.aloneUntil+time.Minute) {
 		t.endedWithOneAddress = w.Now
 	}

@@ -93,7 +93,7 @@ func (w *world) awaitsRollCall() (excused bool) {
 			if t.late(g) <= onTime {
 				continue
 			}
-			excused = (g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime) || t.awaitsEndedPod()
+			excused = (g.lateSinceRemoval && w.Now < t.retriedAt+catchUpTime) || t.awaitsPodWithOneAddress()
 			if !excused {
 				return false
 			}
@@ -102,18 +102,17 @@ func (w *world) awaitsRollCall() (excused bool) {
 	return excused
 }
 
-// awaitsEndedPod is for a pod that ended without stale markers, or while its cluster had only one node, if a node was also removed.
-// It has left the same record as a sender that keeps trying the removed node, and such a sender is promised ten minutes.
+// awaitsPodWithOneAddress is for a cluster that began as one node, and has removed a node soon after it grew. A pod that ended
+// about then has left the same record as a sender that knows only the removed node, and such a sender is promised ten minutes.
 // The wait must be a roll call's, and the groups have their usual time to catch up from its end.
-func (t *team) awaitsEndedPod() bool {
+func (t *team) awaitsPodWithOneAddress() bool {
 	const promised = 10 * time.Minute
 	w := t.w
 	if time.Duration(w.clock()-t.watermark())*ms > t.widest.Settings.Lateness()+onTime && t.isHeldByRollCall() {
 		t.lastSeenHeld = w.Now
 	}
-	knewOneAddress := t.endedWithOneAddress != 0 && w.Now < t.endedWithOneAddress+watermark.Recent*ms+promised+catchUpTime
-	leftNoMarker := t.endedUnmarked != 0 && w.Now < w.troubledUntil+promised+catchUpTime
-	return w.removedNode && w.Now < t.lastSeenHeld+catchUpTime && (knewOneAddress || leftNoMarker)
+	return w.removedNode && t.endedWithOneAddress != 0 && w.Now < t.lastSeenHeld+catchUpTime &&
+		w.Now < t.endedWithOneAddress+watermark.Recent*ms+promised+catchUpTime
 }
 
 // isHeldByRollCall reports whether a roll call is what keeps the tenant's watermark where it is.

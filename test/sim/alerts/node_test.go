@@ -28,6 +28,8 @@ type node struct {
 	// remembered is what its disk says of the load balancer.
 	remembered ingress.Memory
 	life       *life // nil while it is down
+	// refuses says that its process has ended while the machine runs, which then refuses connections.
+	refuses bool
 
 	// healthy is the load balancer's opinion.
 	healthy, retired bool
@@ -202,6 +204,7 @@ func (n *node) kill(power bool) {
 	if l := n.life; l != nil {
 		n.w.Tell("node %d ends (power cut: %v)", n.id, power)
 		n.halt()
+		n.refuses = !power
 		if !power {
 			for _, reset := range l.connections {
 				reset()
@@ -280,7 +283,11 @@ func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 		w := l.w
 		i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == id && n.life != nil })
 		if i < 0 {
-			answer(nil, rpc.ErrUnreachable)
+			answer(nil, l.failureToReach(id))
+			return
+		}
+		if w.rejection != nil && !w.linked(l.node, w.nodes[i]) {
+			answer(nil, w.rejection)
 			return
 		}
 		callee := w.nodes[i].life
@@ -291,6 +298,14 @@ func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 			}()
 		})
 	})
+}
+
+// failureToReach returns the error of a call to a node that is down.
+func (l *life) failureToReach(id rpc.NodeID) error {
+	if slices.ContainsFunc(l.w.nodes, func(n *node) bool { return n.id == id && n.refuses && l.w.linked(l.node, n) }) {
+		return rpc.ErrConnectionRefused
+	}
+	return rpc.ErrUnreachable
 }
 
 // send delivers a message, unless it is lost.

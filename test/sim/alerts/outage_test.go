@@ -3,11 +3,13 @@
 package alerts
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/test/sim"
 )
@@ -208,7 +210,51 @@ func TestSendersThatKeepToANodeWhichIsCutOffAreAwaited(t *testing.T) {
 	})
 }
 
-// The same, but they get round that node for 45 s before they keep to it.
+// keepToANodeBehindAFirewall is the same with a firewall that rejects, so that calls to that node fail at once.
+func keepToANodeBehindAFirewall(t *testing.T, rejection error) {
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.pinned, w.rejection = true, rejection
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+5*time.Minute)
+		}
+		w.Pass(5 * time.Minute)
+	})
+}
+
+func TestSendersThatKeepToANodeBehindAFirewallAreAwaited(t *testing.T) {
+	t.Parallel()
+	keepToANodeBehindAFirewall(t, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning))
+}
+
+// No lifeline tells that the node has not ended, as when the leaders have restarted since, or a proxy has closed it.
+func TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "P14", "false page|early watermark") {
+		return
+	}
+	keepToANodeBehindAFirewall(t, rpc.ErrConnectionRefused)
+}
+
+// A host dies for good just as a node's process ends, and the node never returns.
+func TestAHostThatDiesWithANodesProcessPages(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*node){
+		"killed":  func(n *node) { n.kill(false) },
+		"stopped": func(n *node) { n.life.leave(func() {}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+				w.teams[0].agents[1].deadUntil = w.Now + time.Hour
+				end(w.nodes[0])
+				w.Pass(150 * sec)
+				w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+			})
+		})
+	}
+}
+
+// A node is cut off, and the senders get round it for 45 s before they keep to it.
 func TestSendersThatKeepToALostNodeOnlyLaterAreAwaited(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "F17", "false page|early watermark") {

@@ -54,9 +54,7 @@ type team struct {
 	fullUntil   time.Duration
 	// endedWithOneAddress is when a pod last ended before its cluster had had a second node for a minute, or 0.
 	endedWithOneAddress time.Duration
-	// endedUnmarked is when a pod last ended without stale markers, or 0.
-	endedUnmarked time.Duration
-	lastSeenHeld  time.Duration
+	lastSeenHeld        time.Duration
 
 	limitedUntil time.Duration
 	retriedAt    time.Duration // when a request that had failed last got through

@@ -94,8 +94,10 @@ type world struct {
 	balancerDownUntil time.Duration
 	sign              sign
 
-	slowQuery                    time.Duration // the longest that one query in three takes
-	latency                      time.Duration
+	slowQuery time.Duration // the longest that one query in three takes
+	latency   time.Duration
+	// rejection, unless it is nil, is the error with which a call over a cut link fails at once.
+	rejection                    error
 	cut                          map[[2]*node]time.Duration // until when
 	detours                      map[[2]*node]*detour
 	lossyUntil, answersLostUntil time.Duration

@@ -1,0 +1,65 @@
+package watermark
+
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// This file ends the wait for stranded series that roam, once their lost node is known to take no requests.
+//
+// A node that is only cut off keeps its senders' connections, and answers them with 503, so a sender may stay with it.
+// A process that has ended keeps nobody. A sender that knows other nodes goes there, and gets one retry horizon to do so.
+// If it stays silent even then, its host has died, and must page.
+//
+// A node is gone if it has said goodbye, has started anew, or has been removed, or if the partition's leader has found
+// that its process has ended. testdata/scenarios/gone has an example of each.
+
+// MayBeRunning reports whether series are awaited on the chance that a lost intake is still running.
+func (s *State) MayBeRunning(id rpc.NodeID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.losses, func(l *loss) bool { return l.intake == id && l.mayBeRunning() })
+}
+
+func (l *loss) mayBeRunning() bool { return l.joinsRuns() && l.goneAt == 0 && l.hasOpenRolls() }
+
+func (s *State) noteGone(gone []rpc.NodeID, shard Shard) {
+	for _, l := range s.losses {
+		if l.mayBeRunning() && slices.Contains(gone, l.intake) {
+			s.markGone(l, shard)
+		}
+	}
+}
+
+// markGone leaves only the series that know no other node to keep the rolls open.
+//
+// One process that ends again and again turns away no more than if it had stayed away, and may do so for days.
+// So it does not prolong a run for the series that roam, which have had their horizon since it first ended.
+func (s *State) markGone(l *loss, shard Shard) {
+	l.goneAt = s.now
+	previous := s.strandedBefore(l)
+	if previous == nil || previous.address != l.address || previous.goneAt == 0 || s.now >= l.at+loadBalancerDelay {
+		return
+	}
+	c, since := newCensus(l, shard), previous.stoppedBy()
+	for tenant, r := range l.rolls {
+		if c.written(l.address, 0)[tenant].Sticky == c.written(l.address, since)[tenant].Sticky {
+			r.silentSince = max(r.silentSince, since)
+		}
+	}
+}
+
+func (s *State) strandedBefore(l *loss) *loss {
+	for _, earlier := range slices.Backward(s.losses[:slices.Index(s.losses, l)]) {
+		if earlier.joinsRuns() {
+			return earlier
+		}
+	}
+	return nil
+}
+
+// awaitsRoamers reports whether a loss of stranded series that holds a tenant does so for the series that roam, too.
+func (l *loss) awaitsRoamers(t Terms, clock int64) bool {
+	return l.patient && (l.goneAt == 0 || clock < l.goneAt+t.Horizon || !l.hasOpenRoll(t.Tenant))
+}

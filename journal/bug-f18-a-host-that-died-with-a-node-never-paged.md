@@ -1,0 +1,51 @@
+# F18: a host that died as a node was killed or stopped never paged
+
+## How it showed
+
+A second reader found it in the first fix of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md). One node of three was killed, or stopped cleanly, and did not return. A host behind the load balancer died in the same minute, and its alert did not page.
+A pod that ended then without a stale marker held all the wide alerts of its tenant in the same way. So did a pod that ended while one node kept crashing, for as long as it kept crashing.
+
+## The cause
+
+That fix awaited every series that stopped with a loss until the node was back, since its sender might be keeping to a node that was only cut off. It did not ask whether the node could still be running.
+Its page held that a firewall which rejects looks just like a process that has died. The checks that showed the missed pages were [replaced](changed-fault-tests.md#series-that-stop-with-a-lost-node).
+
+## The fix
+
+Series that roam get one horizon from when their node is known to be *gone*. It is gone if it said goodbye, started anew, or was removed, or if a partition's leader finds that its process has ended, and says so in a tick.
+Series that know only that node are awaited as before. One process that ends again and again no longer makes a run for series that roam.
+
+A refused connection alone does not show that a process has ended. But a machine closes a dead process's idle connections in good order, and a firewall never does.
+So each node keeps a *lifeline* to the peers that it calls: a connection on which nothing is sent. A peer that refuses connections has not ended if its lifeline is still open, or was reset.
+The connections that carry calls would not do, since a machine resets those that have unread data.
+
+## What is left
+
+A node that has lost power, or is paused, is as silent as one that is cut off. Hosts that die with it wait until it is back or removed, or their tenant is released, and `TidemarkAlertsDelayed` says so.
+So do they if its machine comes back within seconds and resets the lifeline, while the node stays down. To give up there would bring back the false pages of P14.
+
+## The tests
+
+`TestAHostThatDiesWithANodesProcessPages`, in the simulation, and the two rows "as hosts die" of `TestFaults` that end a node for good, fail without the fix and pass with it.
+The scenarios in `gone` have each rule, and `TestNodesThatAreGoneNeverMoveTheWatermarkBack` tries random runs, of which we ran 1,000 once. `TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded` covers the lifeline.
+
+`TestAHostThatDiesAsANodeIsKilledPages` does the same with real processes, and also fails without the fix.
+
+We ran `node-and-hosts-lost` on real processes behind HAProxy with its old check, at 2,000 series. The slowest doubtful page took 93 s. In the simulation it took 103 s, and the slowest of `crash-loop` 104 s, where that had been 465 s.
+The story `late-split`, with a real firewall that rejects, still pages nobody.
+
+## What it cost
+
+Part of P14 is open again. Each pair of nodes has one more idle connection in each direction in which they call, and a leader's node calls each silent intake once a second at most, until it has ended.
+Ticks and snapshots have one new field each, at cluster version 4.
+
+By reading, [F14](bug-f14-failure-at-every-try.md)'s fix has two more limits for a sender that roams. It gets one horizon if every try meets the end of the same node's process.
+And it does not get a run's wait if the first node stays gone, and other series of its tenant know only that node.
+
+## What failed first
+
+At first every new epoch counted as a new process. But a node that runs on, and turns senders away unidentified, begins those too. Now only one that says it is not ready counts.
+
+## How it was attacked
+
+No second reader has attacked it yet.
