@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
@@ -83,6 +84,8 @@ type Config struct {
 	// Scheduler and Memory are the node's.
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Budget
+	// Guard, if set, keeps other nodes' rules from crashing this one again and again.
+	Guard *crashguard.Guard
 	// AccountChildren is told of each change in the bytes that the engine's child processes may hold.
 	AccountChildren func(bytes int64)
 }
@@ -132,6 +135,7 @@ func New(cfg Config) *Engine {
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
+		Guard: cfg.Guard, Self: cfg.Network.Self(),
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t

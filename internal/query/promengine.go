@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -90,9 +91,17 @@ func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, push
 		}
 	}
 	if result.Err != nil {
-		return nil, nil, failure{ErrExecution, result.Err}
+		return nil, nil, classifyEngineError(result.Err)
 	}
 	return result.Value, result.Warnings.Merge(warnings), nil
+}
+
+// classifyEngineError knows a panic that the engine has recovered from by its text, since nothing else comes back from a sandbox.
+func classifyEngineError(err error) error {
+	if strings.HasPrefix(err.Error(), "unexpected error: ") {
+		err = failure{ErrBug, err}
+	}
+	return failure{ErrExecution, err}
 }
 
 // prepareForEngine has the engine parse the query again.

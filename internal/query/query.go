@@ -48,6 +48,8 @@ var (
 	// ErrTooCostly comes with ErrLimit or ErrExecution: the query took all the memory or time
 	// that it could have, or crashed the process that it ran in. Asking again would cost as much.
 	ErrTooCostly = errors.New("query too costly")
+	// ErrBug comes with ErrExecution: the query panicked.
+	ErrBug = errors.New("query met a bug")
 	// ErrUnavailable: the cluster can't take the query now; it may later.
 	ErrUnavailable = errors.New("query unavailable")
 )

@@ -129,7 +129,7 @@ func (r *read) attempt(ctx context.Context, f func(context.Context, *read) error
 	defer func() {
 		if bug := recover(); bug != nil {
 			r.cfg.Logger.Error("a query met a bug; please report it", "tenant", r.id, "panic", bug, "stack", string(debug.Stack()))
-			err = failure{ErrExecution, fmt.Errorf("unexpected error: %v", bug)}
+			err = failure{ErrExecution, failure{ErrBug, fmt.Errorf("unexpected error: %v", bug)}}
 		} else if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		} else if excess, ok := errors.AsType[*budget.Excess](err); ok && excess.Limit == budget.NodeMemory {

@@ -70,5 +70,5 @@ func (s *step) evaluateBatchGuarded(ctx context.Context, requests []query.Reques
 // crashed is the error of a rule that has met a bug. Its tenant hears of it as of any rule that is set aside.
 type crashed struct{ cause string }
 
-func (c crashed) Unwrap() []error { return []error{query.ErrExecution, rules.ErrCrashed} }
+func (c crashed) Unwrap() []error { return []error{query.ErrExecution, rules.ErrSetAside} }
 func (c crashed) Error() string   { return setAsidePrefix + c.cause }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/release"
@@ -143,6 +145,28 @@ func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
 		return waitf(WaitLog, "the group has moved on, and may have refused the transitions")
 	}
 	return nil
+}
+
+func (s earlyStore) Gaps(ctx context.Context, r *rules.Rule) (gaps []rules.ShortOutput, _ error) {
+	graph := s.tenantGroups.graph()
+	if e := s.tenantGroups.entries[s.id]; e != nil {
+		gaps = slices.Clone(e.knownRedefined(s.cfg.Processors))
+	}
+	var sources []*catalog.RuleGroup
+	for _, f := range graph.Dependencies(s.id) {
+		if graph.Feeds(f.ID, r) {
+			sources = append(sources, s.tenantGroups.entries[f.ID].source)
+		}
+	}
+	answers := s.gather(ctx, sources, false)
+	for _, source := range sources {
+		p := answers[source.Created]
+		if !p.confirmed {
+			return nil, waitf(WaitDependency, "too few replicas of group %s/%s answer", source.Namespace, source.Name)
+		}
+		gaps = slices.Concat(gaps, graph.ShortOutputs(p.ID, p.Gaps), s.tenantGroups.entries[p.ID].knownRedefined(s.cfg.Processors))
+	}
+	return gaps, nil
 }
 
 func (s earlyStore) RecordAhead(ctx context.Context, through int64) error {

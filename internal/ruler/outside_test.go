@@ -133,6 +133,8 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 	switch {
 	case w.fails("bug-in-rule") && strings.Contains(r.Expr.String(), "costly"):
 		panic("a bug")
+	case w.fails("bug-in-engine") && strings.Contains(r.Expr.String(), "costly"):
+		return nil, errors.Join(query.ErrExecution, query.ErrBug)
 	case w.fails("suspicion") && strings.Contains(r.Expr.String(), "costly_too"):
 		return nil, &crashguard.Error{Doubtful: true}
 	case w.fails("queries"):

@@ -33,6 +33,7 @@ import (
 //	                   or sender, which holds the tenant and keeps back the series with the label late="yes"
 //	                   or speed, so that each query of a group's own windows takes 2 s
 //	                   or bug-in-rule and bug-in-batch (for queries of the metric costly), bug-in-group and bug-in-delivery, which panic
+//	                   or bug-in-engine, a panic in queries of the metric costly that the query engine recovers from
 //	                   or suspicion, so that a rule which reads costly_too is left alone after a crash that may not be its own
 //	mend WHAT...       the opposite
 //	arrive             lets the requests through that hung while posts failed

@@ -17,6 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/ruler/announce"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
 // A rule that takes all the memory or time that a query may have would take it again in
@@ -46,7 +47,7 @@ type costlyQuery struct {
 // setAside is the error of a rule that is set aside. It is the rule's own fault, and is not worth another try.
 type setAside struct{ cause string }
 
-func (s setAside) Unwrap() error { return query.ErrExecution }
+func (s setAside) Unwrap() []error { return []error{query.ErrExecution, rules.ErrSetAside} }
 func (s setAside) Error() string {
 	return setAsidePrefix + s.cause + "; the rule is tried again after 5 minutes, then less often, and at once when its group is changed"
 }
@@ -65,6 +66,9 @@ func (s *step) evaluateUnlessSetAside(ctx context.Context, expr *query.Prepared,
 	if err == nil {
 		delete(s.work.costly, expr.String())
 		return answer, nil
+	}
+	if errors.Is(err, query.ErrBug) {
+		return nil, crashed{"this rule has met a bug in Tidemark and will be tried again; please report it: " + err.Error()}
 	}
 	certain := errors.Is(err, query.ErrTooCostly)
 	excess, overLimit := errors.AsType[*budget.Excess](err)
@@ -89,7 +93,7 @@ func (s *step) noteTooCostly(text string, cause error, certain bool) error {
 	}
 	costly.failures++
 	if !certain && costly.failures < failuresOutsideSandbox {
-		return cause
+		return fmt.Errorf("%w; if that goes on, %w", cause, rules.ErrSetAside)
 	}
 	costly.pause = min(max(firstPause, 2*costly.pause), longestPause)
 	costly.until = now + costly.pause

@@ -29,6 +29,9 @@ type groupEntry struct {
 	flowKnown sync.Once
 	flow      rules.Flow
 
+	redefinedKnown sync.Once
+	redefined      []rules.ShortOutput
+
 	mu sync.Mutex
 	// first and next are the most that is known of the group's progress. They never go back:
 	// after a wrong date all the entries are dropped.
@@ -85,6 +88,22 @@ func (e *groupEntry) knownFlow(p Processors) rules.Flow {
 		}
 	})
 	return e.flow
+}
+
+// knownRedefined has what rules.Group.Redefined says of each superseded revision.
+func (e *groupEntry) knownRedefined(p Processors) []rules.ShortOutput {
+	e.redefinedKnown.Do(func() {
+		if len(e.revisions) == 1 {
+			return
+		}
+		newest, _ := parse(p, e.source) // A revision that is not valid records nothing.
+		for _, source := range e.revisions[:len(e.revisions)-1] {
+			if old, _ := parse(p, source); old != nil && newest != nil {
+				e.redefined = append(e.redefined, old.Redefined(newest, source.EndedAt)...)
+			}
+		}
+	})
+	return e.redefined
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.

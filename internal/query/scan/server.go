@@ -7,10 +7,14 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strconv"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/query/kernel"
@@ -40,6 +44,9 @@ type Config struct {
 	Store     *shard.Store
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Pool
+	// Guard, if set, runs the requests of other nodes' rules. Those of Self are part of work that it knows already.
+	Guard *crashguard.Guard
+	Self  rpc.NodeID
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant      func(ctx context.Context, id string) *tenant.Tenant
 	Replica     func(model.Partition) (Replica, bool)
@@ -60,12 +67,34 @@ func NewServer(cfg Config) *Server {
 var errReplaced = errors.New("a replica was removed while it was being read")
 
 // Serve is the handler of Method. After an error, another node may do better.
-func (s *Server) Serve(ctx context.Context, _ rpc.NodeID, body []byte) ([]byte, error) {
+func (s *Server) Serve(ctx context.Context, from rpc.NodeID, body []byte) (answer []byte, _ error) {
 	growStack()
 	q, err := DecodeRequest(body)
 	if err != nil {
 		return nil, err
 	}
+	if !q.Background || from == s.cfg.Self {
+		return s.serve(ctx, q)
+	}
+	err = s.cfg.Guard.Run(ctx, q.work(), func(ctx context.Context) (err error) {
+		answer, err = s.serve(ctx, q)
+		return err
+	})
+	return answer, err
+}
+
+// work names a request by what it selects, which is the same in each window of a rule.
+func (q *Request) work() crashguard.Work {
+	var selected uint64
+	for _, t := range q.Tasks {
+		for _, m := range t.Matchers {
+			selected = xxh3.HashStringSeed(m.Value, xxh3.HashStringSeed(m.Name, selected+uint64(m.Type)))
+		}
+	}
+	return crashguard.Work{Kind: "rule's scan", Tenant: q.Tenant, Name: "selection " + strconv.FormatUint(selected, 16)}
+}
+
+func (s *Server) serve(ctx context.Context, q *Request) ([]byte, error) {
 	reply := &Reply{}
 	began := s.cfg.Clock.Mono()
 	partitions, replicas := s.await(ctx, q, reply)

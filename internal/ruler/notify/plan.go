@@ -51,6 +51,9 @@ type shownTimer struct {
 	seen map[uint64]time.Duration
 	// longestTurn takes the place of maxShown if it is longer. It is from the destination's routes, which are read again from learnAt on.
 	longestTurn, learnAt time.Duration
+	// started is when the destination last started, if knowsStart.
+	started    time.Duration
+	knowsStart bool
 }
 
 // planFor looks through a tenant's pages, oldest first. now is the cluster's time.
@@ -93,7 +96,7 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		}
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
-		switch left := leastShown(page, bound) - shown; {
+		switch left := h.stillToShow(page, bound, shown, mono); {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
 		case left <= 0 || ahead[string(page.Labels)] >= bound:
@@ -104,6 +107,15 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		}
 	}
 	return p
+}
+
+// stillToShow returns for how much longer a page must be left firing. A destination that has restarted since it took the page has it
+// only from the next repeat, and needs a whole turn from then. But no page is shown for longer than it really fired.
+func (h *shownTimer) stillToShow(page *rulestate.Page, bound, shown, mono time.Duration) time.Duration {
+	if uptime := mono - h.started; h.knowsStart && uptime < shown {
+		bound += shown - uptime + repeatEvery + betweenRepeats
+	}
+	return leastShown(page, bound) - shown
 }
 
 // leastShown is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.

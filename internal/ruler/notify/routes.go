@@ -18,7 +18,8 @@ import (
 )
 
 // A late page is resolved before it has been shown for as long as it really fired only if Alertmanager has surely had
-// a turn for it. How long that takes depends on its routes, so those are read just before the first such resolution.
+// a turn for it. How long that takes depends on its routes, so those are read just before such a resolution. So is its
+// uptime, since a restart makes it forget the page.
 
 const (
 	statusPath = "/api/v2/status"
@@ -43,36 +44,52 @@ func (r alertmanagerRoute) longestWait() time.Duration {
 	return longest
 }
 
-// longestWait returns the longest group_wait or group_interval that an Alertmanager's configuration names.
-func (c *Client) longestWait(ctx context.Context, destination, tenant string) (time.Duration, error) {
+// An alertmanagerStatus is what matters here of an Alertmanager's answer about itself.
+type alertmanagerStatus struct {
+	// longestWait is the longest group_wait or group_interval that its configuration names.
+	longestWait time.Duration
+	// uptime is by its own clock, or 0 if it does not say.
+	uptime time.Duration
+}
+
+func (c *Client) status(ctx context.Context, destination, tenant string) (s alertmanagerStatus, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	target, err := url.Parse(destination)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	target.Path = strings.TrimSuffix(target.Path, alertsPath)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.JoinPath(statusPath).String(), http.NoBody)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	request.Header.Set("User-Agent", "Tidemark")
 	request.Header.Set("X-Scope-OrgID", tenant)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return 0, err
+		return s, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("%s answered %s", redact(destination), response.Status)
+		return s, fmt.Errorf("%s answered %s", redact(destination), response.Status)
 	}
-	var status struct{ Config struct{ Original string } }
+	var status struct {
+		Config struct{ Original string }
+		// Uptime is the time at which it started.
+		Uptime string
+	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status); err != nil {
-		return 0, err
+		return s, err
 	}
 	var config struct{ Route alertmanagerRoute }
 	err = yaml.Unmarshal([]byte(status.Config.Original), &config)
-	return config.Route.longestWait(), err
+	s.longestWait = config.Route.longestWait()
+	started, startErr := time.Parse(time.RFC3339, status.Uptime)
+	if now, err := http.ParseTime(response.Header.Get("Date")); err == nil && startErr == nil {
+		s.uptime = max(now.Sub(started), time.Millisecond)
+	}
+	return s, err
 }
 
 // learnRoutes reads an outside Alertmanager's routes if a page is about to be cut short there, and they have not been read lately.
@@ -91,7 +108,13 @@ func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState
 		return
 	}
 	state.learnAt = mono + repeatEvery
-	if wait, err := d.Client.longestWait(ctx, r.destination, r.tenant); err == nil {
-		state.longestTurn = wait + turnSlack
+	status, err := d.Client.status(ctx, r.destination, r.tenant)
+	if err != nil {
+		return
+	}
+	state.longestTurn = status.longestWait + turnSlack
+	if status.uptime > 0 {
+		state.started, state.knowsStart = d.Clock.Mono()-status.uptime, true
+		state.learnAt = mono + turnSlack
 	}
 }

@@ -102,3 +102,45 @@ func TestALatePageIsSentAgainToAnAlertmanagerThatRestarts(t *testing.T) {
 		})
 	}
 }
+
+// A restarted Alertmanager is back at once, and only its status shows that. Its clock is an hour ahead.
+type restarted struct {
+	*recorder
+	at time.Duration
+}
+
+func (a restarted) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		return a.recorder.RoundTrip(r)
+	}
+	started := a.began.Add(-time.Minute)
+	if time.Since(a.began) >= a.at {
+		started = a.began.Add(a.at)
+	}
+	answer := httptest.NewRecorder()
+	answer.Header().Set("Date", time.Now().Add(time.Hour).UTC().Format(http.TimeFormat))
+	err := json.NewEncoder(answer).Encode(map[string]any{"uptime": started.Add(time.Hour).Format("2006-01-02T15:04:05.000Z07:00")})
+	return answer.Result(), err
+}
+
+func TestALatePageIsShownForAWholeTurnAfterItsAlertmanagerRestarts(t *testing.T) {
+	for _, at := range []time.Duration{maxShown - 5*time.Second, time.Minute, time.Hour} {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			sendLatePage(t, r, restarted{r, at})
+			time.Sleep(30 * time.Minute)
+
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			require.NotEmpty(t, r.resolved)
+			if at == time.Hour {
+				require.Equal(t, maxShown, r.resolved[0]-r.firing[0], "it is shown for longer, with no restart")
+				return
+			}
+			again := slices.IndexFunc(r.firing, func(sent time.Duration) bool { return sent > at })
+			require.NotEqual(t, -1, again, "it is not sent again")
+			assert.GreaterOrEqual(t, r.resolved[0]-r.firing[again], 5*time.Minute)
+			assert.Less(t, r.resolved[0], at+7*time.Minute)
+		})
+	}
+}

@@ -21,6 +21,8 @@ type EarlyStore interface {
 	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error)
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
+	// Gaps returns the gaps that other groups have by now in what a rule may read, and those that they or its own may be about to note.
+	Gaps(ctx context.Context, r *Rule) ([]ShortOutput, error)
 	// RecordAhead returns nil once the log says that the group's present rules may have written up to a window.
 	RecordAhead(ctx context.Context, through int64) error
 }

@@ -55,6 +55,25 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 	return short
 }
 
+// Redefined returns a gap for each recording rule of a superseded revision to which the newest gives another expression.
+// If a block is lost, its remaining windows are recorded by that, and their points are written before their gap is noted.
+func (g *Group) Redefined(newest *Group, endedAt int64) (short []ShortOutput) {
+	replaced := g.replacedIn(newest)
+	for _, r := range g.Rules {
+		if r.Recording && replaced[r.Key] != nil {
+			short = append(short, ShortOutput{name: r.Name, recording: true, interval: g.Interval, gap: rulestate.Gap{To: endedAt, Cause: endedAt}})
+		}
+	}
+	return short
+}
+
+// Feeds reports whether a rule may read what a group records.
+func (g *Graph) Feeds(id uint64, r *Rule) bool {
+	return slices.ContainsFunc(g.flows[id].records, func(name string) bool {
+		return slices.ContainsFunc(r.reads, func(s selector) bool { return s.sees(name, true) })
+	})
+}
+
 // readsRules reports whether one of the selectors may see what a rule writes.
 func (g *Graph) readsRules(reads []selector) bool {
 	return slices.ContainsFunc(reads, func(s selector) bool { return s.seesAlerts() || g.seesRecorded(s) })
@@ -136,7 +155,11 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 	default:
 		suspended = true
 	}
-	return suspended, faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", clipTo(worst.name, maxErrorBytes/2), outcome)
+	name := clipTo(worst.name, maxErrorBytes/2)
+	if worst.gap.Cause != worst.gap.To { // The gap does not say which cause it had.
+		return suspended, faultf("the output of %s has a gap, after a rule was set aside, a block was lost or max_series was reached, so for now %s", name, outcome)
+	}
+	return suspended, faultf("max_series: the output of %s lacks series, so until the tenant has room, %s", name, outcome)
 }
 
 // flush stores the output so far, and gives a gap to each rule of which series were left out that a rule may read.

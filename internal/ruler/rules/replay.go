@@ -28,6 +28,7 @@ const (
 
 var (
 	errUnfinished     = errors.New("there is more to page or record early than there is room for at once")
+	errGapAhead       = errors.New("what the rule reads has a gap, which is left to the group's own windows")
 	errDoubtfulWindow = errors.New("the rule fails in a window that still lacks data, so it records no more until that has arrived")
 )
 
@@ -108,7 +109,7 @@ func (e *replay) query(ctx context.Context, s span) (*result, error) {
 // It finds them by halving the span, with as many queries as are left.
 func (e *replay) queryAround(ctx context.Context, s span, queriesLeft *int) (*result, error) {
 	found, err := e.query(ctx, s)
-	if *queriesLeft--; !errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrTooCostly) {
+	if *queriesLeft--; !errors.Is(err, query.ErrExecution) || errors.Is(err, query.ErrTooCostly) || errors.Is(err, query.ErrBug) {
 		return found, err
 	}
 	if s.first == s.last {
@@ -279,12 +280,35 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 	found := len(op.Transitions)
 	op.Transitions = e.fit(op.Transitions, committed)
 	if len(op.Transitions) > 0 {
+		if err := e.checkGaps(ctx, op.Transitions[len(op.Transitions)-1].Window); err != nil {
+			return err
+		}
 		if err := e.store.Commit(ctx, op); err != nil {
 			return err
 		}
 	}
 	if found > maxEarlyItems || len(op.Transitions) < found {
 		return errUnfinished
+	}
+	return nil
+}
+
+// checkGaps fails if the rule can see a gap from one of its windows up to the last. It must follow the query, since a recorder
+// notes its gap before it writes the points that make a series look complete beyond that.
+func (e *replay) checkGaps(ctx context.Context, last int64) error {
+	if !slices.ContainsFunc(e.rule.reads, e.Graph.seesRecorded) {
+		return nil
+	}
+	gaps, err := e.store.Gaps(ctx, e.rule)
+	if err != nil {
+		return err
+	}
+	for _, o := range gaps {
+		for _, s := range e.rule.reads {
+			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && o.affects(s, first) {
+				return fault{errGapAhead}
+			}
+		}
 	}
 	return nil
 }
@@ -401,6 +425,9 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		next.outputs = outputs
 	}
 	if len(batch) > 0 {
+		if err := e.checkGaps(ctx, e.last); err != nil {
+			return err
+		}
 		if err := e.store.RecordAhead(ctx, e.last); err != nil {
 			return err
 		}

@@ -45,12 +45,12 @@ type Store interface {
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
 	// Reserve returns how many of the bytes a rule may add to its state, in the window that follows the group's.
 	Reserve(group *rulestate.Group, r *Rule, bytes int) int
-	// Guard returns what evaluate does. If the rule crashes, it returns an error that blames the expression and is ErrCrashed.
+	// Guard returns what evaluate does. If the rule crashes, it returns an error that blames the expression and is ErrSetAside.
 	Guard(ctx context.Context, r *Rule, evaluate func(context.Context) error) error
 }
 
-// ErrCrashed says that a rule has met a bug in Tidemark.
-var ErrCrashed = errors.New("the rule has crashed")
+// ErrSetAside says that Tidemark leaves out a rule that has an answer, because it is too costly or has met a bug.
+var ErrSetAside = errors.New("the rule is set aside")
 
 // A fault is a rule's own failure, which waiting would not cure.
 type fault struct{ error }
@@ -208,15 +208,15 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	if errors.Is(err, ErrLost) {
 		err = w.lostError(r)
 	}
-	if errors.Is(err, ErrCrashed) && r.Recording {
-		// Its input is there, so its readers must neither take the hole for an absence nor go on by its last points.
-		w.noteGap(r, w.state.Next-1)
-	}
 	if errors.Is(err, query.ErrLimit) && before.Error == "" {
 		w.strikes++
 		if w.strikes < limitStrikes {
 			return err
 		}
+	}
+	if errors.Is(err, ErrSetAside) && r.Recording {
+		// Its input is there, so its readers must neither take the hole for an absence nor go on by its last points.
+		w.noteGap(r, w.state.Next-1)
 	}
 	if err != nil {
 		if !isFault(err) {

@@ -170,7 +170,15 @@ func TestAReaderThatPanicsReleasesTheIndex(t *testing.T) {
 	ix := New(nil, new(atomic.Int64), 0)
 	v := ix.View()
 	defer v.Close()
-	require.Panics(t, func() { v.Refs(nil, []Doc{1}) })
-	require.True(t, ix.mu.TryLock(), "the index is still locked")
-	ix.mu.Unlock()
+	for name, read := range map[string]func(){
+		"refs":    func() { v.Refs(nil, []Doc{1}) },
+		"listing": func() { _ = v.NewListing(nil, nil, nil).test(t.Context(), []Doc{1}) },
+		"list":    func() { (&Search{view: v}).readList(nil, 1) },
+		"owners":  func() { (&Search{view: v, docs: []Doc{1}}).keepOwned() },
+		"prefix":  func() { v.keepPossible([]uint32{1}, 0, 0) },
+	} {
+		require.Panics(t, read, name)
+		require.True(t, ix.mu.TryLock(), "the index is still locked after a panic in %s", name)
+		ix.mu.Unlock()
+	}
 }

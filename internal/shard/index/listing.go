@@ -109,15 +109,15 @@ func (l *Listing) Names(ctx context.Context) (*LabelCounter, error) {
 
 func (v View) names() (ids []uint32) {
 	for id, more := 0, true; more; {
-		v.ix.mu.RLock()
-		for end := min(id+docsPerBatch, len(v.pairs)); id < end; id++ {
-			// A name is interned after its first pair, so none has the number 0.
-			if v.pairs[id].name == 0 {
-				ids = append(ids, uint32(id))
+		v.reading(func() {
+			for end := min(id+docsPerBatch, len(v.pairs)); id < end; id++ {
+				// A name is interned after its first pair, so none has the number 0.
+				if v.pairs[id].name == 0 {
+					ids = append(ids, uint32(id))
+				}
 			}
-		}
-		more = id < len(v.pairs)
-		v.ix.mu.RUnlock()
+			more = id < len(v.pairs)
+		})
 	}
 	return ids
 }
@@ -134,15 +134,15 @@ func (l *Listing) testEnds(ctx context.Context, pairs []uint32) error {
 		if !l.counter.has(pair) {
 			postings = l.search.readList(postings[:0], pair)
 			read += len(postings)
-			v.ix.mu.RLock()
-			if first := slices.IndexFunc(postings, owned); first >= 0 {
-				last := len(postings) - 1
-				for !owned(postings[last]) {
-					last--
+			v.reading(func() {
+				if first := slices.IndexFunc(postings, owned); first >= 0 {
+					last := len(postings) - 1
+					for !owned(postings[last]) {
+						last--
+					}
+					ends = append(ends, postings[first], postings[last])
 				}
-				ends = append(ends, postings[first], postings[last])
-			}
-			v.ix.mu.RUnlock()
+			})
 		}
 		// A series that passes also settles its other labels, whose lists then need not be read.
 		if read >= docsPerBatch || i == len(pairs)-1 {
@@ -190,13 +190,13 @@ func (l *Listing) testAll(ctx context.Context) error {
 	docs := make([]Doc, 0, docsPerBatch)
 	for start, end := 0, v.Len(); start < end; start += docsPerBatch {
 		docs = docs[:0]
-		v.ix.mu.RLock()
-		for d := start; d < min(start+docsPerBatch, end); d++ {
-			if byRank[l.search.rankOf(v.owners[d])].Passes(v.docs[d].slot) {
-				docs = append(docs, Doc(d))
+		v.reading(func() {
+			for d := start; d < min(start+docsPerBatch, end); d++ {
+				if byRank[l.search.rankOf(v.owners[d])].Passes(v.docs[d].slot) {
+					docs = append(docs, Doc(d))
+				}
 			}
-		}
-		v.ix.mu.RUnlock()
+		})
 		if err := l.test(ctx, docs); err != nil {
 			return err
 		}
@@ -207,13 +207,13 @@ func (l *Listing) testAll(ctx context.Context) error {
 // test counts the labels of those of some docs that are in the partitions, and pass.
 func (l *Listing) test(ctx context.Context, docs []Doc) error {
 	v := l.search.view
-	v.ix.mu.RLock()
-	for _, d := range docs {
-		if rank := l.search.rankOf(v.owners[d]); rank > 0 {
-			l.byPartition[rank-1] = append(l.byPartition[rank-1], Candidate{Ref{v.docs[d].key, v.docs[d].slot}, d})
+	v.reading(func() {
+		for _, d := range docs {
+			if rank := l.search.rankOf(v.owners[d]); rank > 0 {
+				l.byPartition[rank-1] = append(l.byPartition[rank-1], Candidate{Ref{v.docs[d].key, v.docs[d].slot}, d})
+			}
 		}
-	}
-	v.ix.mu.RUnlock()
+	})
 	l.docs = l.docs[:0]
 	for i, series := range l.byPartition {
 		if len(series) == 0 {

@@ -185,11 +185,11 @@ func (s *Search) keepOwned() {
 	v, all := s.view, s.docs
 	s.docs = s.docs[:0]
 	for docs := range slices.Chunk(all, seriesPerLock) {
-		v.ix.mu.RLock()
-		for i, d := range docs {
-			owners[i] = v.owners[d]
-		}
-		v.ix.mu.RUnlock()
+		v.reading(func() {
+			for i, d := range docs {
+				owners[i] = v.owners[d]
+			}
+		})
 		for i, d := range docs {
 			if s.rankOf(owners[i]) > 0 {
 				s.docs = append(s.docs, d)
@@ -241,13 +241,13 @@ func (s *Search) listValues(ctx context.Context, t *term, docs int) error {
 func (v View) keepPossible(pairs []uint32, want, mask opening) []uint32 {
 	kept := pairs[:0]
 	for some := range slices.Chunk(pairs, 32*seriesPerLock) {
-		v.ix.mu.RLock()
-		for _, id := range some {
-			if v.openings[id]&mask == want {
-				kept = append(kept, id)
+		v.reading(func() {
+			for _, id := range some {
+				if v.openings[id]&mask == want {
+					kept = append(kept, id)
+				}
 			}
-		}
-		v.ix.mu.RUnlock()
+		})
 	}
 	return kept
 }
@@ -283,10 +283,11 @@ func (s *Search) readList(dst []uint32, id uint32) []uint32 {
 
 func (s *Search) readRuns(dst []run, id uint32) []run {
 	v := s.view
-	v.ix.mu.RLock()
-	l := v.pairs[id].list
-	s.text = v.lists.Read(s.text[:0], l.stored)
-	v.ix.mu.RUnlock()
+	var l list
+	v.reading(func() {
+		l = v.pairs[id].list
+		s.text = v.lists.Read(s.text[:0], l.stored)
+	})
 	return appendRuns(dst, s.text, l.more)
 }
 

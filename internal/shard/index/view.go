@@ -27,16 +27,21 @@ func (ix *Index) View() View {
 // Close ends the view.
 func (v View) Close() { v.release(v.ix.pool) }
 
+// reading holds the lock while f runs. Queries and seals go on after a panic, so that must release it.
+func (v View) reading(f func()) {
+	v.ix.mu.RLock()
+	defer v.ix.mu.RUnlock()
+	f()
+}
+
 // each calls f for every number in turn, holding the lock a batch at a time.
 func (v View) each(numbers []uint32, f func(uint32)) {
 	for some := range slices.Chunk(numbers, seriesPerLock) {
-		func() {
-			v.ix.mu.RLock()
-			defer v.ix.mu.RUnlock()
+		v.reading(func() {
 			for _, n := range some {
 				f(n)
 			}
-		}()
+		})
 	}
 }
 
@@ -58,14 +63,14 @@ func (v View) eachWhile(ctx context.Context, numbers []uint32, f func(uint32) er
 // scan appends the docs whose owner is wanted.
 func (v View) scan(dst []Doc, wanted func(owner uint32) bool) []Doc {
 	for d, more := 0, true; more; {
-		v.ix.mu.RLock()
-		for end := min(d+32*seriesPerLock, len(v.owners)); d < end; d++ {
-			if wanted(v.owners[d]) {
-				dst = append(dst, Doc(d))
+		v.reading(func() {
+			for end := min(d+32*seriesPerLock, len(v.owners)); d < end; d++ {
+				if wanted(v.owners[d]) {
+					dst = append(dst, Doc(d))
+				}
 			}
-		}
-		more = d < len(v.owners)
-		v.ix.mu.RUnlock()
+			more = d < len(v.owners)
+		})
 	}
 	return dst
 }

@@ -1,0 +1,96 @@
+package ruler
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
+	for _, trouble := range []string{"sandbox", "kernels", "bug-in-engine"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`costly 0-800=1`)
+			w.loadRules(`{record: each, expr: costly}, {alert: Gone, expr: 'absent_over_time(each[30s])'}`)
+			w.load(`{name: reader, interval: 10s, rules: [{alert: Away, expr: 'absent_over_time(each[30s])'}]}`, 1)
+			w.runTo(60)
+			w.fail(trouble, true)
+			assert.Regexp(t, `^a: `+setAsideAlert+`.* fires .*\n$`, w.runTo(200), trouble)
+			assert.Contains(t, w.status(), "Away fails: the output of each has a gap", trouble)
+			w.fail(trouble, false)
+			assert.NotContains(t, w.runTo(790), "fires", trouble)
+			pages := w.runTo(900)
+			assert.Contains(t, pages, "Gone{} fires from 82", trouble)
+			assert.Contains(t, pages, "Away{} fires from 82", trouble)
+		})
+	}
+}
+
+// The readers' group waits for a block, so only its early passes come to the hole. The breach ends 10 s after the hole begins.
+func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1000=1`)
+		w.send(`costly{host="a"} 0-170=1 170-210=9 210-1000=1`)
+		w.loadRules(`{record: busy, expr: max by (host) (costly)}`)
+		w.load(`{name: reader, interval: 10s, rules: [`+weeklyAlert+`, {alert: Busy, expr: busy > 5, for: 1m}]}`, 1)
+		w.runTo(60)
+		w.fail("bucket", true)
+		w.runTo(205)
+		w.fail("bug-in-rule", true)
+		w.runTo(300)
+		w.fail("bug-in-rule", false)
+		assert.NotContains(t, w.runTo(500), "Busy", "a false page")
+		w.fail("bucket", false)
+		assert.NotContains(t, w.runTo(700), "Busy", "a false page")
+	})
+}
+
+// A ratio of 0.5 becomes 50 percent, and its reader gets the threshold to match. Another alert keeps one of the groups waiting for the block.
+func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *testing.T) {
+	for _, groups := range []struct{ g, other string }{
+		{g: "RECORDER", other: weeklyAlert + ", READER"},
+		{g: "RECORDER, READER, " + weeklyAlert},
+		{g: "RECORDER, {alert: Gone, expr: absent(busy)}, " + weeklyAlert, other: "READER"},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-1000=0.5`)
+			define := func(expr, threshold string) {
+				fill := strings.NewReplacer("RECORDER", `{record: busy, expr: '`+expr+`'}`, "READER", `{alert: Busy, expr: 'busy > `+threshold+`'}`).Replace
+				if groups.other != "" {
+					w.load(`{name: other, interval: 10s, rules: [`+fill(groups.other)+`]}`, 1)
+				}
+				w.loadRules(fill(groups.g))
+			}
+			define("max by (host) (load and count_over_time(load[1w]))", "0.9")
+			w.runTo(60)
+			w.fail("block", true)
+			w.runTo(200)
+			define("100 * max by (host) (load)", "90")
+			assert.NotContains(t, w.runTo(500), "Busy", "a false page with %v", groups)
+		})
+	}
+}
+
+func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
+	if knownbug.Open(t, "W39", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-5000=1`)
+		w.load(`{name: g, interval: 1m, rules: [`+weeklyRecorder+`]}`, 0)
+		w.runTo(130)
+		w.fail("block", true)
+		w.runTo(730)
+		w.fail("block", false)
+		w.runTo(900)
+		w.load(`{name: reader, interval: 1m, rules: [{alert: Few, expr: 'count_over_time(weekly[2h]) < count_over_time(load[2h]) / 1000 + 70'}]}`, 1)
+		assert.Empty(t, w.runTo(4700), "a false page")
+	})
+}
