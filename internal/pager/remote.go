@@ -188,6 +188,7 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 		return s.answerSuperseded()
 	}
 	c.At = s.Now()
+	c.JoinsSpells = s.cfg.ClusterVersion == nil || s.cfg.ClusterVersion() >= release.JoinedSpells
 	c.MaxBytes = min(s.room(t.ID), t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
 	c.Alerts = r.Pagers().News(c)

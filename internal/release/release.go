@@ -145,6 +145,8 @@ const (
 	ExemptRestores Version = 4
 	// PatientLosses has a partition wait a whole horizon after any loss of a node, and then for every series that stopped with it.
 	PatientLosses Version = 4
+	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
+	JoinedSpells Version = 4
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

@@ -114,7 +114,7 @@ func (v *View) wasUnmuted(ctx context.Context, g *Group, a *Alert, due int64) bo
 func (v *View) wasMutedThroughout(ctx context.Context, g *Group, a *Alert) bool {
 	end := a.OverAt
 	if a.Final {
-		end = a.EndsAt
+		end = max(end, a.EndsAt)
 	}
 	if end <= a.StartsAt {
 		return false

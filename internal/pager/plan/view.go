@@ -101,7 +101,7 @@ func (a *Alert) FiresAt(t int64) bool { return t < a.until }
 // wouldFireAt is FiresAt for a rule's late alert as well, which is resolved after a few minutes however long it really fired.
 // It goes by that length, so the alert cannot fall between two flushes that it would not have fallen between on time.
 func (a *Alert) wouldFireAt(t int64) bool {
-	return a.FiresAt(t) || (a.Final && a.until != 0 && t < a.ReceivedAt+a.EndsAt-a.StartsAt)
+	return a.FiresAt(t) || (a.Final && a.until != 0 && t < a.ReceivedAt+max(a.EndsAt, a.OverAt)-a.StartsAt)
 }
 
 // firesUntil is pagerstate.Until, except for an alert that was resolved at a date which has since been set back.

@@ -13,8 +13,9 @@ func ID(a *Alert) uint64 { return xxh3.Hash(a.Labels) }
 // A late alert may have ended long before that.
 func Until(a *Alert) int64 { return max(a.EndsAt, a.UpdatedAt) }
 
-// merge returns what is to be stored when an alert is posted at a time. That is old itself, which may be nil, if nothing changes.
-func merge(old, posted *Alert, at int64) *Alert {
+// merge returns what is to be stored when an alert is posted in a change. That is old itself, which may be nil, if nothing changes.
+func merge(old, posted *Alert, c *Change) *Alert {
+	at := c.At
 	firing := old != nil && Until(old) > at
 	resolves := posted.EndsAt <= at || posted.Final
 	merged := &Alert{
@@ -32,6 +33,10 @@ func merge(old, posted *Alert, at int64) *Alert {
 		return old // It resolves an earlier spell of firing.
 	}
 	merged.ReceivedAt = old.ReceivedAt
+	// After a rule has moved, two groups can have late pages for one alert. It is judged by the time that both together fired.
+	if c.JoinsSpells && old.OverAt != 0 && (posted.OverAt != 0 || posted.Final) {
+		merged.StartsAt, merged.OverAt = min(old.StartsAt, posted.StartsAt), max(old.OverAt, posted.OverAt)
+	}
 	if resolves {
 		merged.EndsAt = min(posted.EndsAt, at)
 		if !posted.Final {

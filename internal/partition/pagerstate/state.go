@@ -157,7 +157,7 @@ func (s *State) News(c *Change) []*Alert {
 	var news []*Alert
 	changed := map[uint64]bool{}
 	for _, a := range c.Alerts {
-		if id := ID(a); changed[id] || merge(stored[id], a, c.At) != stored[id] {
+		if id := ID(a); changed[id] || merge(stored[id], a, c) != stored[id] {
 			changed[id] = true
 			news = append(news, a)
 		}

@@ -106,7 +106,7 @@ func (t *tenantState) apply(c *Change) *Result {
 func (t *tenantState) putAlert(a *Alert, c *Change) bool {
 	id := ID(a)
 	old := t.alerts.byKey[id]
-	merged := merge(old, a, c.At)
+	merged := merge(old, a, c)
 	if merged == old {
 		return true
 	}

@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -41,7 +42,7 @@ func (p *realPager) apply(c *pagerstate.Change) (*pagerstate.Result, error) {
 }
 
 func (p *realPager) Put(_ context.Context, _ string, alerts []*pagerstate.Alert, silences []*pagerstate.Silence) (*pagerstate.Result, error) {
-	return p.apply(&pagerstate.Change{Alerts: alerts, Silences: silences})
+	return p.apply(&pagerstate.Change{Alerts: alerts, Silences: silences, JoinsSpells: true})
 }
 
 func (p *realPager) PutDespiteOutage(context.Context, string, *pagerstate.Alert) error { return nil }
@@ -189,5 +190,61 @@ func TestALateAlertPagesUnlessItWasMutedAllItsLife(t *testing.T) {
 			time.Sleep(time.Hour)
 			assert.Equal(t, c.pages, len(p.paged()) > 0, "%v", c.silences)
 		})
+	}
+}
+
+// A renamed group's alert fires from minute 1 to minute 8 under the old name, and on to minute 14 under the new. The rules
+// are held until minute 15, and a silence covers only one of the two spells. The groups are in different partitions.
+func TestALateAlertOfARenamedGroupPagesUnlessBothSpellsWereMuted(t *testing.T) {
+	for _, c := range []struct {
+		from, to time.Duration
+		// With 12m, the first flush after the hold follows both resolutions.
+		interval string
+		pages    bool
+	}{{0, 9, "5m", true}, {0, 9, "12m", true}, {7, 15, "5m", true}, {0, 15, "5m", false}, {0, 15, "12m", false}} {
+		for _, oldIsLast := range []bool{true, false} {
+			bubble.Test(t, func(t *testing.T) {
+				p := startPager(t, "group_interval: "+c.interval)
+				p.window(time.Minute, "Other", "")
+				began := time.Now()
+				minute := func(m time.Duration) int64 { return began.Add(m * time.Minute).UnixMilli() }
+				_, _ = p.Put(t.Context(), "t", nil, []*pagerstate.Silence{{
+					Id: "1", StartsAt: minute(c.from), EndsAt: minute(c.to), UpdatedAt: minute(0), Matchers: []*pagerstate.Matcher{{Name: "alertname", Value: "Down"}},
+				}})
+				time.Sleep(15 * time.Minute)
+				spells := [][2]int64{{minute(1), minute(8)}, {minute(8), minute(14)}}
+				if oldIsLast {
+					slices.Reverse(spells)
+				}
+				p.sendNamesakes(spells)
+				time.Sleep(2 * time.Hour)
+				assert.Equal(t, c.pages, slices.Contains(p.paged(), "Down"), "%v, old is last: %v", c, oldIsLast)
+			})
+		}
+	}
+}
+
+// sendNamesakes gives each spell of the alert Down a group and a partition of its own. They reach the pager in order.
+func (p *realPager) sendNamesakes(spells [][2]int64) {
+	labels := model.FromStrings("alertname", "Down")
+	var states []*rulestate.State
+	for range spells {
+		states = append(states, rulestate.New())
+	}
+	for i, spell := range spells {
+		id, log := uint64(i+2), &recorder{state: states[i]}
+		_ = log.Commit(p.t.Context(), rulestate.Define{Group: id, Tenant: "t", Revision: 1, At: spell[0], Next: spell[0], Rules: []rulestate.RuleKey{1}},
+			rulestate.Advance{Group: id, Revision: 1, Window: spell[0], Next: spell[1], Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: spell[0]}}}}},
+			rulestate.Advance{Group: id, Revision: 1, Window: spell[1], Next: spell[1] + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+		cfg := p.d.DispatcherConfig
+		cfg.State, cfg.Log = log.state, log
+		cfg.Namesakes = func(_ context.Context, _ string, to uint64, _ []*rulestate.Page) (found []Namesake) {
+			for _, state := range states {
+				found = append(found, Namesakes(state.Pages("t"), to, []model.Labels{labels})...)
+			}
+			return found
+		}
+		go NewDispatcher(cfg).Run(p.t.Context())
+		time.Sleep(2 * time.Second)
 	}
 }

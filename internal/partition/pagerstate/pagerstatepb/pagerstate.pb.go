@@ -607,7 +607,9 @@ type Change struct {
 	// The catalog version of the sender's copy of the configuration. A leader that is behind tries to catch up first.
 	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Says that the tenant's pagers before epoch have been deleted, and changes nothing else. From cluster version 3 on.
-	Fence         bool `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence bool `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Lets an alert that several late pages share keep the whole time for which they fired. From cluster version 4 on.
+	JoinsSpells   bool `protobuf:"varint,31,opt,name=joins_spells,json=joinsSpells,proto3" json:"joins_spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +731,13 @@ func (x *Change) GetRevision() uint64 {
 func (x *Change) GetFence() bool {
 	if x != nil {
 		return x.Fence
+	}
+	return false
+}
+
+func (x *Change) GetJoinsSpells() bool {
+	if x != nil {
+		return x.JoinsSpells
 	}
 	return false
 }
@@ -1037,7 +1046,7 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\x05since\x18\x01 \x01(\x03R\x05since\x12!\n" +
 	"\fattempted_at\x18\x02 \x01(\x03R\vattemptedAt\x12\x1a\n" +
 	"\battempts\x18\x03 \x01(\rR\battempts\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xce\x03\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xf1\x03\n" +
 	"\x06Change\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x0e\n" +
@@ -1053,7 +1062,8 @@ const file_internal_partition_pagerstate_pagerstatepb_pagerstate_proto_rawDesc =
 	"\n" +
 	"forget_all\x18\v \x01(\bR\tforgetAll\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x14\n" +
-	"\x05fence\x18\x1e \x01(\bR\x05fence\"z\n" +
+	"\x05fence\x18\x1e \x01(\bR\x05fence\x12!\n" +
+	"\fjoins_spells\x18\x1f \x01(\bR\vjoinsSpells\"z\n" +
 	"\x06Result\x12%\n" +
 	"\x0erefused_alerts\x18\x01 \x01(\rR\rrefusedAlerts\x12)\n" +
 	"\x10refused_silences\x18\x02 \x01(\rR\x0frefusedSilences\x12\x1e\n" +
