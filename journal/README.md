@@ -342,6 +342,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md): a renamed group's short page cut short one that a long `group_interval` needed.
 - [W34](bug-w34-a-large-apply-stops-halfway.md): a large `tidemark rules apply` stopped halfway, with no fault.
 - [W35](bug-w35-a-late-page-is-not-repeated.md): an Alertmanager that restarted lost a late page.
+- [W36](bug-w36-a-costly-recorder-pages.md): a recording rule that was too costly made its readers page.
+- [W37](bug-w37-every-gap-blames-max-series.md): the readers of a crashed recording rule blamed `max_series`.
+- [W38](bug-w38-an-early-pass-judges-a-gap.md): an early pass judged the windows of a gap, and paged falsely.
+- [W39](bug-w39-a-long-range-sees-an-old-hole.md) (open): an alert with a range of over an hour pages for an old hole in a recorded series.
+- [W40](bug-w40-a-restart-just-before-the-resolution.md): an Alertmanager that restarted just before a late page was resolved lost it.
+- [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 
 ### Storage, backups and imports
 
@@ -469,6 +475,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X25](bug-x25-a-bystander-loses-its-windows.md): a healthy rule could lose its windows for a crash that was not its own.
 - [X26](bug-x26-a-panic-keeps-a-lock.md): a panic that was recovered from could keep a lock for good.
 - [X27](bug-x27-a-burst-holds-every-tenant.md): a stranger's short bursts of handshakes held every tenant.
+- [X28](bug-x28-an-index-listing-keeps-its-lock.md): a panic in a listing or a search kept the index's lock.
+- [X29](bug-x29-another-nodes-rule-crashes-again.md): a rule that crashed another node in its scan was never set aside.
 
 ### Queries, the UI and the commands
 

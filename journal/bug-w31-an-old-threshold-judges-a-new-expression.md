@@ -18,7 +18,7 @@ Those windows still get their points, but count as a gap of the rule, and its re
 
 ## What it cost
 
-A reader's true breach in those windows does not page, and its error speaks of `max_series`. No format changed. A leader of an earlier release may still judge a reader such as `x > 5` there.
+A reader's true breach in those windows does not page. No format changed. A leader of an earlier release may still judge a reader such as `x > 5` there.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ The test's first reader had a range, and is suspended by any gap. One such as `x
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and found that early passes still judged those windows. That is [W38](bug-w38-an-early-pass-judges-a-gap.md), and is fixed.

@@ -28,4 +28,4 @@ The second test passed at first, since its recorder's labels could not be known 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first test fail without the fix. They showed that a longer range pages for the hole, which is [W39](bug-w39-a-long-range-sees-an-old-hole.md) and still open, and that early passes ignored gaps, which is [W38](bug-w38-an-early-pass-judges-a-gap.md) and fixed.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and found nothing wrong in reading the order. They then gave two such pages to a tenant's own pager, under a silence, and found [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader only read the change. It repeats nothing but a refusal for room, after which the same request is safe. They found nothing.

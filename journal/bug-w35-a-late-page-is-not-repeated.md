@@ -19,7 +19,7 @@ A page that is left firing is repeated like any other, but not to a tenant's own
 
 ## What it cost
 
-One more alert a minute for each such page. The time for which a page is shown does not begin anew after a restart, so one that comes in its last minute or so can still cost the page.
+One more alert a minute for each such page.
 If a renamed group and its successor both have a long late page, a repeat of the one can follow the resolution of the other, and notify twice.
 
 ## What failed first
@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and showed that a restart just before the resolution lost the page. That is [W40](bug-w40-a-restart-just-before-the-resolution.md), and is fixed.

@@ -34,7 +34,7 @@ A `kill -9` or a power cut leaves no last words, and those of a `SIGQUIT` are ig
 - A rule, a notification or a snapshot is not set aside when the kernel kills a node for its memory. Hundreds of rules are under way at any moment, and nothing tells the guilty one. A snapshot is what frees memory. Their memory is bounded instead.
 - A goroutine keeps the label of the work that started it. If one that outlives its work crashes the node for another reason, that work is put off once, and says so. A rule then [loses no window](bug-x25-a-bystander-loses-its-windows.md).
 - An early pass and a group's shared query are work of their own, and still run a rule that is set aside. So such a rule can crash a node up to three times before each pause.
-- The part of a rule's query that another node runs has no label there. If it crashes that node beyond recovery, nothing is set aside.
+- The part of a rule's query that another node runs is [work of its own](bug-x29-another-nodes-rule-crashes-again.md) there.
 - Applying an entry of the log is not guarded, nor are the short parts of a snapshot that hold the shard's lock. Going on after a panic there could give wrong answers.
 - A seal is for a whole partition, so the other tenants' points wait with it, in the replicas' own files. While a partition's snapshots fail, its nodes cannot trim their log, and refuse writes once that is full.
 

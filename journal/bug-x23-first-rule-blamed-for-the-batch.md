@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the change and ran its scenario, and found nothing. They wrote no attack of their own.

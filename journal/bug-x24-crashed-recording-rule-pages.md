@@ -12,7 +12,7 @@ A rule that is set aside records nothing, and nothing told its readers that the 
 
 Such windows are a gap of the rule, as those that it cannot record for a [lost block](../docs/rules.md#a-block-that-cannot-be-read) are. The alerts that can see the gap neither fire nor resolve, and the tenant has `TidemarkRuleSetAside`.
 
-A rule that fails by its own expression, is too costly, or meets a panic that the query engine itself recovers from, still leaves a plain hole, as in Prometheus.
+A rule that fails by its own expression still leaves a plain hole, as in Prometheus.
 
 ## The tests
 
@@ -20,7 +20,7 @@ The second part of the scenario `crashes-beside` in `ruler` is the first case, a
 
 ## What it cost
 
-The readers are blind while their range covers the hole, for up to an hour after it. Their error names the rule whose output is short, but begins with `max_series`, as that of every gap does.
+The readers are blind while their range covers the hole, for up to an hour after it.
 
 ## What failed first
 
@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix. They found that its readers still paged in early passes ([W38](bug-w38-an-early-pass-judges-a-gap.md)), and fixed that, the rules that it had left out ([W36](bug-w36-a-costly-recorder-pages.md)) and its error ([W37](bug-w37-every-gap-blames-max-series.md)). A range of over an hour still sees the hole ([W39](bug-w39-a-long-range-sees-an-old-hole.md)).

@@ -26,4 +26,4 @@ Looking for `out of memory` in the last words. The runtime prints its message on
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test of `crashguard` fail without the fix, and read how the last words are parsed. That test uses the runtime's real words, so a Go release that changes them fails it, and words that are not recognized count as doubtful, which loses no window. They found nothing, and let no further kind of process die.

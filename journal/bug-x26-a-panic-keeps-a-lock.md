@@ -10,7 +10,7 @@ Work that is guarded must release its locks by `defer`, and these three did not.
 
 ## The fix
 
-They do now. The other locks that are released without `defer` in `shard`, `ruler`, `pager`, `query` and `intake` were listed and skimmed. Those that guarded work takes mostly copy a few fields, and were left alone. So were the index's listings and the reading of its lists, where a panic would still keep the lock.
+They do now. The other locks that are released without `defer` in `shard`, `ruler`, `pager`, `query` and `intake` were listed and skimmed. Those that guarded work takes mostly copy a few fields, and were left alone. So, at first, were the index's listings and the reading of its lists.
 
 ## The tests
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader put panics into the index's listings and lists, which this fix had left. That is [X28](bug-x28-an-index-listing-keeps-its-lock.md), and is fixed. They did not go through the other packages' locks again.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and broke the throttle in four more ways. The tests missed two of those, and [were made stricter](changed-fault-tests.md#a-throttle-begins-with-slow-handshakes). They found no bug in the fix, and ran no flood against a real node.

@@ -918,7 +918,8 @@ Counting an empty line as long hid one thing, that a line may be long for only a
 The same two tests expected to be turned away as soon as the line was long, which is the cause of [X27](bug-x27-a-burst-holds-every-tenant.md). They now first let a handshake wait until `CatchUp` reports it, forget that report, and assert what they did before.
 `TestABurstOfWastedHandshakesThatTheNodeSoonSignsHoldsNobody` has their old setting.
 
-No second reader has checked this yet.
+A second reader agrees that the old tests were wrong, since they demanded the very refusal that holds every tenant. But the new ones were less strict: they stretched the flood by hand, and still passed with a throttle that ends at once, or after hours.
+They now check when it is to end before they stretch it, and fail for both. They also fail if no flood is noted, or if a refusal is not reported.
 
 ## Late pages and lost blocks
 

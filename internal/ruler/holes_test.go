@@ -77,6 +77,7 @@ func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *tes
 	}
 }
 
+// Both rules record every minute, but for the ten in which one needs a lost block.
 func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
 	if knownbug.Open(t, "W39", "a false page") {
 		return
@@ -84,13 +85,13 @@ func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-5000=1`)
-		w.load(`{name: g, interval: 1m, rules: [`+weeklyRecorder+`]}`, 0)
+		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}, `+weeklyRecorder+`]}`, 0)
 		w.runTo(130)
 		w.fail("block", true)
 		w.runTo(730)
 		w.fail("block", false)
 		w.runTo(900)
-		w.load(`{name: reader, interval: 1m, rules: [{alert: Few, expr: 'count_over_time(weekly[2h]) < count_over_time(load[2h]) / 1000 + 70'}]}`, 1)
+		w.load(`{name: reader, interval: 1m, rules: [{alert: Few, expr: 'count_over_time(weekly[2h]) < count_over_time(each[2h]) - 3'}]}`, 1)
 		assert.Empty(t, w.runTo(4700), "a false page")
 	})
 }

@@ -68,10 +68,14 @@ func (s *throttledServer) flood(t *testing.T) {
 	_, err := io.WriteString(stuck, get("a", "/"))
 	require.NoError(t, err)
 	awaitHandshakes(t, s.Listener, 1)
+	began := s.now()
 	require.True(t, s.CatchUp(t.Context()))
 	s.turns.give()
 	require.True(t, s.missed.Swap(false))
-	s.floodedUntil.Store(s.floodedUntil.Load() * 1000) // However slow the machine is, the flood outlasts the test. If none was noted, it stays so.
+	until := time.Duration(s.floodedUntil.Load())
+	require.Greater(t, until, began+2*handshakePatience, "the throttle ends before CatchUp can report again")
+	require.Less(t, until, s.now()+10*time.Second, "the throttle outlasts its flood")
+	s.floodedUntil.Add(int64(time.Hour)) // However slow the machine is, the flood outlasts the test.
 }
 
 func (s *throttledServer) turnsAway(t *testing.T, from string, attempts int) bool {
@@ -105,6 +109,8 @@ func TestABurstOfWastedHandshakesThatTheNodeSoonSignsHoldsNobody(t *testing.T) {
 	s := serveThrottled(t)
 	s.crowd()
 	require.False(t, s.turnsAway(t, stranger, 50))
+	s.floodedUntil.Store(int64(s.now()))
+	require.False(t, s.turnsAway(t, stranger, 50), "after a flood has ended")
 	require.False(t, s.missed.Load())
 }
 
