@@ -121,7 +121,7 @@ const (
 	LastingWaits Version = 3
 	// RememberedBalancers has a node keep on its disk that its load balancer has been seen, so that it misses it after a restart.
 	RememberedBalancers Version = 4
-	// ShortMerges has a partition avoid merging backlogs into one that spans over a retry horizon, which could hold its tenant for good.
+	// ShortMerges has a partition avoid merging troubles into one that spans over a retry horizon, which could hold its tenant for good.
 	ShortMerges Version = 4
 	// TrailingWatermarks has a watermark stay behind a sender whose points always come late, by up to a retry horizon.
 	TrailingWatermarks Version = 4

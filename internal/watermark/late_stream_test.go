@@ -77,3 +77,23 @@ func TestTheWatermarkStaysBehindALateSenderWhoseAgeWanders(t *testing.T) {
 		s.playAll("wait 60")
 	}
 }
+
+// Each second another request fails or is stuck, and is awaited for a horizon. That is more than a partition keeps apart.
+func TestTheWatermarkFollowsALongRunOfFailedRequests(t *testing.T) {
+	for _, kind := range []Kind{Failed, InFlight} {
+		for _, senders := range []int{1, 200} {
+			s := newScenario(t)
+			began := s.now
+			for request := range 600 {
+				s.hold(1, Hold{
+					Kind: kind, From: s.now, To: s.now, Until: s.now + s.terms.Horizon,
+					Identity: Identity{Address: model.SenderTag(request%senders + 1)}, Upload: Upload{Key: uint64(request + 1), Length: 10},
+				})
+				s.playAll("wait 1")
+				oldestAwaited := max(began, s.now-s.terms.Horizon+second)
+				assert.Less(t, s.state.MarkFor(s.terms), oldestAwaited, "kind %v, %d senders, after %d s", kind, senders, request)
+			}
+			assert.Less(t, s.now-s.state.MarkFor(s.terms), 3*s.terms.Horizon, "kind %v, %d senders", kind, senders)
+		}
+	}
+}

@@ -187,7 +187,8 @@ func (t *trouble) isCoveredBy(other *trouble) bool {
 // mergeNearest joins the two troubles of one kind that end closest together. It prefers two of one
 // sender that were refused in the same way, since a trouble that has lost its sender holds everyone's alerts.
 //
-// Backlogs that together span over a horizon come last. Otherwise the oldest could take in each new one, and so never end.
+// Those that together span over a horizon come last. Otherwise the oldest could take in each new one, and so never end.
+// Refusals are left out of that, since each spans a horizon by itself.
 func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 	compareCauses := func(a, b *trouble) int {
 		return cmp.Or(a.identity.compare(b.identity), cmp.Compare(a.limit(), b.limit()))
@@ -203,7 +204,7 @@ func (s *State) mergeNearest(troubles []*trouble, terms Terms) []*trouble {
 		if compareCauses(a, b) != 0 {
 			distance += retention
 		}
-		if span := max(a.to, b.to) - a.from.lower(b.from).watermark(terms); a.kind == Backlog && span > terms.Horizon && s.version >= release.ShortMerges {
+		if span := max(a.to, b.to) - a.from.lower(b.from).watermark(terms); a.kind != Refused && span > terms.Horizon && s.version >= release.ShortMerges {
 			distance = 2*retention + span
 		}
 		if a.kind == b.kind && distance < least {
