@@ -24,13 +24,13 @@ type toldTime struct {
 	// OnTrial says that this clock was stepped while the node ran. Tried is for how long no sender has contradicted the step.
 	OnTrial bool  `json:"on_trial,omitempty"`
 	Tried   int64 `json:"tried,omitempty"`
-	// Overtaken says that the node has taken points that go by the stepped clock, and are later than Now.
+	// Overtaken says that the node has, or may have, taken points that go by the stepped clock, and are later than Now.
 	Overtaken bool `json:"overtaken,omitempty"`
 }
 
 func (t *NodeTime) tell() toldTime {
 	now, mono := t.Now().UnixMilli(), t.mono()
-	told := toldTime{Now: now, Proven: t.isProven(), WallAhead: t.wallAhead(), Overtaken: t.overtaken.Load() > now}
+	told := toldTime{Now: now, Proven: t.isProven(), WallAhead: t.wallAhead(), Overtaken: t.mayBeOvertaken()}
 	told.OnTrial = abs(told.WallAhead) > tolerance && abs(mono+t.own.Load()-now) <= tolerance
 	if at := t.steppedAt.Load(); at != 0 {
 		told.Tried = mono - at

@@ -61,16 +61,27 @@ func (t *NodeTime) noteTaken(newest int64) {
 	}
 }
 
+// isOvertaken reports whether the intake has taken points of a step, which the node's time has yet to reach.
+func (t *NodeTime) isOvertaken() bool { return t.overtaken.Load() > t.Now().UnixMilli() }
+
+// mayBeOvertaken also allows for the points of an earlier run, if the node was started with a clock that is ahead of its time.
+func (t *NodeTime) mayBeOvertaken() bool {
+	return t.isOvertaken() || (t.hasIntake.Load() && t.wallAhead() > tolerance && t.startedAt > t.Now().UnixMilli())
+}
+
 // CheckPresent returns why a query at the node's time may miss points that have been acknowledged. It asks other nodes only while
 // the machine's clock is far ahead of that time, and only until one shows that their clocks are not.
 func (p *Proposer) CheckPresent(ctx context.Context) error {
 	if p.cfg.Time.wallAhead() <= tolerance {
 		return nil
 	}
-	if p.cfg.Time.tell().Overtaken {
+	if p.cfg.Time.isOvertaken() {
 		return errOvertaken
 	}
 	var doubt error
+	if p.cfg.Time.mayBeOvertaken() {
+		doubt = errOvertaken // Unless another node shows that only this one's clock is ahead.
+	}
 	for _, other := range slices.DeleteFunc(slices.Clone(p.cfg.Intakes()), func(id rpc.NodeID) bool { return id == p.cfg.Network.Self() }) {
 		switch told, err := askTime(ctx, p.cfg.Network, other); {
 		case err != nil:

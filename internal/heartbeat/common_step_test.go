@@ -111,6 +111,36 @@ func TestThePresentIsInDoubtWhileThereArePointsOfAStepThatIsOnTrial(t *testing.T
 	}
 }
 
+func TestThePresentStaysInDoubtWhenTheIntakeThatTookThePointsIsRestarted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 4)
+		c.run(10 * sec)
+		c.stepAll(time.Minute)
+		c.nodes[0].accept(time.Minute)
+		c.nodes[0].restart(time.Minute)
+		for passed := range 50 {
+			c.run(sec)
+			for _, n := range c.nodes {
+				if time.Until(n.time.Now()) < 5*sec {
+					require.Error(t, n.checkPresent(), "node %d, after %d s", n.index, passed)
+				}
+			}
+		}
+		c.run(15 * sec)
+		for _, n := range c.nodes {
+			require.NoError(t, n.checkPresent(), "node %d, once its time has passed the points", n.index)
+		}
+
+		c.stepAll(0)
+		c.run(10 * sec)
+		c.nodes[0].restart(time.Hour)
+		c.run(10 * sec)
+		for _, n := range c.nodes {
+			require.NoError(t, n.checkPresent(), "node %d, with a single wrong clock", n.index)
+		}
+	})
+}
+
 func TestAStepOfOneClockLeavesThePresentInNoDoubt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := newCluster(t, 3, 4)

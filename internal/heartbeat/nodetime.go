@@ -52,6 +52,8 @@ type NodeTime struct {
 	overtaken atomic.Int64
 	// restarted says that the node has run before.
 	restarted bool
+	// startedAt is what the machine's clock showed at the start. An earlier run may have taken points up to that time.
+	startedAt int64
 
 	// Only the Proposer uses the rest. leap is how far the time is from the proven one. leapt is since when, and
 	// provedAt when that was last looked at, in monotonic time.
@@ -72,6 +74,7 @@ func NewNodeTime(machine clock.Clock, proven int64) *NodeTime {
 	t := &NodeTime{machine: machine, assumed: proven == 0, restarted: proven != 0}
 	t.provedAt = t.mono()
 	wall := machine.Now().UnixMilli()
+	t.startedAt = wall
 	t.own.Store(wall - t.mono())
 	t.proven.Store(cmp.Or(proven, wall) - t.mono())
 	t.doubt.Store(&ErrUncompared)

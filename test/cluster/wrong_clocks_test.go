@@ -486,6 +486,11 @@ func TestARestartedClusterStillRejectsAPointFromTheFuture(t *testing.T) {
 				require.Equal(t, http.StatusBadRequest, a.status, a.body)
 			})
 		}
+		for range 15 { // A sender has one such point in every request.
+			lines := fmt.Sprint("up value=1 ", time.Now().Add(time.Hour).UnixNano(), "\nup value=1 ", time.Now().UnixNano())
+			mixed := call("POST", c.Nodes[0].URL+"/api/v2/write", lines)
+			require.Equal(t, http.StatusBadRequest, mixed.status, mixed.body)
+		}
 		c.Stop()
 	}
 }
