@@ -78,8 +78,12 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	if len(tenants) > 0 && here.RetentionDays > r.catalog.Template().RetentionDays {
 		delete(o, "retention_days")
 	}
-	_, err := r.configure(ctx, tenant.Template, o)
-	return err
+	body, err := json.Marshal(o)
+	if err != nil {
+		return err
+	}
+	// An ordinary request would count as the operator's word that a revived catalog has forgotten no retention.
+	return sendVerbatim(ctx, r.to, http.MethodPut, tenantPath(tenant.Template), body)
 }
 
 // restoreSettings gives a tenant its settings from the backup, but no write limits if those must be lifted. If it already has a larger

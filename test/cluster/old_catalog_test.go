@@ -355,16 +355,33 @@ func TestAnIntakeWithAnOldLimitEvictsNoExemplars(t *testing.T) {
 	cutFromCatalog(t, behind, 600)
 	m := team{t, leader.URL, "a"}
 	m.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000000}`)
-	send := func(n *localcluster.Node, from, to int) {
-		series := loadOfTargets(from, to, time.Now().UnixMilli())
-		for i := range series {
-			series[i].Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "kept"}}, Timestamp: series[i].Samples[0].Timestamp}}
-		}
-		require.Equal(t, 2, post(n.URL, remoteWrite(series...), "X-Scope-OrgID", "a").status/100)
-	}
-	send(leader, 0, 100)
-	send(behind, 100, 101)
+	sendExemplars(t, leader, 0, 100)
+	sendExemplars(t, behind, 100, 101)
 	assert.Equal(t, 101, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept"))
+}
+
+// The change is repeated until it is done, and the split heals after a refusal.
+func TestALeaderWithAnOldLimitEvictsNoExemplars(t *testing.T) {
+	t.Parallel()
+	leader, other, _ := startOnePartition(t)
+	team{t, leader.URL, "a"}.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000}`)
+	cutFromCatalog(t, leader, 600)
+	m := team{t, other.URL, "a"}
+	if m.call("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000000}`).status != http.StatusOK {
+		cutFromCatalog(t, leader, 0)
+		m.must("PUT", "/admin/tenants/a", `{"exemplar_bytes": 1000000}`)
+	}
+	sendExemplars(t, other, 0, 100)
+	sendExemplars(t, leader, 100, 110)
+	assert.Equal(t, 110, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=load", "").body, "kept"))
+}
+
+func sendExemplars(t *testing.T, n *localcluster.Node, from, to int) {
+	series := loadOfTargets(from, to, time.Now().UnixMilli())
+	for i := range series {
+		series[i].Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "kept"}}, Timestamp: series[i].Samples[0].Timestamp}}
+	}
+	require.Equal(t, 2, post(n.URL, remoteWrite(series...), "X-Scope-OrgID", "a").status/100)
 }
 
 // The node hears nothing from the catalog for four seconds, which is longer than it waits to look a token up.

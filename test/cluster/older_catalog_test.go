@@ -98,3 +98,18 @@ func TestARecoveryThatForgetsARaisedRetentionDropsNoPointUntilTheRetentionsAreCo
 	m.must("PUT", "/admin/tenants/_default", `{"retention_days": 15}`)
 	assert.True(t, comesTrue(waitLimit, func() bool { return keptByDefault() == 0 }), "expired points are never dropped again")
 }
+
+// The backup is from before the raise, and is restored on top of what the recovery has left.
+func TestARestoreDoesNotConfirmTheRetentionsOfARevivedCatalog(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	m, n := recoverWithOlderCatalog(t, func(m team, n *localcluster.Node) {
+		m.must("PUT", "/admin/tenants/_default", `{"retention_days": 20}`)
+		shell{node: n}.run(t, "backup "+place, 0)
+		writeHistory(m, n)
+	}, "--block-duration", "2s")
+	shell{node: n}.run(t, "restore "+place, 0)
+	sealOnce(m, n)
+	m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 400}`)
+	assert.Equal(t, 100, pointsIn(t, n, m.id, "history[200d]"))
+}

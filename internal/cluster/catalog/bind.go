@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const (
@@ -79,6 +80,11 @@ func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, b
 	})
 	c.cfg.Network.Handle(methodCopy, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) { return c.JSON(ctx) })
 	rpc.HandleJSON(c.cfg.Network, methodRetention, func(_ context.Context, _ rpc.NodeID, id string) (knownRetention, error) {
+		// A replica serves only once its disk is known not to be old, and so its node's copy too.
+		first := tenant.NewLayout(id, c.cluster.Seed, c.cluster.Partitions, tenant.FirstSpan(1)).First()
+		if s, _ := status(multiraft.Group(first)); !s.Serving {
+			return knownRetention{}, errNotServing
+		}
 		return c.retentionOf(id), nil
 	})
 }

@@ -172,6 +172,8 @@ type Move struct {
 type Configure struct {
 	Tenant    string           `json:"tenant"`
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
+	// Restored says that the template comes from a backup, which confirms no retention. It needs release.UnconfirmedRetentions.
+	Restored bool `json:"restored,omitempty"`
 }
 
 // RejectSeries adds a metric to a tenant's rejected_metrics, or with Undo removes it. Without a Metric it sets
@@ -218,7 +220,7 @@ func (s *state) apply(c Change) (err error) {
 	case c.Moves != nil:
 		s.move(c.Moves)
 	case c.Configure != nil && c.Configure.Tenant == tenant.Template:
-		err = s.configureTemplate(c.Configure.Overrides)
+		err = s.configureTemplate(*c.Configure)
 	case c.Configure != nil:
 		err = s.configure(*c.Configure)
 	case c.RejectSeries != nil:
@@ -271,13 +273,13 @@ func (s *state) revoke(id string) {
 	}
 }
 
-func (s *state) configureTemplate(changes tenant.Overrides) error {
-	template := s.Template.Merge(changes)
+func (s *state) configureTemplate(c Configure) error {
+	template := s.Template.Merge(c.Overrides)
 	if _, err := tenant.Defaults().With(template); err != nil {
 		return invalid("%v", err)
 	}
 	s.Template = template
-	if changes["retention_days"] != nil && template["retention_days"] != nil {
+	if c.Overrides["retention_days"] != nil && template["retention_days"] != nil && !c.Restored {
 		s.UnconfirmedRetentions = false
 	}
 	for id, record := range maps.Clone(s.Tenants) {

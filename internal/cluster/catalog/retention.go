@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -22,6 +23,8 @@ const (
 	// retentionTimeout is as long as a query's probe waits for a node that has stalled.
 	retentionTimeout = 4 * time.Second
 )
+
+var errNotServing = errors.New("this node does not serve the tenant's first partition, so its copy of the catalog may be old; ask another")
 
 // A knownRetention is a tenant's retention at one version of the catalog. It is 0 if there is no such tenant.
 type knownRetention struct {

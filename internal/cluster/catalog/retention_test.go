@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -30,7 +31,7 @@ func TestARetentionIsBoundAndReadWithoutTheCatalog(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		nodes, log := copies(t)
 		for _, c := range nodes {
-			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{}, false }, func(uint64) error { return nil })
+			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{Serving: true}, true }, func(uint64) error { return nil })
 		}
 		writer := nodes[0]
 		require.NoError(t, writer.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
@@ -50,5 +51,26 @@ func TestARetentionIsBoundAndReadWithoutTheCatalog(t *testing.T) {
 		_, ok := writer.BoundRetention(t.Context(), "a", []rpc.NodeID{1, 8, 9})
 		require.False(t, ok, "a minority was enough")
 		time.Sleep(2 * changeTimeout) // The nodes give up asking the catalog.
+	})
+}
+
+// One voter has missed a raise. Another has lost it with its disk, and waits for the third, which is slow, to tell it so.
+func TestAVoterWhoseDiskMayBeOldTellsNoRetention(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, _ := copies(t)
+		missed, rolledBack, current := nodes[0], nodes[1], nodes[2]
+		require.NoError(t, missed.Apply(t.Context(), configure("a", `{"retention_days": 1}`)))
+		require.NoError(t, rolledBack.Sync(t.Context()))
+		require.NoError(t, current.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
+		for _, c := range nodes {
+			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{Serving: c != rolledBack}, true }, nil)
+		}
+		rpc.HandleJSON(current.cfg.Network, methodRetention, func(_ context.Context, _ rpc.NodeID, id string) (knownRetention, error) {
+			time.Sleep(time.Second)
+			return current.retentionOf(id), nil
+		})
+		retention, ok := missed.BoundRetention(t.Context(), "a", []rpc.NodeID{1, 2, 3})
+		require.True(t, ok)
+		require.Equal(t, 30*24*time.Hour, retention)
 	})
 }
