@@ -244,6 +244,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z22](bug-z22-later-tenant-loses-its-history.md): a later tenant lost its history after a recovery that forgot the earlier one's deletion.
 - [Z23](bug-z23-recovery-forgets-a-retention.md): a recovery that forgot a raised retention destroyed the tenant's history.
 - [Z24](bug-z24-forgotten-widening.md): a recovery left a deleted tenant's points in the partitions of a forgotten widening.
+- [Z25](bug-z25-a-restore-confirms-retentions.md): a restore after a recovery let a forgotten retention destroy history.
+- [Z26](bug-z26-an-old-disk-tells-a-retention.md): a voter with an old disk could tell a query an old retention.
+- [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md): a leader with an old limit evicted exemplars that had been acknowledged.
 
 ### Late data
 
@@ -431,6 +434,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K29](bug-k29-short-answer-after-a-step.md): after a step of all clocks, a query that named no time missed the newest points.
 - [K30](bug-k30-future-point-after-a-restart.md): after a restart of the whole cluster, a point from the future got 503.
 - [K31](bug-k31-many-late-senders-hold-for-good.md): many senders that stayed behind held their tenant's alerts for good.
+- [K32](bug-k32-a-run-of-failures-holds-for-good.md): a steady trickle of failed requests held a tenant's alerts for as long as it lasted.
+- [K33](bug-k33-a-restart-forgets-points-of-a-step.md): a restart during the trial of a step made queries short again.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

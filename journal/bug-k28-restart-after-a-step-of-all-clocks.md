@@ -41,4 +41,4 @@ We suspected the same cause of the false pages that `verify --items` once gave w
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran 40 random stories on a fake clock, with three and five nodes. Two or more clocks were stepped by 95 s, by 30 days or back by an hour, and those nodes were restarted six times while senders kept the true time. No ready node was ever off, no node's time for destroying leapt, as it did in S3, and all served again a minute after the clocks were set right. Wiped nodes and pagers were not part of that. A restart did make queries short again, which is [K33](bug-k33-a-restart-forgets-points-of-a-step.md).

@@ -28,4 +28,4 @@ A node with only the query role believes the step a moment after the intakes, an
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader restarted the intake that had taken the points, and the doubt was gone. That is [K33](bug-k33-a-restart-forgets-points-of-a-step.md).

@@ -22,7 +22,7 @@ We also sent a point that was 11 minutes ahead as soon as the nodes were ready: 
 
 ## What it cost
 
-If a clock stood still for over 10 minutes, and its senders kept no backlog, their points get 400 for 30 s. That is K10's known issue, which now covers this case again.
+If a clock stood still for over 10 minutes, and no backlog has shown that yet, their points get 400 for 30 s. That is K10's known issue, which now covers this case again.
 
 ## What failed first
 
@@ -30,4 +30,4 @@ Nothing that we built. To ask whether the machine itself had been restarted woul
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader sent a restarted cluster 15 requests that each had a good point and one from the future. Each got 400, and the test now demands that. By reading, a backlog that comes in ten requests or fewer, or with its newest points first, is no evidence in time, so it belongs to K10's known issue too.

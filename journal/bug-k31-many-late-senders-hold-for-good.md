@@ -22,8 +22,8 @@ Backlogs of different senders are merged a little more often, and such a trouble
 
 ## What failed first
 
-Nothing. We did not look into whether a long run of failures can be merged in the same way.
+Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader played the same with failed, stuck and refused requests, from one sender to thousands. The first two kinds held the tenant in the same way, which is [K32](bug-k32-a-run-of-failures-holds-for-good.md).

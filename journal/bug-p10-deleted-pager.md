@@ -30,4 +30,4 @@ Nothing: the first version passed.
 
 The split was our attack on the fix that had been suggested, which compared only the leader's catalog. If a deletion gets 503 and is not repeated, there is no fence, and both sides of such a split are on their own again.
 
-No second reader has attacked it yet.
+A second reader made and deleted a pager nine times on three real nodes, each step at another node, and restarted them all halfway. Each silence was listed, and none of an earlier pager. The deletion that gets 503 was not tried.

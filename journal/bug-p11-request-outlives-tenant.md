@@ -28,4 +28,4 @@ The test looked for the word "first" as its mark, and found it in an error messa
 
 We ran it without tokens, where nothing is revoked and only the generation can tell. By reading, the balancer could also make a deleted tenant again as it resharded it. Its change now names the generation too, but no test hits that moment.
 
-No second reader has attacked it yet.
+A second reader began the same requests at one of three real nodes, and paused it while the tenant was deleted and made again through another. All were refused, and none reached the later tenant.

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 The test goes through four tenants of one name. We tried nothing else.
 
-No second reader has attacked it yet.
+A second reader went through nine tenants of one name on three real nodes, with the settings, the writes and the deletion at different nodes. Each got its whole quota, and a second hundred series was refused.

@@ -28,4 +28,4 @@ Nothing.
 
 Nothing beyond that test, which also heals the link.
 
-No second reader has attacked it yet.
+A second reader killed one of the two other nodes, and the storage node was still ready 15 s later. It was not once the second was paused, and was again when that resumed.

@@ -43,4 +43,4 @@ Nothing that we built. On paper, binding only the change was not enough, because
 
 A second reader saw the three tests on real processes fail with the program from before the fix. The rest was only read. A coordinator's wrong time hides nothing early, since the reading node's own time bounds it. A node that gets a replica has a catalog that is newer than the move, and so than what was bound before it. A voter with a full disk does not confirm.
 
-One case is in doubt, and was not run. A voter that has confirmed a retention may come back with an old disk while the catalog does not answer. With the voter that never had the retention, it would be a majority that knows only the old one.
+A voter that has confirmed a retention may come back with an old disk while the catalog does not answer. With the voter that never had the retention, it made a majority that knew only the old one. That is [Z26](bug-z26-an-old-disk-tells-a-retention.md).

@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 A deletion whose caller was cut off could have kept the partition's other deletions waiting while it asked. It now asks before it queues, and any later question has two seconds.
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the remembered IDs. By reading, a copy that comes after they are lost is either given up, and not admitted, or still awaited, so that the deletion has not been acknowledged yet. No other case was run.

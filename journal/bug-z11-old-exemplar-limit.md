@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 Only by reading, which led to the question to the catalog. If both nodes have missed the change, the store does not shrink, but nor does it grow: the oldest exemplars make room, as before the change.
 
-No second reader has attacked it yet.
+A second reader ran that last case on real processes, and acknowledged exemplars were evicted far below the limit. That is [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md).

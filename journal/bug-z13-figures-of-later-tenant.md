@@ -28,4 +28,4 @@ The test cut the node off so soon after its start that it sometimes still took t
 
 By reading, the state of rule groups takes its reasons from the same explanation, so it is covered. The watermark's bare time, as the list of rules gives it, is still that of the name.
 
-No second reader has attacked it yet.
+A second reader used the old token at the node that was behind, on the lists of alerts, silences, receivers, rules, dashboards, labels and metadata, and on the pages of status. None showed a name of the later tenant's.

@@ -34,4 +34,4 @@ Nothing failed. The three points above were found on paper.
 
 Only on paper, with elections that overlap a `Bind`. That is why both sides compare terms. We did not work through a change of voters that falls between the two, on nodes that all stay split from the catalog.
 
-No second reader has attacked it yet.
+A second reader only read it, for a voter that comes back with an old disk, as in [Z26](bug-z26-an-old-disk-tells-a-retention.md). That one reports an old term, so a new leader does not count it.

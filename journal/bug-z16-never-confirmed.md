@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 We tried nothing else.
 
-No second reader has attacked it yet.
+A second reader let the leader's delay jump between 10 ms and 1.4 s, on a fake clock. At most one confirmation in ten failed after each jump. At 2 s none succeeded, since no call to the catalog waits for longer than 1.5 s.

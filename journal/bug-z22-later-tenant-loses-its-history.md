@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the longest retention out again, and saw the test of the recovery's plan fail. The rest was only read, and nothing was found.

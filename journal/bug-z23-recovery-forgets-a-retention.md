@@ -10,7 +10,7 @@ Points are dropped only by a current catalog, since [S2](bug-s2-old-retention.md
 
 ## The fix
 
-A revived catalog says that its retentions are unconfirmed, and no point is dropped while it does. Setting `retention_days` on `_default` confirms them, also to the value that it has. So does the restore of a backup whose `_default` has one, if it sets that. `recover` and each storage node's log say what to do. Nothing shows whether a catalog has missed anything, so this follows every revival.
+A revived catalog says that its retentions are unconfirmed, and no point is dropped while it does. Setting `retention_days` on `_default` confirms them, also to the value that it has. `recover` and each storage node's log say what to do. Nothing shows whether a catalog has missed anything, so this follows every revival.
 
 ## The test
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader restored a backup after the recovery, on real processes. That confirmed the retentions, and the history was dropped, which is [Z25](bug-z25-a-restore-confirms-retentions.md). The same run showed both the words of `recover` and the warning in the log. No metric or alert says that the retentions are unconfirmed.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first case fail without the fix, and read for a fence that is wider than its tenant's deletion, which would let a recovery delete a later tenant's points. There is none, since a deletion widens itself to every fence that it meets. No other case was run.

@@ -720,7 +720,7 @@ A second reader disagreed. The old tests were not wrong: they stated what a clie
 
 `TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` and one line of `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` demanded 503 for a point from the future on a restarted node with a right clock. Senders are promised 400 for it, so that is bug [K30](bug-k30-future-point-after-a-restart.md). The line now demands the rejection. The rest of that test, in which a backlog outruns a clock that stood still, is unchanged. The first test has become two on real processes: one demands the 400, and the other the 503 for such a backlog. They no longer demand 503 where the clock stood still and no backlog shows it, which [K10](bug-k10-slow-clock-alone.md) lists as open.
 
-No second reader has checked this yet.
+A second reader agrees that the old tests were wrong. Senders are promised the 400, and a restart with a right clock is no exception to it. The new ones had lost one check, though: that a request with a good point beside the one from the future gets 400. It is back, for 15 requests in a row, and passes. The 503 that is no longer demanded protected good points under a clock that stood still. K10's page shows that a node cannot tell the two cases apart.
 
 ## Old copies of the catalog, and late calls
 

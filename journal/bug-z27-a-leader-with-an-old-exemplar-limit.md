@@ -1,0 +1,29 @@
+# Z27: a leader with an old limit evicted exemplars that had been acknowledged
+
+## How it showed
+
+`exemplar_bytes` was raised, with 200, while the partition's leader was split from the catalog. 100 exemplars came through another node, and ten through the leader's own intake. Only 99 were left, in a store with room for thousands.
+
+## The cause
+
+The fix of [Z11](bug-z11-old-exemplar-limit.md) takes the larger of the intake's limit and the leader's. Here both were old.
+
+## The fix
+
+A change of `exemplar_bytes` is bound to the tenant's partitions before it gets 200, as one of the lateness is since [Z6](bug-z6-old-lateness.md).
+
+## The test
+
+`TestALeaderWithAnOldLimitEvictsNoExemplars`, on real processes, is the first case. It fails without the fix.
+
+## What it cost
+
+Such a change gets 503 while a leader is split from the catalog. By reading, a replica that missed the change can still evict in the round trip after its election, before it has [inherited](bug-z14-elected-with-old-settings.md) it.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
