@@ -63,7 +63,9 @@ func TestAVoterWhoseDiskMayBeOldTellsNoRetention(t *testing.T) {
 		require.NoError(t, rolledBack.Sync(t.Context()))
 		require.NoError(t, current.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
 		for _, c := range nodes {
-			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{Serving: c != rolledBack}, true }, nil)
+			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) {
+				return multiraft.Status{Serving: c != rolledBack}, true
+			}, nil)
 		}
 		rpc.HandleJSON(current.cfg.Network, methodRetention, func(_ context.Context, _ rpc.NodeID, id string) (knownRetention, error) {
 			time.Sleep(time.Second)
