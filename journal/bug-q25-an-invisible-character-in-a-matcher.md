@@ -18,7 +18,7 @@ In `silence add` and the UI's form, a value without double quotes may hold no fo
 
 ## What it cost
 
-A value that ends in an apostrophe, or holds an emoji with a joiner, needs double quotes. `env!=(prod)`, `env!=prod;` and `-env!=prod` are still read as they are written, since values and names do have those characters.
+A value that ends in an apostrophe, or holds an emoji with a joiner or a variation selector, needs double quotes. `env!=(prod)`, `env!=prod;` and `-env!=prod` are still read as they are written, since values and names do have those characters.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried twelve more spellings. Spaces of other kinds are trimmed. A variation selector and a Hangul filler were taken, though nobody can see them. They are refused now, and the first test has both, which failed before. The form's pattern was tried only in Node. A control character, an accent or a prime at a value's end is still read as it is written.

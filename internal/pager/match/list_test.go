@@ -35,6 +35,8 @@ func TestAListIsReadAsItWasMeantOrRefused(t *testing.T) {
 		`team=Bob's own`:                  `team false false "Bob's own";`,
 		"env!=prod\u200b":                 "",
 		"env!=\ufeffprod":                 "",
+		"env!=prod\ufe0f":                 "",
+		"env!=prod\u3164":                 "",
 		`env!=prod’`:                      "",
 		`env!=‹prod›`:                     "",
 		`env!=「prod」`:                     "",

@@ -111,7 +111,7 @@ var listed = regexp.MustCompile(`^\s*((?:"(?:[^"\\]|\\.)*"|[\pL\pN_.:/-]+)\s*(?:
 
 // misleading finds what a value is unlikely to be meant with: an invisible character, a quotation mark of any script at its
 // start, or one at its end.
-var misleading = regexp.MustCompile(`\p{Cf}|[=~]\s*[\p{Pi}\p{Pf}‚「『＂＇]|[\p{Pi}\p{Pf}」』＂＇'\x60]\s*$`)
+var misleading = regexp.MustCompile(`[\p{Cf}\x{34f}\x{115f}\x{1160}\x{3164}\x{fe00}-\x{fe0f}\x{ffa0}]|[=~]\s*[\p{Pi}\p{Pf}‚「『＂＇]|[\p{Pi}\p{Pf}」』＂＇'\x60]\s*$`)
 
 // ParseList reads one or more matchers with commas between them, such as {env!="prod", job=~"api.*"}. The braces may be left out.
 func ParseList(text string) (matchers []*pagerstate.Matcher, _ error) {

@@ -31,7 +31,7 @@ export function parseMatchers(text: string) {
   const found = [...list.matchAll(one)];
   if (found.length === 0 || found.map(([whole]) => whole).join("") !== list) return undefined;
   // Nor may it hold an invisible character, or have a quotation mark of any script at either end.
-  const misleading = /\p{Cf}|^[\p{Pi}\p{Pf}‚「『＂＇]|[\p{Pi}\p{Pf}」』＂＇'`]$/u;
+  const misleading = /\p{Cf}|\p{DI}|^[\p{Pi}\p{Pf}‚「『＂＇]|[\p{Pi}\p{Pf}」』＂＇'`]$/u;
   if (found.some(([, , , value]) => !value?.startsWith('"') && misleading.test(value ?? ""))) return undefined;
   return found.map(([, name, operator, value]): Matcher => ({
     name: unquote(name),
