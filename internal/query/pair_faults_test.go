@@ -298,3 +298,15 @@ func TestASingleSenderGoesOnFromAPairAcrossAResharding(t *testing.T) {
 	}
 	require.Equal(t, []float64{20 * 61}, p.at(`sum(count_over_time(n[1h]))`, 900))
 }
+
+// A pair's halves are looked for an hour back, where these series are found too.
+func TestSeriesThatEndedLongAgoTakeLittleOfAPairQuerysMemory(t *testing.T) {
+	p := pairedNode{Cluster: querytest.New(t, querytest.Config{Nodes: 1, Partitions: 4, Memory: 1 << 20}), t: t}
+	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
+	for host := range 3000 {
+		p.send("n", fmt.Sprint(host), "a", risingCounter, 0)
+	}
+	p.send("n", "h", "a", risingCounter, scrapeTimes(15, 0, 2700)...)
+	p.send("n", "h", "b", risingCounter, scrapeTimes(15, 4, 2700)...)
+	assert.InDeltaSlice(t, []float64{1}, p.at(`sum(rate(n[5m]))`, 2700), 1e-6)
+}

@@ -59,12 +59,19 @@ func (s *Store) selectPairs(ctx context.Context, sel Selection) (*Set, error) {
 
 // joinPairs leaves one half of each pair in the set, and drops the series that have not lived in its span.
 func (set *Set) joinPairs(ctx context.Context) error {
-	const bytesPerHalf = 96
+	// A series that has lived only outside the span needs no more than its number and its place among the halves.
+	const bytesPerHalf, bytesPerOther = 96, 8
 	f := set.f
-	if err := f.sel.reserve(bytesPerHalf * len(f.series)); err != nil {
+	lived := 0
+	for _, latest := range f.series {
+		if f.hasLived(latest) {
+			lived++
+		}
+	}
+	if err := f.sel.reserve(bytesPerHalf*lived + bytesPerOther*(len(f.series)-lived)); err != nil {
 		return err
 	}
-	numbers, count, err := f.numberPairs(ctx)
+	numbers, count, err := f.numberPairs(ctx, lived)
 	if err != nil {
 		return err
 	}
@@ -95,14 +102,14 @@ func (set *Set) joinPairs(ctx context.Context) error {
 }
 
 // numberPairs gives the same number to the series that are halves of one pair in one shard. It drops those of which no
-// half has lived in the span.
-func (f *finder) numberPairs(ctx context.Context) (numbers []int32, count int, _ error) {
+// half has lived in the span, as so many series have.
+func (f *finder) numberPairs(ctx context.Context, lived int) (numbers []int32, count int, _ error) {
 	type key struct {
 		id   model.PairID
 		part int32
 	}
 	keyOf := func(latest int32) key { return key{f.incarnations[latest].id.Pair(), f.incarnations[latest].part} }
-	known := make(map[key]int32, len(f.series)/2)
+	known := make(map[key]int32, lived/2)
 	numbers = make([]int32, len(f.series))
 	const unnumbered = -1
 	for i, latest := range f.series {
