@@ -506,7 +506,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q22](bug-q22-a-slow-pair-pages-for-one-half.md): a pair with an interval of over ten minutes paged when only one half lost the target.
 - [Q23](bug-q23-a-slow-pair-misses-a-page.md): a slow pair did not page for a scrape that both halves failed.
 - [Q24](bug-q24-a-slow-half-starts-with-a-failure.md): a slow pair's failures were judged by the wrong half's interval.
-- [Q26](bug-q26-halves-with-different-intervals.md): halves with different intervals paged when only the faster one lost the target.
+- [Q26](bug-q26-halves-with-different-intervals.md) **(partly open)**: halves with different intervals paged when only the faster one lost the target.
+- [Q27](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md): a half that had missed scrapes was taken for a slower one, which delayed pages.
+- [Q28](bug-q28-ended-series-took-a-pair-querys-memory.md): series that had ended up to an hour before made a query of pairs exceed its memory.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.

@@ -40,4 +40,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader compared `internal/api/promapi` with that of `16d2cac`. Nothing of the change is left there, and no document offers `resolution=auto`. They did not measure again.

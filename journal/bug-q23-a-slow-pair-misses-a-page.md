@@ -26,4 +26,4 @@ The test first demanded 220 s of every offset, also where a half had reached the
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests). The extra 0 also shows at intervals of 90 s and two minutes, in about a tenth of the histories in which both halves often fail. It made no rule see `up` at 0 for longer.

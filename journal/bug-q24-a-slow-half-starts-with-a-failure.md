@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the first test fail without the fix, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests), which showed no harm from it at intervals of up to two minutes. They made no new histories of slow pairs.

@@ -217,8 +217,17 @@ func (m *Merger) isExcused(n int, t, interval int64) bool {
 			return true
 		}
 		own, known := m.intervalAround(up, countUntil(up, t)-1, t)
-		return known && own > interval && reaches(up, t, own*5/4)
+		return known && own > interval && reaches(up, t, own*5/4) && reaches(up, t, m.shortestOfLate(up, t)*5/4)
 	})
+}
+
+// shortestOfLate is the shortest time between a half's last few points until t. It tells one that is slow from one that
+// has missed scrapes.
+func (m *Merger) shortestOfLate(points []Point, t int64) int64 {
+	const few = 5
+	m.far = append(m.far, t)
+	points, _ = within(points[:countUntil(points, t)], t, Far)
+	return shortestGap(points[max(len(points)-few, 0):])
 }
 
 // hasSuccessAt reports whether some half reached the target at exactly the time t.

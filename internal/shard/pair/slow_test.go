@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // scrapesOfUp returns a half that scrapes at each character: 1 succeeds, 0 fails, and a dot is missed.
@@ -122,4 +124,26 @@ func TestThePointsOfHalvesWithDifferentIntervalsDoNotDependOnTheRange(t *testing
 			}
 		}
 	}
+}
+
+// The first half misses two scrapes of its last five, and dies. The second has lost the target.
+func TestAHalfThatMissesScrapesIsNotTakenForASlowerOne(t *testing.T) {
+	for _, interval := range []int64{15 * second, 60 * second, 120 * second} {
+		failing := scrapesOfUp(1, interval/2, interval, "1111"+strings.Repeat("0", 20))
+		steady, flaky := scrapesOfUp(0, 0, interval, "111111111111"), scrapesOfUp(0, 0, interval, "1111111.11.1")
+		last := 11 * interval
+		for _, dying := range []Series{steady, flaky} {
+			after := between((&Merger{Up: true}).Merge([]Series{dying, failing}).Points, last, endless)
+			require.Equal(t, last+interval*3/2, after[0].T, "the first failure that is shown, at an interval of %d ms", interval)
+		}
+	}
+}
+
+func TestAHalfThatScrapesEveryTenMinutesExcusesTheFailuresOfAFastOne(t *testing.T) {
+	if knownbug.Open(t, "Q26", "seconds for which up is 0") {
+		return
+	}
+	fast := scrapesOfUp(0, 0, 15*second, strings.Repeat("1", 200)+strings.Repeat("0", 100)+"1")
+	slow := scrapesOfUp(1, 4*second, 600*second, strings.Repeat("1", 60))
+	require.Zero(t, secondsDown(fast, slow)+secondsDown(slow, fast), "seconds for which up is 0")
 }
