@@ -200,6 +200,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L36](bug-l36-new-clusters-merge-with-former-peers.md): a new cluster merged with whatever its former peers had become.
 - [L37](bug-l37-a-fresh-start-waits-for-ever.md): a fresh start waited for ever for peers whose folders were gone.
 - [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md): snapshots that shared a node's limit all came too late, again and again.
+- [L39](bug-l39-a-late-volume-counts-as-gone.md): a node whose volume had once been late was never made a voter again.
+- [L40](bug-l40-a-hung-snapshot-holds-others.md): a snapshot whose source hung kept a node from catching up.
+- [L41](bug-l41-one-replica-does-not-fit.md): a disk never refilled if one replica did not fit beside what was put aside.
+- [L42](bug-l42-two-former-clusters.md): an emptied node knew only one of the clusters that had had its peers' addresses.
+- [L43](bug-l43-own-folder-taken-for-a-peers.md): a node took its own empty folder for a peer's.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

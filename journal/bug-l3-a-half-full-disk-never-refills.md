@@ -18,7 +18,7 @@ Each discarded replica is deleted as soon as its group's move is complete, which
 
 ## What it cost
 
-Nothing. By reading, one replica must still fit beside what was put aside. So a cluster of a single partition does not refill a disk that is over half full.
+Nothing. One replica still had to fit beside what was put aside, until [L41](bug-l41-one-replica-does-not-fit.md) was fixed.
 
 ## What failed first
 
@@ -28,4 +28,4 @@ Deleting replicas one by one was not enough for the first case. All eight snapsh
 
 The test stalls one partition, and requires that its old replica alone is kept.
 
-No second reader has attacked it yet.
+A second reader ran the first case with a single partition. It never refilled, which is [L41](bug-l41-one-replica-does-not-fit.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read it for peers that are silent, that have put a disk aside, or that several catalogs name. The last is [L42](bug-l42-two-former-clusters.md). Nothing was run on real processes.

@@ -18,7 +18,7 @@ A replica whose last snapshot was held up by the limit, and that needs another w
 
 ## What it cost
 
-Replicas that have been too late once are rebuilt one after another, and one whose source hangs keeps the others waiting.
+Replicas that have been too late once are rebuilt one after another, and one whose source hangs keeps the others waiting for 30 s.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader made a source hang, and no replica that took turns caught up, which is [L40](bug-l40-a-hung-snapshot-holds-others.md).

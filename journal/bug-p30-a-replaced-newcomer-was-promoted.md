@@ -23,7 +23,7 @@ A learner that is gone is never promoted.
 
 ## What it cost
 
-Nothing.
+Nothing, once [L39](bug-l39-a-late-volume-counts-as-gone.md) was fixed.
 
 ## What failed first
 
@@ -31,4 +31,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail at four moments without the fix, and then asked whether a node that counts as gone can come back. It can, and was then never promoted, which is [L39](bug-l39-a-late-volume-counts-as-gone.md).

@@ -36,6 +36,8 @@ type list struct {
 }
 
 const (
+	// ballast is a file that a node deletes when it is asked to make room.
+	ballast    = "ballast"
 	novelEntry = "novel"
 	// novelFile is the content of a file that a later release wrote.
 	novelFile = "version-2"
@@ -114,6 +116,8 @@ type cluster struct {
 	lacks atomic.Pointer[string]
 	// unreadable is the start of a path whose files give EIO when they are read.
 	unreadable atomic.Pointer[string]
+	// hangsBesides makes the next opening of a snapshot's file take an hour, on any disk but this one.
+	hangsBesides atomic.Pointer[vfs.Faulty]
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
 	// gone is the ID of a node that will never come back.
@@ -133,6 +137,10 @@ func (s fileLimitFS) fails(call, name string) bool {
 func (s fileLimitFS) Open(name string) (vfs.File, error) {
 	if s.fails("open", name) {
 		return nil, syscall.EMFILE
+	}
+	spared := s.c.hangsBesides.Load()
+	if spared != nil && s.FS != spared && strings.HasPrefix(name, "groups/") && s.c.hangsBesides.CompareAndSwap(spared, nil) {
+		time.Sleep(time.Hour)
 	}
 	f, err := s.FS.Open(name)
 	if bad := s.c.unreadable.Load(); err == nil && bad != nil && strings.HasPrefix(name, *bad) {
@@ -203,7 +211,8 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	outdated := slices.Contains(c.outdated, id)
 	var err error
 	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
-		Gone: func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
+		Gone:     func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
+		MakeRoom: func(multiraft.Group) { _ = memory.Remove(ballast) },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			l, err := openList(dir, from)
 			if err != nil {

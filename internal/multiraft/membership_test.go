@@ -3,12 +3,14 @@ package multiraft_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -106,5 +108,25 @@ func TestGrowthSurvivesTheLossOfANewcomerAtAnyMoment(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit(t *testing.T) {
+	for free, kept := range map[int64]bool{100 << 10: false, 1 << 20: true} {
+		t.Run(fmt.Sprint(free, " bytes free"), func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.limits.Headroom = 10 << 10
+				entry := strings.Repeat("x", 200<<10)
+				c.bootstrapped(1, 1, 2).write(0, entry)
+				memory := vfstest.NewMemory()
+				require.NoError(t, vfs.WriteFile(memory, ballast, []byte(entry)))
+				memory.SetFree(free)
+				c.start(3, memory)
+				c.setTargetVoters(0, 1, 2, 3)
+				c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
+				_, err := vfs.ReadFile(memory, ballast)
+				require.Equal(t, kept, err == nil, "whether the file is kept")
+			})
+		})
 	}
 }

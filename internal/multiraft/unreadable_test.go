@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -28,5 +29,44 @@ func TestALogThatCannotBeReadCountsAsDamaged(t *testing.T) {
 		c.unreadable.Store(new("wal/"))
 		_, err := multiraft.Open(multiraft.Config{Self: 3, FS: fileLimitFS{memory, c}})
 		require.ErrorIs(t, err, multiraft.ErrDamaged)
+	})
+}
+
+// Replicas take turns if the node's limit held up their last snapshots, and they have got no further since.
+func TestASnapshotWhoseSourceHangsMakesWay(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.limits.SnapshotBytesPerSecond, c.limits.MessageBytes = 10<<10, 1<<10
+		c.withShortMemory().bootstrapped(2, 1, 2, 3)
+		leaveBehind := func() {
+			c.cutLink(1, 3)
+			c.cutLink(2, 3)
+			time.Sleep(10 * time.Second)
+			c.write(0, strings.Repeat("x", 20<<10))
+			c.write(1, strings.Repeat("x", 20<<10))
+			time.Sleep(time.Minute)
+		}
+		reconnect := func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			clear(c.cut)
+		}
+		caughtUp := func(g multiraft.Group) bool { return c.status(3, g).Applied == c.status(1, g).Applied }
+		leaveBehind()
+		reconnect()
+		c.eventually("both have caught up", func() bool { return caughtUp(0) && caughtUp(1) })
+
+		leaveBehind()
+		c.hangsBesides.Store(c.nodes[3].disk)
+		reconnect()
+		c.eventually("one has caught up", func() bool { return caughtUp(0) || caughtUp(1) })
+		require.False(t, caughtUp(0) && caughtUp(1), "the other's source hangs")
+
+		waiting := multiraft.Group(0)
+		if caughtUp(0) {
+			waiting = 1
+		}
+		source, applied := c.leader(waiting), c.status(1, waiting).Applied
+		source.disk.Stall(time.Hour)
+		c.eventually("the other has caught up from its new leader", func() bool { return c.status(3, waiting).Applied >= applied })
 	})
 }

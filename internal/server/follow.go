@@ -178,6 +178,17 @@ func (n *node) applyPlacements(before, s catalog.Snapshot) {
 	}
 }
 
+// makeRoom deletes an earlier identity's replica of a group before its successor is complete, since that does not fit beside it.
+func (n *node) makeRoom(group multiraft.Group) {
+	err := n.dir.PurgeReplicas(func(id rpc.NodeID, g multiraft.Group) bool {
+		m, _ := n.catalog.Member(id)
+		return g != group || !m.State.Gone()
+	})
+	if err != nil {
+		n.cfg.Logger.Warn("cannot delete a discarded replica to make room for its successor", "group", group, "error", err)
+	}
+}
+
 // appliedGenerations returns the tenants' generations, once this node's replica of a partition has applied the
 // deletions that they stand for. It returns nil while the cluster version forbids recording them.
 func (n *node) appliedGenerations(ctx context.Context, p model.Partition) (map[string]uint64, error) {

@@ -25,7 +25,7 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 		"if they are gone for good, delete " + file + " and restart it"
 	if len(peers) == 0 {
 		peers = n.peersInBucket(ctx, *cfg)
-		find = func() map[string]uint64 { return peers }
+		find = func() map[string][]uint64 { return peers }
 		message = "the bucket says that this address belongs to a cluster with other members, so this node waits for them; " +
 			"if they are gone for good, start it with --expect 1"
 	}
@@ -45,7 +45,7 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 
 // forgotten returns the addresses of those members of a cluster that the node's disk and its seeds do not tell it to wait for,
 // each with the cluster's ID.
-func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) map[string]uint64 {
+func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) map[string][]uint64 {
 	var known map[rpc.NodeID]catalog.Member
 	founding := cfg.Saved == nil && cfg.Expect > 1
 	switch {
@@ -57,10 +57,10 @@ func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.No
 	default:
 		known = cfg.Saved.Members
 	}
-	peers := map[string]uint64{}
+	peers := map[string][]uint64{}
 	for id, address := range members {
 		if _, listed := known[id]; !listed && !(founding && slices.Contains(cfg.Seeds, address)) {
-			peers[address] = cluster.ID
+			peers[address] = []uint64{cluster.ID}
 		}
 	}
 	return peers
@@ -80,8 +80,8 @@ func (n *node) otherMembers(s catalog.Snapshot) map[rpc.NodeID]string {
 // peersOnMachine returns a function that lists the forgotten members which the peers file names, and that file's path. It leaves
 // out those on this machine whose folders have been emptied by then, so that deleting all the folders of a local cluster is enough
 // to start afresh.
-func (n *node) peersOnMachine(cfg bootstrap.Config) (find func() map[string]uint64, path string) {
-	none := func() map[string]uint64 { return nil }
+func (n *node) peersOnMachine(cfg bootstrap.Config) (find func() map[string][]uint64, path string) {
+	none := func() map[string][]uint64 { return nil }
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	if err != nil {
 		return none, "" // Then none can have been written.
@@ -91,9 +91,9 @@ func (n *node) peersOnMachine(cfg bootstrap.Config) (find func() map[string]uint
 		n.cfg.Logger.Warn("cannot read whether this node has had peers, and takes it to have had none", "file", state.PeersFile(), "error", err)
 		return none, ""
 	}
-	return func() map[string]uint64 {
+	return func() map[string][]uint64 {
 		peers := forgotten(cfg, was.Cluster, was.Members)
-		maps.DeleteFunc(peers, state.Emptied)
+		maps.DeleteFunc(peers, func(address string, _ []uint64) bool { return state.Emptied(address, was.Cluster.ID) })
 		return peers
 	}, state.PeersFile()
 }
@@ -122,7 +122,7 @@ func (n *node) savePeers(s catalog.Snapshot) {
 
 // peersInBucket returns the forgotten members that the bucket's catalogs name. It returns none if the bucket does not answer,
 // since a node must start without that, or if the operator has asked for a cluster of one.
-func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) map[string]uint64 {
+func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) map[string][]uint64 {
 	if n.bucket == nil || n.cfg.Expect == 1 {
 		return nil
 	}
@@ -132,13 +132,16 @@ func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) map[stri
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	peers := map[string]uint64{}
+	peers := map[string][]uint64{}
 	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
 		// The founder may have moved since, and its place may have gone to another disk.
 		founders := m.Catalog.InitialCluster.Members
 		_, listed := m.Catalog.MemberAt(n.self.Peer)
 		if listed || (len(founders) == 1 && founders[0].Peer == n.self.Peer) {
-			maps.Copy(peers, forgotten(cfg, m.Catalog.InitialCluster.Cluster, n.otherMembers(m.Catalog)))
+			// Several clusters may have had the same addresses in turn, as after a restore.
+			for address, clusters := range forgotten(cfg, m.Catalog.InitialCluster.Cluster, n.otherMembers(m.Catalog)) {
+				peers[address] = append(peers[address], clusters...)
+			}
 		}
 	})
 	if err != nil {

@@ -45,6 +45,8 @@ func (n *node) followDiskCheck(ctx context.Context) error {
 		}
 		n.findSuperseded(ctx, check.Awaited)
 	}
+	// From here on the catalog decides. Such a member may only have lacked its volume for a while, and come back.
+	n.superseded.Clear()
 	n.noteProgress(ctx)
 	return nil
 }

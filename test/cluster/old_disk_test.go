@@ -4,6 +4,7 @@ package cluster
 
 import (
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,9 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
 
 // snapshotVolume is a snapshot of a stopped node's volume. Unlike a copy, it gives back the very same files.
@@ -231,6 +234,39 @@ func TestANodeDoesNotWaitForAWipedOne(t *testing.T) {
 	require.NoError(t, c.WaitReady(patiently(t)))
 	f.write(t, c.Nodes[0].URL)
 	f.check(t, c.Nodes...)
+}
+
+// A waiting node finds an empty one at a peer's address, because that peer's volume is mounted late.
+func TestANodeWhoseVolumeWasLateIsGivenReplicasAgain(t *testing.T) {
+	t.Parallel()
+	c, f := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 64}), &feed{tenant: "a"}
+	away, waiting, late := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	f.write(t, waiting.URL)
+	time.Sleep(5 * time.Second)
+	c.Kill()
+	require.NoError(t, os.Rename(late.Data, late.Data+".volume"))
+	require.NoError(t, late.Start())
+	require.NoError(t, waiting.Start())
+	awaitLog(t, waiting, "only nodes that are silent can tell")
+	time.Sleep(2 * time.Second)
+	late.Kill()
+	require.NoError(t, late.Wipe())
+	require.NoError(t, os.Rename(late.Data+".volume", late.Data))
+	require.NoError(t, late.Start())
+	require.NoError(t, away.Start())
+	require.NoError(t, c.WaitReady(patiently(t)))
+
+	spare, err := c.Add(patiently(t))
+	require.NoError(t, err)
+	settle(t, 3, c.Nodes...)
+	eventually(t, func(t *assert.CollectT) {
+		partitions := decode[[]partitionStatus](t, call("GET", waiting.URL+"/admin/partitions", ""))
+		lateID := late.ID()
+		require.True(t, slices.ContainsFunc(partitions, func(p partitionStatus) bool { return !slices.Contains(p.Replicas, lateID) }))
+		require.Equal(t, http.StatusOK, call("POST", waiting.URL+"/admin/nodes/"+spare.ID()+"/drain", "").status)
+	})
+	settle(t, 3, away, waiting, late)
+	f.check(t, late)
 }
 
 // One of three nodes loses its disk and is refilled. The moment that a partition is listed with three replicas again,

@@ -13,11 +13,11 @@ const formerCluster = 70
 
 // forgetting returns the Config of a founder that belonged to formerCluster, together with some others.
 func forgetting(expect int, others ...rpc.NodeID) Config {
-	forgotten := map[string]uint64{}
+	forgotten := map[string][]uint64{}
 	for _, id := range others {
-		forgotten[id.String()] = formerCluster
+		forgotten[id.String()] = []uint64{formerCluster}
 	}
-	return Config{Expect: expect, Forgotten: func() map[string]uint64 { return forgotten }}
+	return Config{Expect: expect, Forgotten: func() map[string][]uint64 { return forgotten }}
 }
 
 func TestALoneFounderGoesAheadOnceItsForgottenPeersHaveReturnedEmpty(t *testing.T) {
@@ -73,4 +73,15 @@ func TestFoundersDoNotFollowAForgottenPeerIntoAnotherCluster(t *testing.T) {
 		f.nodes.Wait()
 		require.Equal(t, map[rpc.NodeID]uint64{1: 1, 2: 1}, f.clusters)
 	})
+}
+
+func TestAFounderRejoinsWhicheverOfItsFormerClustersAPeerServes(t *testing.T) {
+	for _, clusters := range [][]uint64{{formerCluster, formerCluster + 1}, {formerCluster + 1, formerCluster}} {
+		onField(t, func(t *testing.T, f *testNetwork) {
+			close(f.serve(2, snapshot(formerCluster, 0, 2, 1)).verified)
+			f.start(1, 0, Config{Expect: 1, Forgotten: func() map[string][]uint64 { return map[string][]uint64{rpc.NodeID(2).String(): clusters} }})
+			f.nodes.Wait()
+			require.Equal(t, map[rpc.NodeID]uint64{1: formerCluster}, f.clusters)
+		})
+	}
 }

@@ -97,10 +97,10 @@ func (k *seeker) askForgotten(ctx context.Context) (serving []string, err error)
 	var awaited []string
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for address, cluster := range k.cfg.Forgotten() {
+	for address, clusters := range k.cfg.Forgotten() {
 		calls.Go(func() {
 			there, err := WhoIsAt(ctx, k.cfg.Network, address)
-			belongs := (there.InCluster || there.Belonged) && cmp.Or(there.Cluster, cluster) == cluster
+			belongs := (there.InCluster || there.Belonged) && (there.Cluster == 0 || slices.Contains(clusters, there.Cluster))
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil || belongs {

@@ -16,6 +16,9 @@ const (
 	// receiveBackoffTicks.
 	receiveRetryTicks   ticks = 20
 	receiveBackoffTicks ticks = 10
+	// A transfer that has got no further for receiveHungTicks makes way for others. It may only be slow, and so goes on
+	// unless there is a better source.
+	receiveHungTicks ticks = 300
 )
 
 // snapshotReceiver downloads another replica's snapshot, for a replica that is uninitialized, damaged or
@@ -27,6 +30,7 @@ type snapshotReceiver struct {
 	download *snapshot.Download
 
 	asked     ticks
+	advanced  ticks // when it began, last got further, or last waited for the node's limit
 	throttled bool
 	heldUp    bool // it has been throttled at some time
 	busy      bool // a job is using the download
@@ -46,6 +50,8 @@ func (n *Node) tickReceivers() {
 				n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_KEEPALIVE, Group: uint32(r.group), Id: rx.id})
 			}
 		case !n.isActive(rx.from) && n.now-rx.asked >= receiveRetryTicks:
+			r.abortReceive()
+		case rx.hung() && r.leader != 0 && r.leader != rx.from.id:
 			r.abortReceive()
 		case rx.throttled || n.now-rx.asked >= receiveRetryTicks:
 			rx.request()
@@ -67,7 +73,7 @@ func (n *Node) startReceivers() {
 		}
 		if from := r.snapshotSource(); from != 0 {
 			n.receivers++
-			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from)}
+			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from), advanced: n.now}
 			r.receiver.request()
 		}
 	}
@@ -77,7 +83,9 @@ func (n *Node) startReceivers() {
 // The log had turned over by then. Such replicas take turns, since each would be too late again if they shared the limit.
 func (r *replica) outrun() bool { return r.slowSnapshot != 0 && r.slowSnapshot == r.machine.applied }
 
-func (r *replica) receivesAgain() bool { return r.receiver != nil && r.outrun() }
+func (r *replica) receivesAgain() bool { return r.receiver != nil && r.outrun() && !r.receiver.hung() }
+
+func (rx *snapshotReceiver) hung() bool { return rx.r.n.now-rx.advanced >= receiveHungTicks }
 
 func (r *replica) needsSnapshot() bool {
 	m := &r.machine
@@ -121,7 +129,7 @@ func (rx *snapshotReceiver) request() {
 	if rx.download != nil {
 		rx.throttled = n.receiveBudget <= 0
 		if rx.throttled {
-			rx.heldUp = true
+			rx.heldUp, rx.advanced = true, n.now
 			return
 		}
 		file, offset, _ := rx.download.Next()
@@ -159,7 +167,9 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 			return err
 		}, func() {
 			rx.download = download
-			rx.aborted = rx.aborted || (download != nil && freeErr == nil && !rx.hasRoom(free))
+			if download != nil && freeErr == nil && !rx.aborted {
+				rx.checkRoom(free)
+			}
 			if download != nil && download.Reused > 0 {
 				r.n.observe(FilesReused)
 			}
@@ -172,9 +182,9 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 	}
 }
 
-// hasRoom reports whether the snapshot fits into some free space beside the others on their way. On a full disk no new replica
+// checkRoom aborts the transfer unless the snapshot fits into some free space beside the others on their way. On a full disk no new replica
 // can catch up, and so no old copy is ever deleted. A replica that may reuse its own files has room if it is the only one.
-func (rx *snapshotReceiver) hasRoom(free int64) bool {
+func (rx *snapshotReceiver) checkRoom(free int64) {
 	n := rx.r.n
 	var others int64
 	for _, r := range n.replicaList {
@@ -182,7 +192,10 @@ func (rx *snapshotReceiver) hasRoom(free int64) bool {
 			others += other.download.Manifest.Bytes()
 		}
 	}
-	return (others == 0 && rx.r.raft != nil) || others+rx.download.Manifest.Bytes() <= free-n.headroom()
+	rx.aborted = (others > 0 || rx.r.raft == nil) && others+rx.download.Manifest.Bytes() > free-n.headroom()
+	if group := rx.r.group; rx.aborted && others == 0 && n.cfg.MakeRoom != nil {
+		n.startJob(QueueTransfer, func() { n.cfg.MakeRoom(group) }, func() {})
+	}
 }
 
 // startJob runs a job on the download, and then requests what is still missing.
@@ -203,6 +216,7 @@ func (rx *snapshotReceiver) startJob(work func() error, then func()) {
 		if err != nil || rx.aborted {
 			r.abortReceive()
 		} else if _, _, more := rx.download.Next(); more {
+			rx.advanced = r.n.now
 			rx.request()
 		} else {
 			rx.complete = true

@@ -87,7 +87,8 @@ func (s State) SavePeers(cluster catalog.Cluster, members map[rpc.NodeID]string)
 
 // Emptied reports whether another address has been served from this machine, and none of the data folders that it was
 // served from belongs to the cluster any more. A file or folder that cannot be read proves nothing, and nor does the
-// file of another machine that shares the user's home.
+// file of another machine that shares the user's home. Nor does this node's own folder: another container may have one at that path,
+// or the address may have been this node's before it went to a peer.
 func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 	names, _ := s.dir().FS.List(".")
 	for _, name := range names {
@@ -98,7 +99,7 @@ func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 		if s.dir().load(name, &p) != nil {
 			return false
 		}
-		if p.Host != s.host {
+		if p.Host != s.host || p.Data == s.data {
 			continue
 		}
 		dir := Dir{FS: vfs.OS(p.Data)}

@@ -23,5 +23,9 @@ func TestOnlyAPeerOnThisMachineIsSeenToBeEmptied(t *testing.T) {
 	}
 	require.True(t, own.Emptied(neighbour.address, 7))
 	require.False(t, own.Emptied(remote.address, 7))
+	container := at("10.0.0.5:9500")
+	container.data = own.data
+	require.NoError(t, container.SavePeers(catalog.Cluster{ID: 7}, map[rpc.NodeID]string{1: own.address}))
+	require.False(t, own.Emptied(container.address, 7), "another container has its own folder at that path")
 	require.False(t, own.Emptied("10.0.0.4:9500", 7), "it has never been served from here")
 }

@@ -1,0 +1,29 @@
+# L41: a disk never refilled if one replica did not fit beside what was put aside
+
+## How it showed
+
+The first case of [L3](bug-l3-a-half-full-disk-never-refills.md) was run with a single partition, on a tmpfs that had 101 of 169 MiB in use. The node put its data aside, and 50 s later had fetched nothing, and was not ready.
+
+## The cause
+
+A discarded replica was deleted only once its successor was complete, and the successor was not fetched while it did not fit.
+
+## The fix
+
+If a new replica's snapshot does not fit even by itself, the node deletes that group's discarded replica at once. A leader offers such a snapshot only after it has committed a new entry. So the group has a majority without this disk, and that majority has all that was acknowledged.
+
+## The tests
+
+`TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit` in `internal/multiraft` was seen to fail without the fix, and passes. It tests when the log asks for room. That the node then deletes the right folder was seen only in the first case, which was run again and refills.
+
+## What it cost
+
+On such a disk the old copy is gone before the new one is there, as if the disk had been replaced. By reading, a disk that is full to its headroom asks for no snapshot, and so still makes no room.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
