@@ -1003,7 +1003,13 @@ No system can heal within those limits at that pace. The test holds its clients 
 
 Of the 2,000 calms of the first 500 seeds, 524 are now held below their full pace, where 516 were. Those seeds and seed 2206 pass.
 
-No second reader has checked this yet.
+A second reader disagreed in part. It is not true that no system can heal there: the same history healed once the node fetched one snapshot at a time. That was a bug, [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md), which is fixed and has a story at the full pace.
+The estimate did need the limit, since in that seed's last calm a single snapshot takes about 1.4 s and the log lasts about one. But it had divided the limit among all the groups, and now leaves each at least half, which is nowhere looser. With the whole limit for each, that calm still did not heal.
+With the first change in place, the story of L18 still failed at seed 41 without its fix.
+
+A third reader agrees that the limit belongs in the estimate, but found half of it more than is needed. With the whole limit and nothing else, only seed 2206 failed of 40 seeds that were given its limits and pace.
+That estimate left out the steps before and after a transfer, which take an eighth of a second there. With those added, all 40 heal. So each group now gets the whole limit, less those steps and never less than half, which is nowhere looser again.
+The first 500 seeds and seed 2206 pass, and 513 of those 2,000 calms are held below their full pace. No further reader has checked this last change.
 
 ## The second checker at version 4
 
@@ -1016,6 +1022,3 @@ The judge now works out from the record whether another delta of that series and
 With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
 
 No second reader has checked this yet.
-A second reader disagreed in part. It is not true that no system can heal there: the same history healed once the node fetched one snapshot at a time. That was a bug, [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md), which is fixed and has a story at the full pace.
-The estimate did need the limit, since in that seed's last calm a single snapshot takes about 1.4 s and the log lasts about one. But it had divided the limit among all the groups, and now leaves each at least half, which is nowhere looser. With the whole limit for each, that calm still did not heal.
-With the first change in place, the story of L18 still failed at seed 41 without its fix.

@@ -117,9 +117,14 @@ func (w *world) capacity(g *group) float64 {
 	}
 	resent := max(max(message, pointBytes)/(3*sync+sync+trip).Seconds()-owed/healingTime.Seconds(), 1) / max(behind, 1)
 	// The log must not turn over while a snapshot is fetched, two messages' worth at a time.
-	fetch := (4 + float64(8*points)/(2*message)) * (3*sync + 3*sync + trip).Seconds()
-	// Nor does it come faster than a node's limit allows. Groups that are too late must take turns, but may lose half of that to the others.
-	fetch = max(fetch, float64(8*points*min(len(w.groups), 2))/float64(w.limits.SnapshotBytesPerSecond))
+	step := (3*sync + 3*sync + trip).Seconds()
+	// Nor does it come faster than a node's limit allows. Groups that are too late must take turns, each with the whole limit.
+	// A turn also has its first and last steps, for which at most as long again is allowed.
+	limited := float64(8*points) / float64(w.limits.SnapshotBytesPerSecond)
+	if len(w.groups) > 1 {
+		limited += min(4*step, limited)
+	}
+	fetch := max((4+float64(8*points)/(2*message))*step, limited)
 	kept := float64(w.limits.WALBytes*3/4-w.limits.SegmentBytes) / fetch / float64(len(w.groups))
 	return (1/(1/resent+1/kept) - otherBytes) / pointBytes
 }
