@@ -26,4 +26,5 @@ Nothing was built before this. A flag would have made the command useless with t
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran `tidemark cluster` seven times over one folder for state: afresh, again, with its nodes' folders deleted, shrunk to one node, grown again, with everything deleted, and with only the first node wiped. It was ready each time, and the wiped node rejoined.
+Each new cluster draws new peer ports, so it leaves new files behind, and nothing deletes the old ones.
