@@ -18,7 +18,7 @@ From cluster version 4, the pager keeps the earliest start and the latest end of
 
 ## What it cost
 
-A pager's change has [a new field](../docs/formats/pager.md), and the bug stays until an upgrade is finalized. The upgrade test was not run for it. Time between two such spells counts as firing, so it can page if the silences covered both spells and not that.
+A pager's change has [a new field](../docs/formats/pager.md), and the bug stays until an upgrade is finalized. The upgrade test passes, but was not seen to fail without that condition. Time between two such spells counts as firing, so it can page if the silences covered both spells and not that.
 
 ## What failed first
 
