@@ -30,4 +30,4 @@ The first fix left out intervals of over ten minutes. Taking those in still left
 
 ## How it was attacked
 
-A second reader ran 1,000 histories of three to eight senders at each of nine intervals from 15 s to an hour. The first fix held at 15 s, but not at five and ten minutes, where it was thought to. They wrote the later parts, after which none of those 105,000 has a gap. That is a search, and no proof. Another reader saw the test of the last part fail without it, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests) for three senders too, at intervals from 5 s to two minutes. Far more histories had lost a gap or an extra point than had gained one. But it is not better in each: some had a few more moments without a rate at the newest end, or with `up` at 0, or paged later. Those were not traced.
+A second reader ran 1,000 histories of three to eight senders at each of nine intervals from 15 s to an hour. The first fix held at 15 s, but not at five and ten minutes, where it was thought to. They wrote the later parts, after which none of those 105,000 has a gap. That is a search, and no proof. Another reader saw the test of the last part fail without it, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests) for three senders too, at intervals from 5 s to two minutes. Far more histories had lost a gap or an extra point than had gained one. But it is not better in each: some had a few more moments without a rate at the newest end, or with `up` at 0, or paged later. They traced those at 30 s. Where one sender missed nothing, each of the 14 missing rates was there when read 15 s later, as a rule does. In the other cases that they read, two senders had failed the same scrape, and a third that had just come back was taken to repeat it, so its success showed a scrape later. The later pages were not traced.
