@@ -296,6 +296,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H21](bug-h21-late-senders-without-a-steady-age.md): a sender that was always late still paged, if its age wandered or it collected its points.
 - [H22](bug-h22-another-agent-on-the-same-host.md): a stuck agent held the series of another agent on its host.
 - [H23](bug-h23-an-irregular-series-waited-too-long.md): an irregular series waited longer than a horizon, and a scenario failed now and then.
+- [H24](bug-h24-restarts-forgot-a-wait.md): restarts ended the wait for a tenant that had stopped with the health checks.
+- [H25](bug-h25-a-released-wait-came-back.md): a wait came back an hour after its release.
+- [H26](bug-h26-a-slow-irregular-series-was-given-up.md): a slow, irregular series was given up just after its sender had returned.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
@@ -538,6 +541,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check after the fixes](promise-check-after-the-fixes.md): every run of both checkers, and what broke.
 - [The promise check at version 4](promise-check-at-version-4.md): the same with new seeds, after the fixes that came with cluster version 4.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
+- [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.

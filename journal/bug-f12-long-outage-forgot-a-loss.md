@@ -26,6 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-`TestEverythingIsForgottenInTheEnd` shows that such losses do go in the end.
+`TestEverythingButATenantsLastReleaseIsForgottenInTheEnd` shows that such losses do go in the end.
 
 A second reader ran the test that first showed it again, as it was written, and it passes. Beyond that the fix was only read, and nothing was found.

@@ -13,7 +13,7 @@ The fix of [H16](bug-h16-health-checks-that-stopped.md) made checks that stop wi
 ## The fix
 
 While some tenant goes on writing, and fewer than three have stopped with the checks, the sign holds only those that stopped. An observer reports that as it reports a refusal of the tenant, so there is no new format.
-The hold dates from when the wait began, so a release ends it for good.
+The hold dates from when the wait began, so a release voids it.
 
 ## The tests
 
@@ -36,4 +36,5 @@ Nothing. Ignoring the checks while others write was not built, since it would br
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader restarted the observers during the wait, and let over an hour pass after a release. The first ended the wait, which is [H24](bug-h24-restarts-forgot-a-wait.md). The second brought it back, which is [H25](bug-h25-a-released-wait-came-back.md).
+The fix itself was not undone again, and the rest was only read.

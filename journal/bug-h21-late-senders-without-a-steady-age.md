@@ -29,4 +29,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran its unit test, and otherwise only read it. No fault was found. The wait for a next request ends a horizon after the last, so a sender that dies holds nothing for long.
+Any age within the horizon keeps a stream on record, so a backlog that came behind the watermark for half a minute also counts as always late for some minutes. That can delay a page, but not cause one.

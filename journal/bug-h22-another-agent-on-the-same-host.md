@@ -19,7 +19,9 @@ A case of `TestASeriesThatHasArrivedDoesNotWaitForAStuckSender`, which fails wit
 
 ## What it cost
 
-Nothing. Without `X-Forwarded-For`, or behind one shared address, the two agents look like two queues of one sender, and the series still waits. So does an aggregate of that host.
+A sender may have two ways out, and use the second only for a request that fails. A point of that request which lies between two regular ones is no longer awaited once the series has gone on by the first. That looks just like two agents.
+
+Without `X-Forwarded-For`, or behind one shared address, the two agents look like two queues of one sender, and the series still waits. So does an aggregate of that host.
 
 ## What failed first
 
@@ -27,4 +29,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran its test, and otherwise only read it. A gap in the series, and its first points, are still awaited whatever the address. The page had said that the fix cost nothing, and now names the case that it gives up.

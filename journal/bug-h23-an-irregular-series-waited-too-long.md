@@ -22,7 +22,7 @@ The margin stays thin by design, since a lateness and a horizon are 105 s. A fai
 
 ## What it cost
 
-Nothing. No format has changed.
+A sender's time to replay, until H26 was fixed. No format has changed.
 
 ## What failed first
 
@@ -30,4 +30,4 @@ Two changes to the simulation did not make the seed replay, and were undone: let
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader tried a series whose ordinary stretches are long. Its sender had only 15 s to send what it had kept, which is [H26](bug-h26-a-slow-irregular-series-was-given-up.md).

@@ -993,6 +993,13 @@ The fault no longer strikes a tenant whose clocks have only just gone slow, in t
 The row "checks and one of two tenants stop" of `TestSignsOfAnOutage` demanded a sign that holds every tenant, which is [H19](bug-h19-a-tenant-that-feigns-an-outage.md). It now demands none, and a new row demands it for three tenants of six.
 That the one tenant is still held is demanded by `TestADirectWriterDoesNotHideAnOutageOfTheBalancer`, which is unchanged.
 
+A second reader agrees that the old row was wrong: it demanded a sign by which one tenant could hold all. The new row alone is less strict, since it would pass with no wait at all. The simulation makes up for that, as it judges the stopped tenant's watermark against every point that its senders hold.
+What is really given up is a tenant that writes both ways, as H19's page says. No test had restarts during that wait, which hid [H24](bug-h24-restarts-forgot-a-wait.md).
+
+## A release is not forgotten
+
+`TestEverythingIsForgottenInTheEnd` demanded that a partition forget a release after an hour, which is [H25](bug-h25-a-released-wait-came-back.md). It is now `TestEverythingButATenantsLastReleaseIsForgottenInTheEnd`. It demands that exactly one release is left, and that the rest of the snapshot is as small as a new one.
+
 No second reader has checked this yet.
 
 ## A snapshot cannot come faster than its limit

@@ -5,12 +5,10 @@ import (
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
-// Await reports that one tenant's senders seem unable to reach the cluster. Its watermark stands until a retry
-// horizon after the last call of prolong, or until the tenant is released.
-func (s *Sender) Await(t *tenant.Tenant) (prolong func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	f := &activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: "the load balancer", began: s.now()}
+// Await reports that one tenant's senders seem unable to reach the cluster since a time. Its watermark stands until a retry
+// horizon after the last call of prolong, unless the tenant has been released since that time.
+func (s *Sender) Await(t *tenant.Tenant, since int64) (prolong func()) {
+	f := &activeRequest{terms: watermark.TermsOf(t), partitions: t.Layout.Partitions(), sender: "the load balancer", began: since}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

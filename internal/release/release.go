@@ -125,6 +125,8 @@ const (
 	ShortMerges Version = 4
 	// TrailingWatermarks has a watermark stay behind a sender whose points always come late, by up to a retry horizon.
 	TrailingWatermarks Version = 4
+	// LastingReleases has a partition remember each tenant's last release for good.
+	LastingReleases Version = 4
 	// Reinstatement lets a disk that was replaced take its place back, while a group still counts on it.
 	Reinstatement Version = 3
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.

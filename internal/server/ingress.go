@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/limits"
@@ -28,13 +29,18 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		n.cfg.Logger.Warn("the record of the load balancer is unreadable, so --external-url is taken to have answered before", "error", err)
 		saved = datadir.Balancer{URL: n.cfg.ExternalURL}
 	}
+	memory := ingress.Memory{
+		Answered: saved.URL != "" && saved.URL == n.cfg.ExternalURL, Checkers: saved.Checkers,
+		Waits: codec.Convert(saved.Waits, func(w datadir.Wait) ingress.Wait { return ingress.Wait(w) }),
+	}
 	monitor := ingress.New(ingress.Config{
-		Memory:   ingress.Memory{Answered: saved.URL != "" && saved.URL == n.cfg.ExternalURL, Checkers: saved.Checkers},
+		Memory:   memory,
 		Intakes:  func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
 		Probe:    probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
 		Deserted: func() { n.sender.Deserted() },
 		Tenants:  n.catalog.Tenants,
-		Await:    func(t *tenant.Tenant) func() { return n.sender.Await(t) },
+		Await:    func(t *tenant.Tenant, since int64) func() { return n.sender.Await(t, since) },
+		Now:      func() time.Time { return n.sender.Now() },
 		Seed:     n.catalog.Cluster().Seed,
 		Network:  n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
@@ -48,10 +54,11 @@ func (n *node) keepBalancer(ctx context.Context, monitor *ingress.Monitor, saved
 	for clock.Sleep(ctx, time.Second) {
 		memory := monitor.Memory()
 		known := datadir.Balancer{Checkers: memory.Checkers}
+		known.Waits = codec.Convert(memory.Waits, func(w ingress.Wait) datadir.Wait { return datadir.Wait(w) })
 		if memory.Answered {
 			known.URL = n.cfg.ExternalURL
 		}
-		unchanged := known.URL == saved.URL && slices.Equal(known.Checkers, saved.Checkers)
+		unchanged := known.URL == saved.URL && slices.Equal(known.Checkers, saved.Checkers) && slices.Equal(known.Waits, saved.Waits)
 		if unchanged || n.catalog.Versions().Current < release.RememberedBalancers {
 			continue
 		}

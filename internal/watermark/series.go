@@ -169,7 +169,8 @@ func (o *Outlook) firstOpenGap(e Evidence, spacing int64) (watermark int64, awai
 		case catchingUp && !g.stale:
 			return max(g.From-1, o.Tenant), true
 		case trouble != never: // The part of the gap that lies before the trouble is like any other gap.
-			if g.ordinary() && g.dueBy < g.after+longestInterval {
+			// The sender went on at the gap's end, and has a horizon from then to send what it had kept.
+			if g.ordinary() && g.dueBy < g.after+longestInterval && g.To < o.Limit+o.Lateness-o.Horizon {
 				trouble = max(trouble, o.Limit-o.Horizon) // The series has shown what is ordinary, so each moment waits for one horizon.
 			}
 			return max(g.From-1, o.Tenant, min(trouble-1, o.Unseen)), true

@@ -368,7 +368,10 @@ func (s *State) expire() {
 	if !s.lasts() {
 		s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })
 	}
-	maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
-		return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
-	})
+	// An intake may go on reporting a wait that has been released for any length of time, so a tenant's last release stays.
+	if s.version < release.LastingReleases {
+		maps.DeleteFunc(s.releases, func(_ string, at int64) bool {
+			return at < old && (len(s.losses) == 0 || at < s.losses[0].at)
+		})
+	}
 }

@@ -34,10 +34,12 @@ func TestRandomHistories(t *testing.T) {
 	}
 }
 
-func TestEverythingIsForgottenInTheEnd(t *testing.T) {
+func TestEverythingButATenantsLastReleaseIsForgottenInTheEnd(t *testing.T) {
 	s := newScenario(t)
 	fresh := len(s.state.Snapshot())
 	s.playAll("start 4", "wait 1", "write 4 1 10", "refuse 4", "wait 1", "lose 4", "wait 1", "release", "write 1 1 10", "wait 5", "remove 4", "gap 3700", "wait 1")
+	require.Len(t, s.state.releases, 1)
+	clear(s.state.releases)
 	require.Len(t, s.state.Snapshot(), fresh)
 }
 

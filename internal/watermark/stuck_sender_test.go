@@ -118,7 +118,7 @@ func TestAQueueThatStoppedLaterIsAwaitedWhileTheFirstCatchesUp(t *testing.T) {
 func TestAnIrregularSeriesWaitsForNoMoreThanAHorizon(t *testing.T) {
 	const limit, horizon = 200 * second, 90 * second
 	failed := Trouble{Span: Span{100*second + 1, 120 * second}, Retried: true}
-	o := Outlook{Tenant: 100 * second, Unseen: limit, Limit: limit, Horizon: horizon, Troubles: []Trouble{failed}}
+	o := Outlook{Tenant: 100 * second, Unseen: limit, Limit: limit, Lateness: 15 * second, Horizon: horizon, Troubles: []Trouble{failed}}
 	e := Evidence{Times: []int64{61 * second}, IsStale: func(int) bool { return false }}
 	for i := range 27 {
 		e.Times = append(e.Times, e.Times[i]+[]int64{9, 2, 5, 3, 7}[(i+1)%5]*second)
@@ -126,4 +126,19 @@ func TestAnIrregularSeriesWaitsForNoMoreThanAHorizon(t *testing.T) {
 	mark, awaited := o.Series(e)
 	assert.True(t, awaited)
 	assert.EqualValues(t, limit-horizon-1, mark)
+}
+
+// A host that writes about once a minute failed for 90 s, and then sent its newest point first. It has a horizon to send the rest.
+func TestAnIrregularSeriesThatHasJustGoneOnIsAwaited(t *testing.T) {
+	const failed, wentOn, lateness, horizon = 305 * second, 395 * second, 15 * second, 90 * second
+	e := Evidence{Times: []int64{50 * second, 130 * second, 175 * second, 240 * second, 300 * second, wentOn}, IsStale: func(int) bool { return false }}
+	for clock := int64(wentOn); clock < wentOn+horizon; clock += 5 * second {
+		limit := clock - lateness
+		o := Outlook{
+			Tenant: failed - 1, Unseen: max(failed-1, limit-horizon), Limit: limit, Lateness: lateness, Horizon: horizon,
+			Troubles: []Trouble{{Span: Span{failed, wentOn - second}}},
+		}
+		mark, _ := o.Series(e)
+		assert.Less(t, mark, int64(failed), "%d s after it went on", (clock-wentOn)/second)
+	}
 }

@@ -1,5 +1,10 @@
 package ingress
 
+import (
+	"maps"
+	"slices"
+)
+
 // This file judges health checks that stop together with some tenant's writes. That is how an outage looks if other tenants write
 // straight to a node. But checks need no token, so a tenant can stop its own at will, and must not hold the others by that.
 
@@ -14,14 +19,14 @@ func (e *evidence) checksStopped() bool {
 	return false
 }
 
-// tenantsStoppedWith returns those that have been missed ever since a checker was.
-func (e *evidence) tenantsStoppedWith(checker *history) (stopped []*history) {
+// tenantsStoppedWith returns the hashes of those that have been missed ever since a checker was.
+func (e *evidence) tenantsStoppedWith(checker *history) (stopped []uint64) {
 	if !e.overdue(checker) {
 		return nil
 	}
-	for _, h := range e.tenants {
+	for hash, h := range e.tenants {
 		if e.overdue(h) && h.due() >= checker.last && h.last <= checker.due()+interval {
-			stopped = append(stopped, h)
+			stopped = append(stopped, hash)
 		}
 	}
 	return stopped
@@ -37,18 +42,21 @@ func (e *evidence) anyWritingAfter(checker *history) bool {
 	return false
 }
 
-// noteStoppedWithChecks marks the tenants and checkers that have stopped together, unless probes show that the load balancer is there.
-func (e *evidence) noteStoppedWithChecks() {
-	for _, h := range e.tenants {
-		h.stoppedWithChecks = false
+// beginWaits awaits the tenants that have stopped together with a checker, unless probes show that the load balancer is there.
+func (e *evidence) beginWaits() {
+	if e.answers() {
+		return
 	}
-	for _, checker := range e.checkers {
-		checker.stoppedWithChecks = false
-		if e.answers() {
-			continue
-		}
-		for _, h := range e.tenantsStoppedWith(checker) {
-			h.stoppedWithChecks, checker.stoppedWithChecks = true, true
+	for _, checker := range slices.Sorted(maps.Keys(e.checkers)) {
+		for _, tenant := range e.tenantsStoppedWith(e.checkers[checker]) {
+			if e.waits[tenant] == nil {
+				e.waits[tenant] = &Wait{Tenant: tenant, Checker: checker}
+			}
 		}
 	}
+}
+
+// ends reports whether a report shows that a wait is over.
+func (r report) ends(w *Wait) bool {
+	return r.Probed || slices.Contains(r.Checkers, w.Checker) || slices.Contains(r.Served, w.Tenant) || slices.Contains(r.Refused, w.Tenant)
 }

@@ -52,12 +52,21 @@ type evidence struct {
 	answered          bool
 	awaitedCheckers   []uint64
 	tenants, checkers histories
+	// waits are kept by tenant. One from before a restart has no history yet.
+	waits map[uint64]*Wait
 	// since is when the sign that is now seen began, or zero.
 	since time.Duration
 }
 
 func newEvidence(m Memory) *evidence {
-	return &evidence{now: interval, answered: m.Answered, awaitedCheckers: slices.Clone(m.Checkers), tenants: histories{}, checkers: histories{}}
+	e := &evidence{
+		now: interval, answered: m.Answered, awaitedCheckers: slices.Clone(m.Checkers),
+		tenants: histories{}, checkers: histories{}, waits: map[uint64]*Wait{},
+	}
+	for _, w := range m.Waits {
+		e.waits[w.Tenant] = &w
+	}
+	return e
 }
 
 func (e *evidence) add(r report) {
@@ -66,6 +75,7 @@ func (e *evidence) add(r report) {
 	}
 	e.written = e.written || len(r.Served)+len(r.Refused) > 0
 	e.awaitedCheckers = slices.DeleteFunc(e.awaitedCheckers, func(c uint64) bool { return e.written || slices.Contains(r.Checkers, c) })
+	maps.DeleteFunc(e.waits, func(_ uint64, w *Wait) bool { return r.ends(w) })
 	for _, tenant := range r.Refused {
 		e.tenants.note(tenant, e.now).refused = true
 	}
@@ -84,7 +94,7 @@ func (e *evidence) advance() {
 	e.now += interval
 	gone := func(_ uint64, h *history) bool {
 		if e.regular(h) {
-			return e.now-h.last > longestOutage && !e.stoppedWithSign(h) && h.missedSince == 0 && !h.stoppedWithChecks
+			return e.now-h.last > longestOutage && !e.stoppedWithSign(h) && h.missedSince == 0
 		}
 		return e.now-h.last > longestBackoff
 	}
@@ -141,7 +151,7 @@ func (e *evidence) outage() string {
 		e.since = e.now
 	}
 	e.noteMissed()
-	e.noteStoppedWithChecks()
+	e.beginWaits()
 	return sign
 }
 

@@ -1,6 +1,9 @@
 package ingress
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // A Memory is what an observer must know after a restart, to miss a load balancer that has not come back with it.
 type Memory struct {
@@ -8,6 +11,16 @@ type Memory struct {
 	Answered bool
 	// Checkers are the hashes of the programs that have been checking the nodes' health regularly, in order.
 	Checkers []uint64
+	// Waits are in the order of their tenants.
+	Waits []Wait
+}
+
+// A Wait is for a tenant that has stopped together with a checker. It lasts until either is back, or a probe succeeds.
+type Wait struct {
+	// Tenant and Checker are hashes.
+	Tenant, Checker uint64
+	// Since is when it began, in the intake's milliseconds. A later release of the tenant voids it.
+	Since int64
 }
 
 // memory returns what the observer should know if it started again now.
@@ -19,6 +32,9 @@ func (e *evidence) memory() Memory {
 		}
 	}
 	slices.Sort(m.Checkers)
+	for _, tenant := range slices.Sorted(maps.Keys(e.waits)) {
+		m.Waits = append(m.Waits, *e.waits[tenant])
+	}
 	return m
 }
 

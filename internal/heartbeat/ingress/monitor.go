@@ -59,7 +59,9 @@ type Config struct {
 	Deserted func()
 	// Tenants lists them all. Await begins a wait for one of them alone, which lasts for as long as its result keeps being called.
 	Tenants func() []*tenant.Tenant
-	Await   func(*tenant.Tenant) (prolong func())
+	Await   func(t *tenant.Tenant, since int64) (prolong func())
+	// Now is the intake's time, by which waits are dated.
+	Now func() time.Time
 	// Memory is what Monitor.Memory returned before the node last stopped, for the same external URL.
 	Memory Memory
 	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
@@ -170,14 +172,16 @@ func (m *Monitor) Run(ctx context.Context) error {
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
 	own := desertion{seen: newEvidence(Memory{})}
-	var waits map[uint64]func()
+	var waits map[Wait]func()
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()
 		observers := intakes[:min(len(intakes), observerCount)]
 		isObserver := slices.Contains(observers, self)
 		r, failed := m.endInterval()
 		m.observe(r, failed, isObserver)
-		waits = m.prolongWaits(waits)
+		if isObserver {
+			waits = m.prolongWaits(waits)
+		}
 		if own.begins(r) && m.cfg.Deserted != nil {
 			m.cfg.Deserted()
 		}
@@ -222,6 +226,7 @@ func (m *Monitor) endInterval() (report, bool) {
 }
 
 func (m *Monitor) observe(own report, failed, isObserver bool) {
+	now := m.cfg.Now().UnixMilli()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !isObserver {
@@ -236,6 +241,9 @@ func (m *Monitor) observe(own report, failed, isObserver bool) {
 	m.evidence.add(own)
 	m.evidence.own.note(m.evidence.now, own.Probed, failed)
 	sign := m.evidence.outage()
+	for _, w := range m.evidence.waits {
+		w.Since = cmp.Or(w.Since, now)
+	}
 	m.memory = m.evidence.memory()
 	// With Unvisited, the partitions take a sign for a mere suspicion.
 	m.signs = watermark.Ingress{Unreachable: sign != "", Unvisited: m.evidence.unvisited() && sign == m.evidence.suspicion()}
@@ -252,33 +260,23 @@ func (m *Monitor) observe(own report, failed, isObserver bool) {
 	m.sign = sign
 }
 
-// prolongWaits holds each tenant that has stopped with some health checks. It takes the waits of the last interval, by
-// the tenants' hashes, and returns those that go on.
-func (m *Monitor) prolongWaits(earlier map[uint64]func()) map[uint64]func() {
-	waits := map[uint64]func(){}
-	m.mu.Lock()
-	if m.evidence != nil {
-		for hash, h := range m.evidence.tenants {
-			if h.stoppedWithChecks {
-				waits[hash] = earlier[hash]
-			}
+// prolongWaits holds each tenant that has stopped with some health checks. It takes the waits of the last interval, and returns those that go on.
+func (m *Monitor) prolongWaits(earlier map[Wait]func()) map[Wait]func() {
+	waits := map[Wait]func(){}
+	for _, w := range m.Memory().Waits {
+		if waits[w] = earlier[w]; waits[w] == nil {
+			waits[w] = m.await(w)
 		}
-	}
-	m.mu.Unlock()
-	for hash := range waits {
-		if waits[hash] == nil {
-			waits[hash] = m.await(hash)
-		}
-		waits[hash]()
+		waits[w]()
 	}
 	return waits
 }
 
-// await begins the wait for the tenant with a hash. There is none for a tenant that has been deleted.
-func (m *Monitor) await(hash uint64) (prolong func()) {
+// await begins to report a wait. There is none for a tenant that has been deleted.
+func (m *Monitor) await(w Wait) (prolong func()) {
 	for _, t := range m.cfg.Tenants() {
-		if xxh3.HashStringSeed(t.ID, m.cfg.Seed) == hash {
-			return m.cfg.Await(t)
+		if xxh3.HashStringSeed(t.ID, m.cfg.Seed) == w.Tenant {
+			return m.cfg.Await(t, w.Since)
 		}
 	}
 	return func() {}

@@ -28,8 +28,6 @@ type history struct {
 	absent bool
 	// standIn says that it is followed only because others are absent.
 	standIn bool
-	// stoppedWithChecks says that it is a tenant which stopped with some checker, or such a checker.
-	stoppedWithChecks bool
 	// missedSince is when its silence became part of a sign, or zero if it is not.
 	missedSince time.Duration
 }

@@ -202,6 +202,15 @@ type Balancer struct {
 	URL string `json:"url,omitempty"`
 	// Checkers are hashes of the programs that check the nodes' health.
 	Checkers []uint64 `json:"checkers,omitempty"`
+	// Waits are for the tenants that have stopped together with a checker.
+	Waits []Wait `json:"waits,omitempty"`
+}
+
+// A Wait has the hashes of a tenant and a checker, and the millisecond since which both have been missed.
+type Wait struct {
+	Tenant  uint64 `json:"tenant"`
+	Checker uint64 `json:"checker"`
+	Since   int64  `json:"since"`
 }
 
 // Balancer returns what SaveBalancer has saved, or the zero value.

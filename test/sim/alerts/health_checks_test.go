@@ -43,6 +43,7 @@ func TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther(t *testing.T) {
 }
 
 // The tenant that has stopped with the checks is held as it would be by any outage: until it is released.
+// Neither a restart of the observers nor the hour for which other things are remembered takes the release back.
 func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
@@ -51,7 +52,7 @@ func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) 
 		checkHealth(w, func() bool { return w.Now < end })
 		w.Pass(end - w.Now)
 		for _, a := range gone.agents {
-			a.deadUntil, a.restUntil = end+time.Hour, end+time.Hour
+			a.deadUntil, a.restUntil = end+2*time.Hour, end+2*time.Hour
 			a.scraped = a.scraped[:a.batched]
 		}
 		w.Pass(3 * time.Minute)
@@ -59,6 +60,9 @@ func TestAReleaseEndsTheWaitForATenantThatStoppedWithHealthChecks(t *testing.T) 
 		releaseTenant(w, gone)
 		w.Pass(time.Minute)
 		w.Require(gone.late(gone.fleet) < onTime, "alerts stalled: the tenant is %v late", gone.late(gone.fleet))
+		w.nodes[0].bounce(5 * sec)
+		w.Pass(65 * time.Minute)
+		w.Require(gone.late(gone.fleet) < onTime, "held again: the tenant is %v late", gone.late(gone.fleet))
 	})
 }
 
@@ -76,4 +80,29 @@ func TestAFloodOfConnectionsHoldsNoDeadHostsPage(t *testing.T) {
 		w.Pass(5 * time.Minute)
 		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dead.host}})) == 0, "no page: the host is down")
 	})
+}
+
+// The first tenant is behind the load balancer, and the second writes straight to a node. The observers forget who used to write.
+func TestRestartsDoNotEndAnOutageThatADirectWriterHides(t *testing.T) {
+	t.Parallel()
+	const outage = 9 * time.Minute
+	for name, apart := range map[string]time.Duration{"one by one": 30 * sec, "all at once": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
+				direct := w.teams[1]
+				for _, a := range direct.agents {
+					a.direct = true
+				}
+				w.amend(func(v *view) { v.groups = v.groups[len(w.teams[0].groups):] })
+				w.Pass(time.Minute)
+				w.balancerDownUntil = w.Now + outage
+				for i, n := range w.nodes {
+					w.After(time.Minute+time.Duration(i)*apart, func() { n.bounce(5 * sec) })
+				}
+				w.Pass(outage)
+				w.Require(direct.late(direct.fleet) < onTime, "alerts stalled: the direct writer is %v late", direct.late(direct.fleet))
+			})
+		})
+	}
 }

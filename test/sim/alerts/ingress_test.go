@@ -63,7 +63,8 @@ func (l *life) newMonitor() *ingress.Monitor {
 	cfg := ingress.Config{Network: l, Memory: l.remembered, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
 	cfg.Deserted = func() { l.sender.Deserted() }
 	cfg.Tenants = func() []*tenant.Tenant { return slices.Collect(maps.Values(l.view.Load().tenants)) }
-	cfg.Await = func(t *tenant.Tenant) func() { return l.sender.Await(t) }
+	cfg.Await = func(t *tenant.Tenant, since int64) func() { return l.sender.Await(t, since) }
+	cfg.Now = func() time.Time { return l.sender.Now() }
 	if l.w.sign == byProbe {
 		cfg.Probe = l.probeBalancer
 	}

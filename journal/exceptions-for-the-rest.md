@@ -1,0 +1,91 @@
+# The other exceptions
+
+[The list of promises](../docs/promises.md#where-the-documents-promise-less-than-the-brief) ends with the places where the documents promised less than the brief. This page accounts for those that the pages on [failed nodes](exceptions-for-failed-nodes.md), [senders](exceptions-for-senders.md) and [answers](exceptions-for-answers.md) leave.
+The ids are those of that list, and not of the bugs that share them. X30 is about speed, and stays as it is.
+
+| Exception | Gone | No fix is possible | A fix is left to try |
+|---|---|---|---|
+| X14 | The early resolution | | Nothing that is wrong. Early evaluation stays by choice |
+| X18 | Data that reaches a later tenant | A revoked token at a node that has not heard | |
+| X19 | With a `--join`, a bucket or a peers file | With none of them | Writes that are discarded by a wrong clock |
+| X20 | A copied folder | | A machine that is rolled back whole |
+| X21 | All but L19 | L19 | |
+| X22 | Deletions that a survivor knows of | Those that none knows of | Marking what was lost |
+| X23 | | All of it | |
+| X24, X28 | | With too few cores for the ordinary load | Deletions, bursts and starts |
+| X26 | | | 413 from a small node, and 401 for an expired token |
+| X27 | | | Exemplars, descriptions and rules' series |
+| X29 | | The wait itself | Its length |
+
+## X14: rules are evaluated early while a tenant is held
+
+An edit of a recording rule's labels no longer resolves an alert early, since the fix of [W11](bug-w11-an-edit-in-a-hold-resolves-an-alert.md). `TestEditingARecordingRulesLabelsDuringAHoldResolvesNoAlert` shows it.
+
+Early evaluation itself stays, by choice. It goes by the watermark of each series, where the brief speaks of partitions. Without it one stuck sender would keep all its tenant's pages back for as long as it is stuck.
+Its price is [F15](bug-f15-series-not-tied-to-their-sender.md): a series that looks whole can lack a point. Turning it off would end that, and break the promise that a real page comes.
+
+## X18: a write that overlaps a deletion, or comes with a revoked token
+
+Nothing is left for a later tenant of the name, once the upgrade is finalized. That is the fix of [L6](bug-l6-later-tenant.md) and [P11](bug-p11-request-outlives-tenant.md), shown by `TestAWriteThatOverlapsADeletionDoesNotReachALaterTenant`, `TestARevokedTokenReachesNoLaterTenant` and `TestARequestDoesNotOutliveItsTenant`.
+
+A node that is cut off from the catalog still takes a revoked token for its own tenant's writes. It sees the same whether or not the token was revoked. So it could refuse that one only by refusing all, and no tenant could write while the catalog is away, though its partitions have a majority.
+
+## X19: a node that began alone
+
+The fix of [L12](bug-l12-a-node-that-began-alone.md) makes it wait if its flags, its bucket or its peers file tell of others. `TestAFirstNodeThatHasForgottenGivesNoShortAnswer` shows it.
+With none of the three, it has just what a first `tidemark serve` has, and that must work at once. `TestAFirstNodeOnANewMachineGivesNoShortAnswer` is marked for that.
+
+In that remaining case the node keeps its disk if it has taken a write since it started, whatever the date. If it has restarted since, it goes by the time that it noted for such writes, so a clock that was set back discards them.
+**A fix is left to try:** have the catalog record that note as the cluster grows, and keep any disk whose note differs.
+
+## X20: an old disk with `--replicas 1`
+
+A copied folder now waits for the other members, since the fix of [P3](bug-p3-old-disk-forks-the-log.md). We tried that by hand with two real nodes and one replica. Alone, the old copy was not ready and marked its answer. When the other returned, it stopped and asked for a backup, and the other marked its partitions as missing.
+By reading, the progress file of [L19](bug-l19-volume-saved-as-a-node-left.md) does the same for a volume that was rolled back. No test has either case with one replica.
+
+A machine that is rolled back whole still serves, if every other member refuses the connection: see `expectsOthers` in `internal/cluster/bootstrap`. **A fix is left to try:** wait for one member, as with more replicas. A node could then not start while all the others are down, and would still be believed if they had stopped before the snapshot.
+
+## X21: an old disk, while the only replica that knew better is down
+
+The node now waits for that replica, by the fixes of P3 and L19. `TestACopiedFolderLosesNothing` and `TestAVolumeSavedAsANodeLeftLosesNothingOnTheSameMachine` show it.
+What is left is a whole machine that is rolled back. [L19's page](bug-l19-volume-saved-as-a-node-left.md#what-is-left-and-why) shows that a power cut leaves the same bytes, after which a live majority must answer.
+
+## X22: after `recover`
+
+Deleted points stay deleted if any survivor knows of the deletion, by the fix of [L11](bug-l11-recover-brings-back-deletions.md). `TestRecoverBringsBackNoDeletedSeries` shows it. If none does, [no fix is possible](bug-l11-recover-brings-back-deletions.md#what-is-left-and-why), apart from keeping more than 4 MiB of deletions.
+
+Answers still call themselves complete without the lost points, and "no data" rules can fire for them. The brief promises a point only against the loss of a minority, and the operator has said `--accept-loss`. But it is a short answer that does not say so.
+**A fix is left to try:** have `recover` write the span from the kept replica's watermark to the recovery into the partition's log. Answers that touch it would be marked, and rules would pass over it, until an operator clears it. Nobody has built that.
+
+## X23: marked answers at a node that is cut off, or without the bucket
+
+No fix is possible. A node that reaches no majority sees the same whether or not that majority has just acknowledged a point, so it cannot call its answer complete. `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond` shows the mark, and `TestAQueryNodeThatReachesNoMajorityIsNotReady` that a load balancer is told to ask elsewhere.
+
+Points that are only in a bucket cannot be read while it is down. A cluster without a bucket keeps them on its replicas, and has no such case.
+
+## X24 and X28: too few cores
+
+Both stay. [The last check](promise-check-at-version-4.md#the-starved-minutes) met them while its machine was starved: answers were late, and none was wrong. No limit on time can hold on a node that lacks the cores for its ordinary load.
+
+Short of that, we have no proof, and **fixes are left to try.** For X24, deletions could be gathered for longer before a day's blocks are rewritten. For X28, two ways to keep a rush from the logs [were built and failed](bug-c6-starved-start.md#what-failed), and C6 is open. Elections and replays could still be given processors of their own. We measured neither exception again.
+
+## X26: refusals that are not retried
+
+All three stay, and none acknowledges a point that it drops.
+
+- **400 for rejected series** is what the tenant asked for, in place of the default 503, which keeps a sender stuck behind those series. Two bugs that refused series wrongly, [P4](bug-p4-resharding-locks-series-out.md) and [P17](bug-p17-account-of-deleted-tenant.md), are fixed.
+- **413 for a request over an eighth of `--memory`** is shown by `TestARequestThatWouldFillASmallNodeIsRefused`. A 503 would keep its sender stuck for as long as the node is that small. **A fix is left to try:** decode and store such a request in parts.
+- **401 for an expired token** makes senders drop their data. It is neither overload nor a limit, and a wrong clock [no longer causes it](bug-k5-step-expires-tokens.md). **A fix is left to try:** answer 503 for some hours after the expiry, so that senders keep their points until the token is replaced.
+
+## X27: what an acknowledged request can lose
+
+All three stay, and none is a point that a sender wrote.
+
+- **An exemplar** is left out if it is invalid, too large, or not stored within a second. The last is a loss under overload. **A fix is left to try:** answer 503 then. A tenant's points would then wait on its first partition, and on data of which only the newest 4 MiB are kept anyway.
+- **A description** is not waited for, and comes again with its sender's next repeat, as `TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain` shows. The brief says to carry on without what can be had again. Waiting for it is possible, at the same price.
+- **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert. They can miss a true one, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
+
+## X29: queries wait for a second replica that stalls
+
+With one replica dead and a second silent, the third cannot know that it has every acknowledged point. A replica that has stalled for a moment looks like one that has died. To mark at once would break the promise of a whole answer while a majority lives, so some wait is needed.
+`TestANodeThatStallsWhileAnotherIsDeadMarksNoAnswer` shows that it serves. The 4 s and the 10 s are choices within the brief's ten seconds, and shorter ones would mark more answers. One stalled replica alone makes no query wait for them.
