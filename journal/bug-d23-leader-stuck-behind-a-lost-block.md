@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the download that may now fail, and found nothing. It excuses only a block that the replica already reads from the bucket, or has rescued for that very list, and a snapshot does without such a block. They ran the simulation that loses blocks, as [D22's page](bug-d22-follower-that-never-saw-a-lost-block.md) tells.

@@ -1,6 +1,6 @@
 # D27: a majority that is given a copy of the bucket seals into the copy
 
-**This bug is open.** It was left by the fix of [D13](bug-d13-a-copy-of-the-bucket.md).
+**This bug is partly open.** It was left by the fix of [D13](bug-d13-a-copy-of-the-bucket.md).
 
 ## How it shows
 
@@ -10,22 +10,34 @@ The points are in the copy, and are lost only if that is deleted. Copying its ob
 
 ## The cause
 
-Nothing in a bucket shows that it is a copy, so the replicas go by their majority.
-
-## Why no fix is possible
-
-Take two histories. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, has yet to restart the third node, and will delete the original. Every node sees the same in both, but the first demands that the blocks go to the original, and the second that they go to the copy. For a single replica the two histories are the same without the third node.
-
-The safe side would be to drop no file until every replica has seen the block. Then one node that is down would stop all its partitions from purging deleted points and fill the others' disks, and a single replica would gain nothing.
+Nothing in a bucket shows that it is a copy, so the replicas went by their majority alone.
 
 ## What was fixed
 
-Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others. `TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther` in `shard` failed without that. With five replicas it costs the wait for a second answer.
+Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too: its builder has it, and so has every replica that adopted it while it was recent.
+
+Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others.
+
+## What is left, and why
+
+A replica that does not answer has no say, and a single replica has nobody to ask. A third replica that is refilled from one which never had a copy of an old block still cannot read that, though the builder has it.
+
+Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both, and the same as if nobody had touched the bucket. The safe side would be to keep every block until every replica has seen it. Then any node that is down would fill the others' disks, and a single replica would gain nothing.
 
 ## The tests
 
-`TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint` in `shard` is marked as expected to fail. The single replica was only reasoned about.
+`TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint` in `shard` was the marked test, and passes unchanged. `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` and `TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped` check that the fix stops nothing. `TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther` failed without the part about five replicas.
+
+`TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint` is marked as expected to fail. The single replica was only reasoned about, and a majority with a copy was not played with real processes.
+
+## What it cost
+
+From cluster version 4, one more call to each other replica for each copy that is dropped. A replica that is paused holds up each step that drops copies by up to two seconds. While one node has another bucket, the others of its partitions keep their blocks on disk too, and log why. With five replicas, adopting a block waits for a second answer.
+
+## What failed first
+
+The first account said that no fix was possible. It weighed only whether to wait for every replica, and did not tell one that is down from one that says no.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found that gap in the proof, and wrote the first part of the fix. No second reader has attacked it yet.

@@ -248,9 +248,6 @@ func (b *Block) ConfirmUpload(ctx context.Context) error {
 	return nil
 }
 
-// IsConfirmed reports whether Upload or ConfirmUpload has succeeded.
-func (b *Block) IsConfirmed() bool { return b.uploaded.Load() }
-
 // HasGoodCopy reports whether this node, a replica that answers or, if it should be there, the bucket has all of the block.
 func (b *Block) HasGoodCopy(ctx context.Context, inBucket bool) (bool, error) {
 	for _, from := range append([]source{b.readHere}, b.peers()...) {

@@ -5,7 +5,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
@@ -23,27 +26,12 @@ func (b *Block) ConfirmWitnessed(ctx context.Context) error {
 	if len(others) == 0 || s.cfg.ClusterVersion() < release.WitnessedBlocks {
 		return nil
 	}
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	request := binary.AppendUvarint(nil, uint64(b.partition.id))
-	request = codec.AppendVarints(codec.AppendString(request, b.Name), b.Size)
-	// All are asked at once, so that one which is paused costs nothing.
-	answers := make(chan error, len(others))
-	for _, id := range others {
-		calls.Go(func() {
-			_, err := s.cfg.Network.Call(ctx, id, rpc.Bulk, methodWitness, request)
-			if err != nil {
-				err = fmt.Errorf("node %v: %w", id, err)
-			}
-			answers <- err
-		})
-	}
 	var failures []error
 	needed := max(1, len(others)/2)
-	for range others {
-		if err := <-answers; err != nil {
+	for err := range b.askWitnesses(ctx, others) {
+		if err != nil {
 			failures = append(failures, err)
 		} else if needed--; needed == 0 {
 			return nil
@@ -51,6 +39,74 @@ func (b *Block) ConfirmWitnessed(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: too few other replicas have seen %s in their buckets; check that every node has the same --bucket: %v",
 		ErrUnavailable, b.Name, errors.Join(failures...))
+}
+
+// ErrDisputed means that another replica has looked for a block in its bucket, and has not found it.
+var ErrDisputed = errors.New("another replica's bucket lacks a block, so this one keeps its copy")
+
+// disputeTimeout is how long a replica that is paused may hold up the others' work on blocks.
+const disputeTimeout = 2 * time.Second
+
+// DropUndisputed drops the local copies of blocks that this node has seen in its bucket. It stops at one that another
+// replica has looked for in vain, since it may be the majority that has a copy of the bucket. One that does not answer has no say.
+func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) error {
+	var others []rpc.NodeID
+	if p.store.cfg.ClusterVersion() >= release.WitnessedBlocks {
+		others = p.store.otherReplicas(p.id)
+	}
+	for _, b := range blocks {
+		if err := b.ConfirmUpload(ctx); err != nil {
+			return err
+		}
+		timedOut, err := b.lookForDispute(ctx, others)
+		if err != nil {
+			return err
+		}
+		if timedOut {
+			others = nil
+		}
+		b.DropLocal()
+	}
+	return nil
+}
+
+func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (timedOut bool, _ error) {
+	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
+	defer cancel()
+	for err := range b.askWitnesses(asking, others) {
+		// Only an error's text comes from another node.
+		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
+			return false, fmt.Errorf("%w: %v", ErrDisputed, err)
+		}
+	}
+	return asking.Err() != nil, ctx.Err()
+}
+
+// askWitnesses asks some nodes at once whether they have seen the block in their buckets, and yields the answers as they come.
+func (b *Block) askWitnesses(ctx context.Context, nodes []rpc.NodeID) iter.Seq[error] {
+	return func(yield func(error) bool) {
+		var calls sync.WaitGroup
+		defer calls.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		request := binary.AppendUvarint(nil, uint64(b.partition.id))
+		request = codec.AppendVarints(codec.AppendString(request, b.Name), b.Size)
+		answers := make(chan error, len(nodes))
+		for _, id := range nodes {
+			calls.Go(func() {
+				_, err := b.store.cfg.Network.Call(ctx, id, rpc.Bulk, methodWitness, request)
+				if err != nil {
+					err = fmt.Errorf("node %v: %w", id, err)
+				}
+				answers <- err
+			})
+		}
+		for range nodes {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) serveWitness(ctx context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {

@@ -104,18 +104,11 @@ func (sh *Shard) mustKeep(list *block.List, m *block.Meta) bool {
 	return !list.InBucket || sh.policy.IsRecent(m.MaxT, sh.present.Load())
 }
 
-// isUnconfirmedCopy reports whether the block is on this disk, and has not been seen in the bucket since the shard was
-// opened. The shard's snapshot may have come from a node with another bucket, so such a copy is not dropped.
-func (b *sealedBlock) isUnconfirmedCopy() bool { return b.bytes.IsLocal() && !b.bytes.IsConfirmed() }
-
 // AdoptionDue reports whether Adopt has anything to do.
 func (sh *Shard) AdoptionDue() bool {
 	logged, served := sh.lists()
 	return logged.Version != served.Version || slices.ContainsFunc(served.blocks, func(b *sealedBlock) bool {
-		if sh.mustKeep(served.List, b.Meta) {
-			return !b.bytes.IsLocal()
-		}
-		return b.isUnconfirmedCopy()
+		return sh.mustKeep(served.List, b.Meta) != b.bytes.IsLocal()
 	})
 }
 
@@ -169,15 +162,14 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	sh.served = next
 	sh.mu.Unlock()
 	served.release()
+	// The shard's snapshot may have come from a node with another bucket, so even a block that was served before is looked for.
+	var spare []*blockstore.Block
 	for _, b := range next.blocks {
 		if !sh.mustKeep(logged, b.Meta) && b.bytes.IsLocal() {
-			if err := b.bytes.ConfirmUpload(ctx); err != nil {
-				return err
-			}
-			b.bytes.DropLocal()
+			spare = append(spare, b.bytes)
 		}
 	}
-	return nil
+	return sh.blocks.DropUndisputed(ctx, spare)
 }
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's

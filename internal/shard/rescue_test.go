@@ -10,9 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // missALostBlock has the second of two replicas miss a merge, whose inputs are then deleted, and a later block, which the bucket then loses.
@@ -295,4 +297,37 @@ func TestADamagedBlockThatWasGivenUpStopsNoRescue(t *testing.T) {
 		}
 		require.Equal(t, []int{2 - leader, 2 - leader}, giveUp(t, lost.Name, r[leader], r[1-leader]))
 	}
+}
+
+// The first replica seals into a copy of the bucket. The second has missed a merge, and so cannot go back when it comes to lead.
+func TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint(t *testing.T) {
+	disk := vfstest.NewMemory()
+	shared := bucket.InFolder(disk)
+	its := &buckettest.Faulty{Bucket: shared}
+	r := replicasOn(t, its, shared)
+	for i := range int64(2) {
+		endPeriod(uint64(i+1), longAgo+i, r...)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	require.NoError(t, r[1].Adopt(t.Context()))
+	_, err := lead(t, r...)
+	require.NoError(t, err)
+	for _, m := range r[1].served.Blocks {
+		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), m.Name))
+	}
+
+	its.Bucket = bucket.InFolder(disk.Crash(nil))
+	endPeriod(3, longAgo+30*24*hour, r...)
+	_, err = lead(t, r...)
+	require.ErrorContains(t, err, "too few other replicas have seen")
+	inTheCopy := r[0].adopting.blocks[1]
+	its.Bucket = shared
+	inTheCopy.bytes.DropLocal() // It would not outlast the restart that corrects the flag.
+
+	_, err = lead(t, r[1], r[0])
+	require.NoError(t, err)
+	_, err = query(t, r[1].store, everything("a"))
+	require.ErrorIs(t, err, blockstore.ErrUnavailable)
+	require.Equal(t, []int{3, 3}, giveUp(t, inTheCopy.Name, r[1], r[0]))
 }

@@ -308,7 +308,11 @@ func (c *compaction) publish(built *history) error {
 	if err := c.propose(c.ctx, c.next.Encode()); err != nil {
 		return err
 	}
-	return c.adopt(c.ctx)
+	// A copy that must be kept is no reason to seal or merge less often.
+	if err := c.adopt(c.ctx); !errors.Is(err, blockstore.ErrDisputed) {
+		return err
+	}
+	return nil
 }
 
 // Garbage lists the partition's objects in the bucket that neither the served list nor any later one names.

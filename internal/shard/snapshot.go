@@ -182,18 +182,16 @@ func (c *snapshot) dropSealedFiles() {
 	})
 }
 
-// keepBlocks makes the blocks that the replica must keep files of the snapshot, and returns
+// keepBlocks makes the blocks that the replica has on its disk files of the snapshot, and returns
 // their names. They then survive a restart, and travel with the snapshot to a new replica.
 func (c *snapshot) keepBlocks() (names []string, err error) {
 	for _, b := range c.served.blocks {
-		if keep := c.sh.mustKeep(c.served.List, b.Meta) || b.isUnconfirmedCopy(); !keep || (c.served.InBucket && !b.bytes.IsLocal()) {
-			b.bytes.DropLocal()
-			continue
-		}
-		if err := b.bytes.MoveTo(c.sh.dir); err != nil {
+		switch err := b.bytes.MoveTo(c.sh.dir); {
+		case err == nil:
+			names = append(names, b.Name)
+		case !c.served.InBucket || b.bytes.IsLocal():
 			return nil, err
 		}
-		names = append(names, b.Name)
 	}
 	return names, nil
 }

@@ -6,11 +6,13 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -210,6 +212,11 @@ func TestSealingGoesOnAfterALeaderWentBackToAnOlderList(t *testing.T) {
 
 // refillFromWrongNode lets the first replica seal a point of a day ago, and then refills the last from its snapshot.
 func refillFromWrongNode(t *testing.T, r []bucketUser) {
+	sealADayAgo(t, r)
+	refillLast(t, r)
+}
+
+func sealADayAgo(t *testing.T, r []bucketUser) {
 	endPeriod(1, start-24*hour, r...)
 	for _, each := range r {
 		each.Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
@@ -218,6 +225,9 @@ func refillFromWrongNode(t *testing.T, r []bucketUser) {
 		_, _ = lead(t, r...)
 	}
 	require.NotEmpty(t, r[0].logged.Blocks)
+}
+
+func refillLast(t *testing.T, r []bucketUser) {
 	state, _ := snapshotNow(t, r[0].Shard)
 	last := r[len(r)-1]
 	last.Close()
@@ -256,10 +266,45 @@ func TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther(t *testing.
 }
 
 func TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint(t *testing.T) {
+	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
+}
+
+func TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint(t *testing.T) {
 	if knownbug.Open(t, "D27", "the refilled replica lacks the point") {
 		return
 	}
-	refillFromWrongNode(t, replicasWithACopy(t, 3, 2))
+	its := &buckettest.Faulty{Bucket: emptyBucket()}
+	copied := emptyBucket()
+	r := replicasOn(t, copied, copied, its)
+	its.Set(buckettest.Fault{Down: true})
+	sealADayAgo(t, r)
+	its.Set(buckettest.Fault{})
+	refillLast(t, r)
+}
+
+// It may as well be the one replica that has the wrong bucket.
+func TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards(t *testing.T) {
+	shared, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+	r := replicasOn(t, shared, shared, its)
+	for period := range uint64(2) {
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", longAgo+int64(period)*30*24*hour, 1, "__name__", "m")})
+			each.Cut(period + 1)
+		}
+		progress, err := lead(t, r...)
+		require.NoError(t, err)
+		require.True(t, progress)
+	}
+	require.ErrorIs(t, r[0].Adopt(t.Context()), blockstore.ErrDisputed)
+	_, files := snapshotNow(t, r[0].Shard)
+	require.Subset(t, files, []string{r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name})
+
+	its.Bucket = shared
+	require.True(t, r[0].AdoptionDue())
+	require.NoError(t, r[0].Adopt(t.Context()))
+	_, files = snapshotNow(t, r[0].Shard)
+	require.NotContains(t, files, r[0].served.Blocks[0].Name)
+	require.False(t, r[0].AdoptionDue())
 }
 
 func TestNothingIsUploadedUnderAnIDThatTheLogHasNotAccepted(t *testing.T) {
@@ -320,4 +365,17 @@ func TestAMergedBlockFromBeforeTwoLeadersWentBackLeavesTheBucketOnceItsPointsAre
 	objects, err := r[1].blocks.Objects(t.Context())
 	require.NoError(t, err)
 	require.Subset(t, append(garbage, block.LatestListPointer), objects, "the bucket still has copies of the deleted points")
+}
+
+func TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped(t *testing.T) {
+	shared := emptyBucket()
+	its := &buckettest.Faulty{Bucket: shared}
+	r := replicasOn(t, shared, shared, its)
+	its.Set(buckettest.Fault{Delay: time.Hour})
+	r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
+	r[0].Append("a", Origin{At: start}, []model.Series{point("a", longAgo, 1, "__name__", "m")})
+	r[0].Cut(1)
+	_, err := lead(t, r[0])
+	require.NoError(t, err)
+	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
 }
