@@ -46,7 +46,7 @@ That trial then passed 120 seeds, in which one replica had an empty bucket or a 
 
 A second reader attacked the leader's part with that simulation and with cases of their own, and found [D23](bug-d23-leader-stuck-behind-a-lost-block.md) and [D26](bug-d26-rescued-points-come-last.md). They then wrote the part about giving up.
 
-A third reader attacked that part with a second fault, and found [D30](bug-d30-damaged-block-stops-a-rescue.md). They read it for deletions, retention and changes of leader during a rescue, and found nothing more.
+A third reader saw the marked test fail without the followers' blocks. They attacked that part with a second fault, and found [D30](bug-d30-damaged-block-stops-a-rescue.md). They read it for deletions, retention and changes of leader during a rescue, and found nothing more.
 
 They also played the blocks that stay listed, in `TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint`, and take it for no bug. To the next leader such a block is a lost one. No answer is short, and giving it up loses no point. A leader that dropped it unasked might be the one with the wrong bucket.
 

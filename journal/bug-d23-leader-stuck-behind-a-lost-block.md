@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader read the download that may now fail, and found nothing. It excuses only a block that the replica already reads from the bucket, or has rescued for that very list, and a snapshot does without such a block. They ran the simulation that loses blocks, as [D22's page](bug-d22-follower-that-never-saw-a-lost-block.md) tells.
+A second reader saw the first test fail without the download that may now fail. They read that part, and found nothing. It excuses only a block that the replica already reads from the bucket, or has rescued for that very list, and a snapshot does without such a block. They ran the simulation that loses blocks, as [D22's page](bug-d22-follower-that-never-saw-a-lost-block.md) tells.

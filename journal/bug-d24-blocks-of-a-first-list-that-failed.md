@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader made the same demand of the simulation that loses blocks, and found three more ways to leave a block behind. They are [D29](bug-d29-uploads-under-an-unknown-id.md).
+A second reader saw the test fail without the fix. They made the same demand of the simulation that loses blocks, and found three more ways to leave a block behind. They are [D29](bug-d29-uploads-under-an-unknown-id.md).

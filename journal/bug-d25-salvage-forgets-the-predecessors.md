@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader had the log refuse the first attempt at the copy, whose uploads then stayed in the bucket. That is part of [D29](bug-d29-uploads-under-an-unknown-id.md).
+A second reader saw the test fail without the fix. They had the log refuse the first attempt at the copy, whose uploads then stayed in the bucket. That is part of [D29](bug-d29-uploads-under-an-unknown-id.md).

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail with the blocks added at the end. By reading, the blocks of two followers are put in the order of their answers. So a later value could still win if only the second follower has the earlier one, which takes followers at different old lists. That was not tried.
