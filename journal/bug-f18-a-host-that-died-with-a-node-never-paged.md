@@ -16,13 +16,13 @@ Series that roam get one horizon from when their node is known to be *gone*. It 
 Series that know only that node are awaited as before. One process that ends again and again no longer makes a run for series that roam.
 
 A refused connection alone does not show that a process has ended. But a machine closes a dead process's idle connections in good order, and a firewall never does.
-So each node keeps a *lifeline* to the peers that it calls: a connection on which nothing is sent. A peer that refuses connections has not ended if its lifeline is still open, or was reset.
+So each node keeps a *lifeline* to the peers that it calls or is called by: a connection on which nothing is sent. A peer that refuses connections has not ended if its lifeline is still open, or ended in any other way.
 The connections that carry calls would not do, since a machine resets those that have unread data.
 
 ## What is left
 
 A node that has lost power, or is paused, is as silent as one that is cut off. Hosts that die with it wait until it is back or removed, or their tenant is released, and `TidemarkAlertsDelayed` says so.
-So do they if its machine comes back within seconds and resets the lifeline, while the node stays down. To give up there would bring back the false pages of P14.
+So do they if its machine comes back while the node stays down. To give up there would bring back the false pages of P14.
 
 ## The tests
 
@@ -36,7 +36,7 @@ The story `late-split`, with a real firewall that rejects, still pages nobody.
 
 ## What it cost
 
-Part of P14 is open again. Each pair of nodes has one more idle connection in each direction in which they call, and a leader's node calls each silent intake once a second at most, until it has ended.
+Part of P14 is open again. Each pair of nodes has one more idle connection in each direction, if either calls the other, and a leader's node calls each silent intake once a second at most, until it has ended.
 Ticks and snapshots have one new field each, at cluster version 4.
 
 By reading, [F14](bug-f14-failure-at-every-try.md)'s fix has two more limits for a sender that roams. It gets one horizon if every try meets the end of the same node's process.
@@ -48,4 +48,6 @@ At first every new epoch counted as a new process. But a node that runs on, and 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found three ways in which a node behind a firewall was taken for ended: [F19](bug-f19-no-lifeline-to-an-intake.md), [F20](bug-f20-a-refused-lifeline-forgot-the-firewall.md) and [F21](bug-f21-a-firewall-that-rejects-by-icmp.md). All are fixed.
+A process that is killed is seen to end through TLS too, which `TestAProcessThatIsKilledIsSeenToEndThroughTLS` now shows. `TestAHostThatDiesWithANodesProcessPages` fails if no node is ever found to have ended.
+By reading, there is one lifeline and one goroutine for it per peer at most, and both end with the peer or the network. The hello has no new field, so a peer of release 0.1.0 should take it for any other connection. That reader did not run one, and did not attack the watermark's rules.

@@ -28,4 +28,4 @@ Nothing.
 
 Checks alone may stop, or writes alone, or writes long before the checks. None of those counts.
 
-No second reader has attacked it yet.
+A second reader saw the first test fail without the fix, and found that one sender which bypasses the load balancer hides the sign. That is [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md).

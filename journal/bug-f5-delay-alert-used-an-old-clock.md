@@ -28,4 +28,6 @@ We first used the node's own time always. The scenario `clocks` failed: a node w
 
 That scenario steps the clocks of leaders and followers in both directions.
 
-No second reader has attacked it yet.
+A second reader found that `TestADelayIsAnnouncedAfterARestart` passed without the fix, since the alert was raised again before it looked. It now also demands that the alert is never resolved, and both tests fail without the fix.
+That reader restarted every node five times over during a delay of an hour, with six pauses from none to 40 s. The alert was never resolved.
+It is resolved if the partitions' clocks, an hour behind, move by a second at least every 5 s for over 10 s. To the watchdog that looks as if its own clock were ahead. The test moved those clocks by hand, and we did not see a cluster do so.

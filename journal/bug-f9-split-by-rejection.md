@@ -15,7 +15,7 @@ Counting every such node would hold all tenants whenever two processes of five h
 
 ## The tests
 
-`TestANodeThatRefusesConnectionsButServesIsBeyondASplit`. The script that first showed the bug, with five nodes and a firewall that rejects for four minutes, now pages nobody, with `--external-url` and without.
+`TestANodeThatRefusesConnectionsButServesIsBeyondASplit`. `TestNodesThatRefusePeersButAnswerProbesAreBeyondASplit` covers the probes of a node's own URL, on real processes. The script that first showed the bug, with five nodes and a firewall that rejects for four minutes, now pages nobody, with `--external-url` and without.
 
 ## What it cost
 
@@ -30,4 +30,5 @@ The first version used only the probes of `--external-url`, which the script doe
 We tried an answer that a node gave just before it died. If the firewall rejects everything between the sides and there is no `--external-url`, it is not seen as a split. The [lifelines](bug-f18-a-host-that-died-with-a-node-never-paged.md) that came later could tell, but only the wait for stranded series uses them.
 A single node that is cut off is no such split: that case is [P14](bug-p14-sender-keeps-to-a-cut-off-node.md).
 
-No second reader has attacked it yet.
+A second reader added the test on real processes, and saw it fail without the probes. No test covers the same news from a probe of `--external-url`.
+By reading, a probe fails if this machine does not trust the certificate at the node's URL, which is then like a firewall that rejects everything.

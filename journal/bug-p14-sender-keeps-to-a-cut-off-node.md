@@ -26,8 +26,7 @@ To wait in both is what we first built, and it [lost pages](bug-f18-a-host-that-
 The same holds for a node that only seems to have ended, since it refuses connections and no lifeline says otherwise. That takes one of these:
 
 - a proxy between the nodes that closes their connections, and refuses new ones;
-- a firewall that first drops packets, and later rejects them;
-- a firewall that rejects, and a partition's leader that has restarted since, or has never called that node.
+- a firewall that rejects, and a partition's leader that has restarted since, or has never heard from that node directly.
 
 The last could be mended, by logging that the node was seen to be behind a firewall. We have not built that.
 A sender that gets round the node at first, and keeps to it only later, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).

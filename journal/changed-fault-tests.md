@@ -961,7 +961,16 @@ A second reader checked each row. Several had been loosened to fit a fix that lo
 | The target of `fault-storm` | The change stands, and is a real cost. Its faults meet different nodes every 30 s, so 360 s demands giving up on a sender that has met one at every try, which is F14's false page. The slowest doubtful page takes 603 s |
 
 To tell the two faults apart, a call to a process that was killed is now refused in the simulation, as it is on a real machine. It used to fail as one to a machine without power does.
-That reader wrote these restorations, and nobody else has checked them.
+That reader wrote these restorations. A third agrees with them, from the diffs. Each takes an excuse away or brings an earlier limit back, and no seed or load changed.
+The simulation's `node-and-hosts-lost` now has another fault than at first, so it is not quite the old check: hosts that lose power with a node have no target, in `rack-lost`. That is right, since the same silence comes from senders that keep to a node which is cut off, but it is a cost. CI's list of fleets does not have `rack-lost`.
+The simulation takes the network's word for whether a process has ended, so it could not show [F19](bug-f19-no-lifeline-to-an-intake.md) or [F21](bug-f21-a-firewall-that-rejects-by-icmp.md).
+
+## A lifeline that times out
+
+`TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded` demanded that a peer count as ended if it refuses connections after its lifeline has timed out. A real firewall does just that to a node that runs, which is [F21](bug-f21-a-firewall-that-rejects-by-icmp.md).
+It now demands the opposite. Its other three cases are unchanged.
+
+No second reader has checked this yet.
 
 ## Nodes that lose their machines
 

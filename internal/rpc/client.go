@@ -96,6 +96,7 @@ func (n *Network) openClientConn(r connKey) (*clientConn, error) {
 	}
 	l := n.newClientConn(r.to)
 	l.path = n.pathTo(r.to)
+	l.path.called = true
 	l.relay = l.path.relay
 	l.path.noteSent()
 	n.clientConns[r] = l
@@ -161,7 +162,7 @@ func (l *clientConn) failure() error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
 	}
 	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
-		if l.path.mayBeRunning() {
+		if l.path.lifeline.mayBeRunning.Load() {
 			return fmt.Errorf("node %s is %w: %w, %w", l.to, ErrUnreachable, ErrConnectionRefused, ErrMayBeRunning)
 		}
 		return fmt.Errorf("node %s is %w: %w", l.to, ErrUnreachable, ErrConnectionRefused)

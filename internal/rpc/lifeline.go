@@ -2,64 +2,64 @@ package rpc
 
 import (
 	"context"
-	"errors"
 	"io"
-	"syscall"
+	"sync/atomic"
 )
 
 // A machine refuses connections when a node's process has ended, but so does a firewall in front of one that runs.
-// To tell them apart, a node keeps a lifeline to each peer that it calls: a connection on which nothing is ever sent.
+// To tell them apart, a node keeps a lifeline to each peer that it calls or is called by: a connection on which nothing is ever sent.
 //
 // When a process ends, however abruptly, its machine closes such a connection in good order. It resets those with
-// unread data, so the busy ones cannot tell. A firewall leaves the lifeline open, and resets it at the next keep-alive.
+// unread data, so the busy ones cannot tell. A firewall leaves the lifeline open, until a keep-alive is reset or times out.
+// That includes one that rejects by ICMP, since a machine limits how many such answers it sends.
 
-// A lifelineState is what a path's lifeline says of the peer.
-type lifelineState int32
-
-const (
-	lifelineNone lifelineState = iota // there has been none, or it was closed or timed out
-	lifelineDialing
-	lifelineOpen
-	lifelineReset
-)
-
-func (p *path) lifelineState() lifelineState { return lifelineState(p.lifeline.Load()) }
-func (p *path) setLifeline(s lifelineState)  { p.lifeline.Store(int32(s)) }
-
-// mayBeRunning reports whether a peer that refuses connections has yet to be seen to end.
-func (p *path) mayBeRunning() bool {
-	state := p.lifelineState()
-	return state == lifelineOpen || state == lifelineReset
+// A lifeline is what a path knows of the peer's process.
+type lifeline struct {
+	// alive says that something has come from the peer since the last attempt to make the connection.
+	alive atomic.Bool
+	// held says that the connection is being made, or is open.
+	held atomic.Bool
+	// mayBeRunning says that the last connection was not closed in good order. An attempt that fails leaves it as it is.
+	mayBeRunning atomic.Bool
 }
 
-// renewLifeline makes a lifeline to a peer that has none, and has answered directly since the last. n.mu must be held.
+// renewLifeline makes a lifeline to a peer that has none, and has been heard directly since the last. n.mu must be held.
 func (n *Network) renewLifeline(to NodeID, p *path) {
-	if state := p.lifelineState(); state == lifelineDialing || state == lifelineOpen || !p.answered.Swap(false) || p.relay != 0 {
+	l := &p.lifeline
+	if l.held.Load() || !l.alive.Swap(false) || p.relay != 0 {
 		return
 	}
-	p.setLifeline(lifelineDialing)
+	l.held.Store(true)
 	n.running.Go(func() {
-		outcome := n.holdLifeline(to, p)
-		p.answered.Store(false)
-		p.setLifeline(outcome)
+		n.holdLifeline(to, l)
+		l.alive.Store(false)
+		l.held.Store(false)
 	})
 }
 
-// holdLifeline returns when the lifeline has ended, and says how.
-func (n *Network) holdLifeline(to NodeID, p *path) lifelineState {
+// holdLifeline returns when the connection has ended, or could not be made.
+func (n *Network) holdLifeline(to NodeID, l *lifeline) {
 	address, known := n.addressOf(to)
 	if !known {
-		return lifelineNone
+		return
 	}
 	conn, err := n.dial(n.ctx, address, hello{cluster: n.cluster.Load(), from: n.cfg.Self, to: to, address: n.cfg.Address})
 	if err != nil {
-		return lifelineNone
+		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	p.setLifeline(lifelineOpen)
-	if _, err := io.Copy(io.Discard, conn); errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.ECONNREFUSED) {
-		return lifelineReset
+	l.mayBeRunning.Store(true)
+	_, err = io.Copy(io.Discard, conn)
+	l.mayBeRunning.Store(err != nil)
+}
+
+// lifelineOfCaller returns the lifeline to the member that has sent a hello, or nil unless that came directly from a member.
+func (n *Network) lifelineOfCaller(h hello) *lifeline {
+	if h.to == 0 || h.via != 0 {
+		return nil
 	}
-	return lifelineNone
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return &n.pathTo(h.from).lifeline
 }

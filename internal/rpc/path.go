@@ -43,13 +43,12 @@ type path struct {
 	// silence is zero if something has come from the peer since anything was last sent. Otherwise it counts ticks.
 	silence atomic.Int32
 	// heard says that something has come since the last check began.
-	heard atomic.Bool
-	// lifeline is a lifelineState, and answered says that something has come since the last lifeline.
-	lifeline atomic.Int32
-	answered atomic.Bool
+	heard    atomic.Bool
+	lifeline lifeline
 
 	// These are guarded by Network.mu.
 	relay     NodeID // zero for a direct path
+	called    bool   // this node has called the peer, and has not only been called by it
 	checking  bool
 	failed    bool // the last check found no path
 	pause     time.Duration
@@ -61,7 +60,7 @@ func (p *path) noteSent() { p.silence.CompareAndSwap(0, 1) }
 func (p *path) noteHeard() {
 	p.silence.Store(0)
 	p.heard.Store(true)
-	p.answered.Store(true)
+	p.lifeline.alive.Store(true)
 }
 
 // A watchedConn notes each read, so that a large answer on a slow network does not count as silence.
@@ -198,7 +197,7 @@ func (n *Network) findRelay(to NodeID) NodeID {
 	var candidates []NodeID
 	n.mu.RLock()
 	for id, p := range n.paths {
-		if id != to && p.relay == 0 && !p.failed {
+		if id != to && p.called && p.relay == 0 && !p.failed {
 			candidates = append(candidates, id)
 		}
 	}

@@ -54,7 +54,7 @@ func (n *Network) serve(pending *handshake) {
 		n.relay(conn, h.relayTo)
 		return
 	}
-	c := &serverConn{network: n, hello: h, out: newSendQueue(), opened: time.Now(), calls: map[uint64]*servedCall{}}
+	c := &serverConn{network: n, hello: h, lifeline: n.lifelineOfCaller(h), out: newSendQueue(), opened: time.Now(), calls: map[uint64]*servedCall{}}
 	_ = runConn(n.ctx, conn, c.out, c.receive) // The calling side reports failures.
 }
 
@@ -77,6 +77,8 @@ type serverConn struct {
 	hello
 	out    *sendQueue
 	opened time.Time
+	// lifeline is the one to the caller, or nil.
+	lifeline *lifeline
 
 	mu    sync.Mutex
 	calls map[uint64]*servedCall
@@ -86,6 +88,9 @@ type serverConn struct {
 }
 
 func (c *serverConn) receive(ctx context.Context, f frame) {
+	if c.lifeline != nil {
+		c.lifeline.alive.Store(true)
+	}
 	switch {
 	case f.kind == kindCancel:
 		c.end(f.call)

@@ -199,6 +199,7 @@ func TestADelayIsAnnouncedAfterARestart(t *testing.T) {
 		}
 		time.Sleep(tooLong + time.Minute)
 		require.True(t, w.pager.fires(delayedAlert), "it is sent with an end that has passed, which resolves it")
+		require.False(t, w.pager.has(delayedAlert+" resolved"), "the delay has gone on all along")
 	})
 }
 

@@ -4,10 +4,12 @@ package cluster
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -274,4 +276,23 @@ func TestAHostThatDiesAsANodeIsKilledPages(t *testing.T) {
 	r.nodes[2].Kill()
 	r.until(r.now()/1000 + 20)
 	eventually(t, func(t *assert.CollectT) { require.Contains(t, r.pages(), "Gone fires") })
+}
+
+// Two nodes of five refuse their peers' connections, but still tell probes that they are ready, as they do behind a
+// firewall that rejects. Here their processes are killed, and the test answers at their URLs.
+func TestNodesThatRefusePeersButAnswerProbesAreBeyondASplit(t *testing.T) {
+	t.Parallel()
+	r := startScrapeRig(t, 5, `{"lateness_seconds": 4, "retry_horizon_seconds": 60}`)
+	for _, n := range r.nodes[3:] {
+		id := n.ID()
+		n.Kill()
+		listener, err := net.Listen("tcp", strings.TrimPrefix(n.URL, "http://"))
+		require.NoError(t, err)
+		standIn := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Header().Set("X-Tidemark-Node", id) })}
+		go func() { _ = standIn.Serve(listener) }()
+		t.Cleanup(func() { _ = standIn.Close() })
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, call("GET", r.node.URL+"/api/v1/watermark", "").body, "may be serving beyond a split")
+	})
 }

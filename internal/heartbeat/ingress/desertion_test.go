@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestAnIntakeNoticesThatTheBalancerHasLostIt(t *testing.T) {
@@ -33,4 +35,24 @@ func TestAnIntakeNoticesThatTheBalancerHasLostIt(t *testing.T) {
 		}
 		assert.Equal(t, c.want, noticed, name)
 	}
+}
+
+// The same, but one tenant goes on writing to this intake without the load balancer.
+func TestADirectWriterDoesNotHideThatTheBalancerHasLostAnIntake(t *testing.T) {
+	if knownbug.Open(t, "F22", "no sign") {
+		return
+	}
+	d := desertion{seen: newEvidence(Memory{})}
+	noticed := false
+	for now := interval; now < start+time.Minute; now += interval {
+		r := report{Served: []uint64{1}}
+		if now < start {
+			r.Served = append(r.Served, 2, 3, 4, 5)
+			if now%sec == 0 {
+				r.Checkers = []uint64{1}
+			}
+		}
+		noticed = d.begins(r) || noticed
+	}
+	assert.True(t, noticed, "no sign")
 }
