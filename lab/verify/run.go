@@ -304,6 +304,13 @@ func (r *run) auditBackup(ctx context.Context, senders *client.Senders) error {
 		return err
 	}
 	defer spare.Kill()
+	if r.Items {
+		// A restore that leaves points out fails, and some of this tenant's have passed its retention since the backup.
+		expiring := r.world.Prefix + "-" + string(record.Expiring)
+		if err := r.machines.command(ctx, "tenant", "set", expiring, "retention_days=30", "--url", spare.Nodes[0].URL); err != nil {
+			return err
+		}
+	}
 	if err := r.machines.restore(ctx, spare.Nodes[0].URL); err != nil {
 		r.recorder.Note(record.Event{Failure: &record.Failure{What: err.Error()}})
 		return nil
