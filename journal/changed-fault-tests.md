@@ -1038,3 +1038,9 @@ The judge now works out from the record whether another delta of that series and
 With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
 
 No second reader has checked this yet.
+
+## A restore of points that expire on purpose
+
+With `--items` and a backup, `verify` demanded that a restore leave nothing out, though one tenant's points expire meanwhile. That is [P31](bug-p31-verify-restored-points-that-expire.md). It now raises that tenant's retention in the new cluster first, and demands the same. No run in CI has both.
+
+No second reader has checked this yet.
