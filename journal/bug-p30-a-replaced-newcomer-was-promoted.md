@@ -19,7 +19,7 @@ A learner that is gone is never promoted.
 ## The tests
 
 `TestANewcomerThatHasJustBeenReplacedIsNotPromoted` in `internal/multiraft` replaces a newcomer at each of 50 moments. Without the fix, four of them left the same two voters and no leader.
-[The journal of the check](promise-check-at-version-4.md) has the later runs of the story. They show little, since it seldom meets the moment.
+[The journal of the check](promise-check-at-version-4.md) has a later run of the story with the same seed, which held. That shows little, since it seldom meets the moment.
 
 ## What it cost
 

@@ -1,27 +1,29 @@
 # The promise check at version 4
 
 After [the last check](promise-check-after-the-fixes.md) came the fixes of cluster version 4. Someone who had written none of Tidemark then checked [the list of promises](../docs/promises.md) again, with `tidemark-lab verify` and
-[the second checker](../test/promises/README.md), and with new seeds. Every node was a process of its own. The same person fixed the bug that this found.
+[the second checker](../test/promises/README.md), and with new seeds. Every node was a process of its own. The same person fixed the two bugs that this found.
 
 | Of the 132 promises | | |
 |---|---|---|
-| Held | 88 | B3, B7, B8, B12, G3, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, R16, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L3, L4, L5, L6, L7. Some only in part, as the list says |
+| Held | 87 | B3, B7, B8, B12, G3, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L3, L4, L5, L6, L7. Some only in part, as the list says |
 | Broke in a run | 23 | B1, B4, B5, B6, B9, B10, B11, B13, G1, G2, G4, G6, G7, G10, G16, G17, G18, Q1, R1, R14, P1, O1, O11 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 19 | G11, S2, S3, S4, S7, S8, S9, Q3, R5, R8, R12, D1, D4, D6, D8, O3, A1, A4, A9 |
+| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 20 | G11, S2, S3, S4, S7, S8, S9, Q3, R5, R8, R12, R16, D1, D4, D6, D8, O3, A1, A4, A9 |
 | Not checked | 2 | B2, B14 |
 
-Of those that broke in a run, O1 broke by a bug that is now fixed, and B4, B9, G7, G16, G17 and Q1 only [while the nodes were starved](#the-starved-minutes). The other 15 broke by L12 or P16.
-S3, S8 and R8 are newly counted under the known issues. Nothing about them got worse: F15 and Q7 break them too, which the last check did not say.
+Of those that broke in a run, O1 broke by a bug that is now fixed, and B4, B9, G7, G16, G17 and Q1 only [while the nodes were starved](#the-starved-minutes). The other 16 broke by L12 or P16.
+S3, S8, R8 and R16 are newly counted under the known issues, since F15, Q7 and X6 break them too, and so do the newer Q26, H19 and H20.
 
 ## What broke
 
 | Bug | What was seen | Now |
 |---|---|---|
 | [P30](bug-p30-a-replaced-newcomer-was-promoted.md) | A newcomer lost its disk while one node grew to three, and a partition never had a leader again. It came with the fix of L25 | Fixed |
+| [P31](bug-p31-verify-restored-points-that-expire.md) | `verify --items` took a restore that rightly left out expired points for a failure | Fixed |
 | [L12](bug-l12-a-node-that-began-alone.md) | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. With the file, the story that broke last time holds | **Open** |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A false page, as before, when no sender of the only tenant reached any node | **Open** |
 
-The other three that broke last time did not: `late-split` paged nobody (P14), `expiry` showed no expired point (P23), and `balancer-down-no-url` had no early watermark (F15).
+The other three open bugs that showed last time did not: `late-split` paged nobody (P14), `expiry` showed no expired point (P23), and `balancer-down-no-url` had no early watermark (F15).
+A part of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) was opened again during the check, by the fix of F18. No story plays that part.
 
 ### The starved minutes
 
@@ -30,9 +32,9 @@ In one of them the median query went from 4 ms to 1.3 s, for all tenants alike a
 a write or a query that got no answer before its client gave up, a late window, or a list of rules that was marked because the catalog had not answered in the one second that it is given.
 No point was lost in them, no unmarked answer was short, and no page was false.
 
-That is what [C6](bug-c6-starved-start.md) and the exceptions X24 and X28 describe, though not at a start, and the promises count as broken. To test this account, the eight seeds are played once more with cores to spare. The tables have those that have ended.
+That is what [C6](bug-c6-starved-start.md) and the exceptions X24 and X28 describe, though not at a start, and the promises count as broken. To test this account, each of the eight seeds was played once more with cores to spare, on a later commit, and each held. The tables have both runs.
 
-One of the eleven failures of `rolling-restart` needs a word more. Its three restarts took 33 s, and a window then waited 137 s, before any write had failed. Since [F13](bug-f13-short-absence-short-wait.md) a window waits from the first restart until a horizon after the last,
+One of the eleven failures of `rolling-restart` needs a word more. Its three restarts took 33 s, and a window from just before them waited 137 s, until 92 s after the last. Since [F13](bug-f13-short-absence-short-wait.md) a window waits from the first restart until a horizon after the last,
 as [the documents say](../docs/operating.md#rolling-restarts). `disturbed` allows a horizon and one evaluation, so it passes only if all the restarts together take under about 30 s. No promise on the list bounds that delay.
 
 ### An upgrade from the wrong program
@@ -43,7 +45,8 @@ So the cluster was at version 4 from the start. `tidemark upgrade --json` showed
 ## How it was run
 
 All runs shared six cores of a crowded machine, up to 24 at a time, with their disks in memory. So they say nothing about power cuts. The second checker's clients make some 200 requests a second, and
-`verify` had 2,000 series, or 40,000 behind the load balancer. We watched for steps of the machine's clock, and no run spanned one. Fixes kept landing meanwhile, so **most stories have not been played on the last commit.**
+`verify` had 2,000 series, or 40,000 behind the load balancer. We watched for steps of the machine's clock, and no run spanned one. Every story was played at least once. Fixes kept landing meanwhile, so **most have not been played on the last commit.**
+A `+` after a commit means that `verify` also had the fix of P31.
 
 [The second checker was changed in two ways](changed-fault-tests.md#the-second-checker-at-version-4), and has four new stories:
 
@@ -52,7 +55,7 @@ All runs shared six cores of a crowded machine, up to 24 at a time, with their d
 - `late-always`, for [H17](bug-h17-a-sender-that-is-always-late.md), has a host whose points always take 40 s.
 - `edits-in-a-hold`, for [W25](bug-w25-an-edit-without-a-kept-revision.md), edits, renames and deletes rules while a breach is held. It does not fill the catalog.
 
-## The 65 runs of the second checker
+## The 102 runs of the second checker
 
 | Commit | Story | Seed | Result |
 |---|---|---|---|
@@ -121,8 +124,45 @@ All runs shared six cores of a crowded machine, up to 24 at a time, with their d
 | 95496772 | `old-copy --new-machines` | 320077 | held |
 | 95496772 | `wipe-two --new-machines` | 320078 | held |
 | 6c481bae | `downsampled` | 320090 | held |
+| e7ab1634 | `roles` | 320066 | held |
+| e7ab1634 | `five` | 320048 | held |
+| e7ab1634 | `grow-wipe` | 320034 | held |
+| e7ab1634 | `recover-five` | 320068 | held |
+| 2c0a3b42 | `late-always` | 320098 | held |
+| 2c0a3b42 | `late-split` | 320099 | held |
+| 2c0a3b42 | `late-small-sender` | 320100 | held |
+| ace88f85 | `storm --new-machines --seconds 150` | 320102 | held |
+| ace88f85 | `alone` | 320104 | held |
+| ace88f85 | `zone-wiped` | 320105 | held |
+| ace88f85 | `expiry` | 320106 | held |
+| ace88f85 | `edits-in-a-hold` | 320107 | held |
+| ace88f85 | `from-bucket` | 320108 | held |
+| ace88f85 | `shared-bucket` | 320109 | held |
+| 849bcb8d | `late-split` | 320111 | held |
+| 849bcb8d | `late-small-sender` | 320112 | held |
+| 849bcb8d | `grow-pause` | 320114 | held |
+| 849bcb8d | `deltas` | 320115 | held |
+| 849bcb8d | `bad-entry` | 320116 | held |
+| 849bcb8d | `old-copy` | 320117 | held |
+| 849bcb8d | `recover-choice` | 320118 | held |
+| 849bcb8d | `recover-behind` | 320119 | held |
+| 849bcb8d | `removed-return` | 320120 | held |
+| 849bcb8d | `stale-settings` | 320121 | held |
+| 849bcb8d | `failing-rule` | 320122 | held |
+| 849bcb8d | `pager-trouble` | 320123 | held |
+| 849bcb8d | `half-deleted` | 320124 | held |
+| 849bcb8d | `commands` | 320125 | held |
+| 849bcb8d | `guards` | 320126 | held |
+| 8aa260fa+ | `late-unreached` | 320130 | **A false page** after 36 s: P16 |
+| 8aa260fa+ | `alone --new-machines` | 320131 | **Complete answers from an empty disk:** L12 |
+| 8aa260fa+ | `edits` | 320132 | held |
+| 8aa260fa+ | `expiry` | 320133 | held |
+| 8aa260fa+ | `restore-defaults` | 320134 | held |
+| 8aa260fa+ | `backup-cut` | 320135 | held |
+| 8aa260fa+ | `recover-reset` | 320136 | held |
+| 8aa260fa+ | `stale-request` | 320137 | held |
 
-## The 23 runs of `tidemark-lab verify`
+## The 35 runs of `tidemark-lab verify`
 
 | Commit | Flags | Seed | Result |
 |---|---|---|---|
@@ -147,8 +187,20 @@ All runs shared six cores of a crowded machine, up to 24 at a time, with their d
 | 95496772 | `--scenario pinned-down-again --speed 3` | 320083 | held |
 | 6c481bae | `--scenario pinned-clean-stop --speed 3` | 320084 | held |
 | 6c481bae | `--scenario skewed-agents --speed 3` | 320085 | held |
+| 6c481bae | `--scenario single-node --speed 3` | 320086 | held |
 | 6c481bae | `--scenario catalog-down --speed 3` | 320087 | held |
 | 6c481bae | `--scenario burst --speed 2` | 320088 | held |
+| 6c481bae | `--scenario upgrade --old-binary tidemark-0.1.0 --speed 2 --block-duration 5s --bucket --delete --items` | 320089 | held |
+| 6c481bae | `--scenario lagging-partition --speed 2` | 320070 | held |
+| e7ab1634 | `--faults hidden-relapse,late-mount,wipe,kill --speed 2 --duration 3m` | 320065 | held |
+| e7ab1634 | `--nodes 4 --faults join,drain,outstay,kill,wipe,cut-link --speed 2 --duration 4m` | 320064 | held |
+| 2c0a3b42 | `--bucket --block-duration 5s --items --delete --faults bucket-down,bucket-slow,bucket-damaged,bit-rot,kill,wipe,backup,old-disk --speed 2 --duration 3m` | 320101 | **The restore exited with 3,** rightly: P31, a bug of the checker |
+| ace88f85 | `--items --delete --varied --speed 2 --duration 3m` | 320103 | held |
+| ace88f85 | `--scenario balancer-down-no-url` | 320110 | held |
+| 849bcb8d | `--pairs --faults kill,pause,isolate,late-mount,wipe,reshard --speed 2 --duration 2m` | 320113 | held |
+| 8aa260fa+ | `--bucket --block-duration 5s --items --delete --faults bucket-down,bucket-slow,bucket-damaged,bit-rot,kill,wipe,backup,old-disk --speed 2 --duration 3m` | 320101 | held |
+| 8aa260fa+ | `--scenario upgrade --old-binary tidemark-16d2cac --speed 3 --block-duration 5s --bucket --delete --items` | 320128 | held |
+| 8aa260fa+ | `--items --faults wrong-date,wrong-date-and-kill,clock-ahead,clock-behind,old-catalog --speed 3 --duration 2m` | 320129 | held |
 
 ## The promises about speed
 
