@@ -205,6 +205,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L41](bug-l41-one-replica-does-not-fit.md): a disk never refilled if one replica did not fit beside what was put aside.
 - [L42](bug-l42-two-former-clusters.md): an emptied node knew only one of the clusters that had had its peers' addresses.
 - [L43](bug-l43-own-folder-taken-for-a-peers.md): a node took its own empty folder for a peer's.
+- [L44](bug-l44-a-founder-misses-later-members.md) **(open)**: a lone founder goes ahead without the members that joined in its absence.
+- [L45](bug-l45-containers-take-each-other-for-emptied.md) **(open)**: containers that share a host name and a folder for state take each other for emptied.
+- [L46](bug-l46-a-full-disk-makes-no-room.md) **(open)**: a disk that is full to its headroom never refills after its data was put aside.
+- [L47](bug-l47-a-read-that-hangs-on-a-leader.md) **(open)**: a replica does not catch up while one read of its snapshot hangs on the leader.
+- [L48](bug-l48-a-returned-peer-still-counts-as-gone.md): a node that still waited for one peer went on counting another as gone after its return.
+- [L49](bug-l49-a-replacement-is-listed-too-early.md) **(open)**: a replacement is listed as a replica before it could stand in for the leader.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

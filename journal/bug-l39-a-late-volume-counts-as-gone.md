@@ -18,7 +18,7 @@ The opinion ends once the disk is confirmed, which is all that it was for. From 
 
 ## What it cost
 
-Nothing. By reading, a node that still waits on behalf of one group keeps the opinion in the groups that it leads meanwhile.
+Nothing.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and ran its test again. A node that still waited on behalf of one group kept the opinion in the groups that it led meanwhile, which is [L48](bug-l48-a-returned-peer-still-counts-as-gone.md) and is fixed.

@@ -26,4 +26,4 @@ The first test hung the receiver's own disk by mistake.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader let a read hang on a source that stays the leader. The replica never caught up, which is [L47](bug-l47-a-read-that-hangs-on-a-leader.md) and is open. Nothing else was tried.

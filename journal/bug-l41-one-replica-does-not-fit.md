@@ -14,11 +14,11 @@ If a new replica's snapshot does not fit even by itself, the node deletes that g
 
 ## The tests
 
-`TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit` in `internal/multiraft` was seen to fail without the fix, and passes. It tests when the log asks for room. That the node then deletes the right folder was seen only in the first case, which was run again and refills.
+`TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit` in `internal/multiraft` was seen to fail without the fix, and passes. It tests when the log asks for room. `TestMakingRoomDeletesOneGroupOfIdentitiesThatAreGoneAndNothingElse` in `internal/server` tests what the node then deletes. The first case was run again, and refills.
 
 ## What it cost
 
-On such a disk the old copy is gone before the new one is there, as if the disk had been replaced. By reading, a disk that is full to its headroom asks for no snapshot, and so still makes no room.
+On such a disk the old copy is gone before the new one is there, as if the disk had been replaced. It goes even if that does not free enough.
 
 ## What failed first
 
@@ -26,4 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader wrote the test of the deletion. Other groups are kept, and so are the present identity's replica, that of an identity which is still a member, and that of one which the catalog does not know. The test fails if either the group or the member's state is ignored.
+By reading, a new replica's offer comes only from a leader whose disk is confirmed, after its new entry is committed, and no way was found to delete the last copy of an acknowledged point. A crash during the deletion was not run.
+A disk that is full to its headroom still makes no room, which is [L46](bug-l46-a-full-disk-makes-no-room.md) and is open.

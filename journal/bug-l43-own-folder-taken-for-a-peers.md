@@ -18,7 +18,7 @@ A file that names the node's own folder proves nothing about a peer.
 
 ## What it cost
 
-Nothing. By reading, containers that share both, but have their data at different paths, still take each other for emptied. Give each its own folder for state.
+Nothing.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader put a peer's volume at another path and out of sight. The peer still counts as emptied, which is [L45](bug-l45-containers-take-each-other-for-emptied.md) and is open. Nothing else was tried.

@@ -1025,7 +1025,9 @@ With the first change in place, the story of L18 still failed at seed 41 without
 
 A third reader agrees that the limit belongs in the estimate, but found half of it more than is needed. With the whole limit and nothing else, only seed 2206 failed of 40 seeds that were given its limits and pace.
 That estimate left out the steps before and after a transfer, which take an eighth of a second there. With those added, all 40 heal. So each group now gets the whole limit, less those steps and never less than half, which is nowhere looser again.
-The first 500 seeds and seed 2206 pass, and 513 of those 2,000 calms are held below their full pace. No further reader has checked this last change.
+The first 500 seeds and seed 2206 pass, and 513 of those 2,000 calms are held below their full pace.
+
+A fourth reader agrees with this last change. The time allowed for a transfer is the same with one group, and with several it is at most the doubled time that it was, so no calm's pace is lower than before. No check or time to heal changed. Seed 2206 and seeds 7001 to 7020 pass.
 
 ## The second checker at version 4
 
@@ -1044,3 +1046,6 @@ No second reader has checked this yet.
 With `--items` and a backup, `verify` demanded that a restore leave nothing out, though one tenant's points expire meanwhile. That is [P31](bug-p31-verify-restored-points-that-expire.md). It now raises that tenant's retention in the new cluster first, and demands the same. No run in CI has both.
 
 No second reader has checked this yet.
+A second reader agrees with both. The old judge was wrong to demand a 2xx for a delta that does not count. Given made-up records, the new one fails such a delta's 2xx, its 400 for another reason, and a `conflicting_deltas` for a first delta or a true retry.
+It has one flaw, which no sender meets: it takes the refused value for an acknowledged one, so it would misjudge the first value if that were sent again after the refusal. A sender repeats a request at most once, after its last retry.
+Keeping the state through a wipe is what a lost disk really does, but it leaves a node more evidence. The stories are as hard as they were before those files existed only with `--new-machines`, so play them both ways. This reader played no story.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -126,6 +127,54 @@ func TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit(t *testing.T) {
 				c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
 				_, err := vfs.ReadFile(memory, ballast)
 				require.Equal(t, kept, err == nil, "whether the file is kept")
+			})
+		})
+	}
+}
+
+func TestRoomIsMadeOnADiskThatIsFullToItsHeadroom(t *testing.T) {
+	if knownbug.Open(t, "L46", "waited in vain until the new replica votes") {
+		return
+	}
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.limits.Headroom = 100 << 10
+		entry := strings.Repeat("x", 200<<10)
+		c.bootstrapped(1, 1, 2).write(0, entry)
+		memory := vfstest.NewMemory()
+		require.NoError(t, vfs.WriteFile(memory, ballast, []byte(entry+entry)))
+		memory.SetFree(90 << 10)
+		c.start(3, memory)
+		c.setTargetVoters(0, 1, 2, 3)
+		c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
+	})
+}
+
+// The admin API lists the voters that the leader knows. The leader's last messages are lost with it.
+func TestAReplacementThatTheLeaderListsCanStandInForThatLeader(t *testing.T) {
+	if knownbug.OpenByChance(t, "L49", "two of the three listed voters have no leader") {
+		return
+	}
+	for at := time.Duration(0); at < 3*time.Second; at += 15 * time.Millisecond {
+		t.Run(fmt.Sprint("cut after ", at), func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.bootstrapped(1, 1, 2, 3).write(0, "a")
+				leader := c.leader(0).id
+				other, replaced := leader%3+1, (leader+1)%3+1
+				c.crash(replaced)
+				time.Sleep(2 * time.Second)
+				c.start(4, vfstest.NewMemory())
+				c.delay(50*time.Millisecond, other, 4)
+				c.setTargetVoters(0, leader, other, 4)
+				time.Sleep(at)
+				c.cutLink(leader, other)
+				c.cutLink(leader, 4)
+				time.Sleep(60 * time.Millisecond)
+				if !slices.Contains(c.status(leader, 0).Voters, 4) {
+					return
+				}
+				c.crash(leader)
+				time.Sleep(15 * time.Second)
+				require.True(t, c.status(other, 0).Leading || c.status(4, 0).Leading, "two of the three listed voters have no leader")
 			})
 		})
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 )
 
@@ -68,5 +69,26 @@ func TestASnapshotWhoseSourceHangsMakesWay(t *testing.T) {
 		source, applied := c.leader(waiting), c.status(1, waiting).Applied
 		source.disk.Stall(time.Hour)
 		c.eventually("the other has caught up from its new leader", func() bool { return c.status(3, waiting).Applied >= applied })
+	})
+}
+
+// One read hangs on the leader, whose disk works otherwise.
+func TestAReplicaCatchesUpThoughOneReadHangsOnItsLeader(t *testing.T) {
+	if knownbug.Open(t, "L47", "waited in vain until it has caught up") {
+		return
+	}
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(1, 1, 2, 3)
+		c.cutLink(1, 3)
+		c.cutLink(2, 3)
+		time.Sleep(10 * time.Second)
+		c.write(0, strings.Repeat("x", 20<<10))
+		time.Sleep(time.Minute)
+		c.hangsBesides.Store(c.nodes[3].disk)
+		c.mu.Lock()
+		clear(c.cut)
+		c.mu.Unlock()
+		time.Sleep(5 * time.Minute)
+		c.eventually("it has caught up", func() bool { return c.status(3, 0).Applied == c.status(1, 0).Applied })
 	})
 }

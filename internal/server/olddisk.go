@@ -73,8 +73,13 @@ func (n *node) noteProgress(ctx context.Context) {
 }
 
 // findSuperseded notes the members whose address an empty node has taken. The catalog can record that only with
-// a majority, which may be waiting for this very node.
+// a majority, which may be waiting for this very node. It forgets those that have returned, whose volume was only late.
 func (n *node) findSuperseded(ctx context.Context, ids []rpc.NodeID) {
+	for id := range n.superseded.Range {
+		if m, _ := n.catalog.Member(id.(rpc.NodeID)); !m.State.Gone() && bootstrap.RunsAt(ctx, n.network, m.ID, m.Peer) {
+			n.superseded.Delete(id)
+		}
+	}
 	for _, id := range ids {
 		m, _ := n.catalog.Member(id)
 		there, err := bootstrap.WhoIsAt(ctx, n.network, m.Peer)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -84,4 +85,17 @@ func TestAFounderRejoinsWhicheverOfItsFormerClustersAPeerServes(t *testing.T) {
 			require.Equal(t, map[rpc.NodeID]uint64{1: formerCluster}, f.clusters)
 		})
 	}
+}
+
+// Node 4 joined while the founder was down, so only node 2's peers file names it. It is down, and has the cluster's data.
+func TestALoneFounderWaitsForAMemberThatJoinedInItsAbsence(t *testing.T) {
+	if knownbug.Open(t, "L44", "a second cluster was founded") {
+		return
+	}
+	onField(t, func(t *testing.T, f *testNetwork) {
+		f.start(1, 0, forgetting(1, 2))
+		f.start(2, 0, forgetting(0, 1, 4), 1)
+		f.nodes.Wait()
+		require.Zero(t, f.created, "a second cluster was founded")
+	})
 }

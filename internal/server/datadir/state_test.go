@@ -1,12 +1,16 @@
 package datadir
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 func TestOnlyAPeerOnThisMachineIsSeenToBeEmptied(t *testing.T) {
@@ -28,4 +32,25 @@ func TestOnlyAPeerOnThisMachineIsSeenToBeEmptied(t *testing.T) {
 	require.NoError(t, container.SavePeers(catalog.Cluster{ID: 7}, map[rpc.NodeID]string{1: own.address}))
 	require.False(t, own.Emptied(container.address, 7), "another container has its own folder at that path")
 	require.False(t, own.Emptied("10.0.0.4:9500", 7), "it has never been served from here")
+}
+
+// Two containers share a host name and a folder for state, and neither sees the other's volume.
+func TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied(t *testing.T) {
+	if knownbug.Open(t, "L45", "the peer still has its data") {
+		return
+	}
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	own, err := StateOf(t.TempDir(), "10.0.0.1:9500")
+	require.NoError(t, err)
+	volume := filepath.Join(t.TempDir(), "volume")
+	peer, err := StateOf(filepath.Join(volume, "data"), "10.0.0.2:9500")
+	require.NoError(t, err)
+	cluster := catalog.Cluster{ID: 7}
+	require.NoError(t, os.MkdirAll(peer.data, 0o755))
+	require.NoError(t, Dir{FS: vfs.OS(peer.data)}.SaveCatalog(catalog.Snapshot{InitialCluster: catalog.InitialCluster{Cluster: cluster}}))
+	require.NoError(t, peer.SavePeers(cluster, map[rpc.NodeID]string{1: own.address}))
+	require.False(t, own.Emptied(peer.address, cluster.ID), "its volume is in sight")
+
+	require.NoError(t, os.Rename(volume, volume+" in another container"))
+	require.False(t, own.Emptied(peer.address, cluster.ID), "the peer still has its data")
 }
