@@ -369,6 +369,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W39](bug-w39-a-long-range-sees-an-old-hole.md) (open): an alert with a range of over an hour pages for an old hole in a recorded series.
 - [W40](bug-w40-a-restart-just-before-the-resolution.md): an Alertmanager that restarted just before a late page was resolved lost it.
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
+- [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
 
 ### Storage, backups and imports
 
@@ -402,6 +403,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D28](bug-d28-kept-catalog-is-overwritten.md): a catalog that was kept from before a recovery could be overwritten.
 - [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.
 - [D30](bug-d30-damaged-block-stops-a-rescue.md): a damaged block kept a lost one from ever being given up.
+- [D31](bug-d31-a-paused-replica-silences-the-others.md): one paused replica took the others' say about a block away.
+- [D32](bug-d32-a-restart-loses-a-disputed-copy.md) **(open)**: a restart loses the only copy of a block that another replica's bucket lacks.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

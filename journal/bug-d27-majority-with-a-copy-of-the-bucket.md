@@ -14,7 +14,7 @@ Nothing in a bucket shows that it is a copy, so the replicas went by their major
 
 ## What was fixed
 
-Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too: its builder has it, and so has every replica that adopted it while it was recent.
+Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too: its builder has it, and so has every replica that adopted it while it was recent. The exception is a builder that restarts before its next snapshot, which is [D32](bug-d32-a-restart-loses-a-disputed-copy.md).
 
 Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others.
 
@@ -40,4 +40,6 @@ The first account said that no fix was possible. It weighed only whether to wait
 
 ## How it was attacked
 
-A second reader found that gap in the proof, and wrote the first part of the fix. No second reader has attacked it yet.
+A second reader found that gap in the proof, and wrote the first part of the fix.
+
+A third reader found two ways in which a copy still went too early, [D31](bug-d31-a-paused-replica-silences-the-others.md) and [D32](bug-d32-a-restart-loses-a-disputed-copy.md). By reading, they found none in which a copy stays for ever while all nodes have one bucket. A snapshot no longer drops copies, so a replica that cannot adopt the latest list keeps those of its own list until it can. A dispute keeps the later blocks' copies too, and its failed attempts can put off a follower's next list by up to 30 s.

@@ -32,4 +32,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and found nothing. The real log ignores a list that is proposed again, and returns no error for it, so the extra entry cannot stop a salvage. They ran no case of their own.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and found nothing. A replica that is down counts as having no good copy, so a leader's own rescue may pass over a block that could still be had. But the lost block then stays listed, and its reads stay marked. They ran no case of their own.

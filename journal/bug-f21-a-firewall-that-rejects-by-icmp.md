@@ -23,4 +23,4 @@ If a machine loses power and comes back without its node, hosts that died with i
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail when a timeout counts as an end, and when an orderly close does not. They tried no real firewall.

@@ -27,4 +27,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix for waits that never end or come back after a release, and found nothing beyond the costs above. They ran no case of their own.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader made [the changed test](changed-fault-tests.md#a-release-is-not-forgotten) stricter, and saw it fail without the fix. By reading, a release that is kept voids only what began before it, and a clock that is set back clears it.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix. They then mixed failed and stuck requests of 300 senders at random, at six rates of up to three a second on average, for 500 s each. The watermark passed no request that was still awaited, and was never two horizons behind.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader restarted that intake twice, and then every node, in clusters of one, two and three nodes on a fake clock. The doubt lasted while the nodes' time was behind the point, and ended afterwards. A restart without a step raised none.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader [agrees with the change](changed-fault-tests.md#a-restore-of-points-that-expire-on-purpose), by reading.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and found nothing. They played a crashing recorder against other readers, as [W38's page](bug-w38-an-early-pass-judges-a-gap.md) tells, but not one that is too costly.

@@ -28,4 +28,4 @@ On paper, asking for the gaps alone. That misses the window which has written an
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader played the hole in seven more layouts, with the wait beginning before it and after it: a reader in the recorder's group, one that comes first, offsets, and chains of two recorders. One of the fourteen paged falsely, which is [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md).

@@ -970,7 +970,8 @@ The simulation takes the network's word for whether a process has ended, so it c
 `TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded` demanded that a peer count as ended if it refuses connections after its lifeline has timed out. A real firewall does just that to a node that runs, which is [F21](bug-f21-a-firewall-that-rejects-by-icmp.md).
 It now demands the opposite. Its other three cases are unchanged.
 
-No second reader has checked this yet.
+A second reader agrees. The old case demanded that a running node be given up, which ends in a false page. The test still demands that an orderly close counts as an end. They saw it fail when a timeout counts as one, and when nothing does.
+What is given up is a quick page after a machine has lost power and come back without its node, as F21's page says.
 
 ## Nodes that lose their machines
 
@@ -1009,7 +1010,8 @@ What is really given up is a tenant that writes both ways, as H19's page says. N
 
 `TestEverythingIsForgottenInTheEnd` demanded that a partition forget a release after an hour, which is [H25](bug-h25-a-released-wait-came-back.md). It is now `TestEverythingButATenantsLastReleaseIsForgottenInTheEnd`. It demands that exactly one release is left, and that the rest of the snapshot is as small as a new one.
 
-No second reader has checked this yet.
+A second reader agrees that the old demand was wrong at cluster version 4, since a wait may be reported for longer than an hour. But the new test was less strict: nothing in it demanded that a release is still forgotten at version 3, where replicas of an older program must agree.
+It now runs at both versions. They saw it fail when a release is always kept, and when it never is.
 
 ## A snapshot cannot come faster than its limit
 
@@ -1039,13 +1041,13 @@ The judge now works out from the record whether another delta of that series and
 **What a node keeps outside its folder.** All nodes would have shared the user's folder for state, and each now has its own. A wiped disk leaves that folder alone, so the stories with a wipe now test the peers file and the progress file too.
 With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
 
-No second reader has checked this yet.
+A second reader agrees with both. The old judge was wrong to demand a 2xx for a delta that does not count. Given made-up records, the new one fails such a delta's 2xx, its 400 for another reason, and a `conflicting_deltas` for a first delta or a true retry.
+It has one flaw, which no sender meets: it takes the refused value for an acknowledged one, so it would misjudge the first value if that were sent again after the refusal. A sender repeats a request at most once, after its last retry.
+Keeping the state through a wipe is what a lost disk really does, but it leaves a node more evidence. The stories are as hard as they were before those files existed only with `--new-machines`, so play them both ways. This reader played no story.
 
 ## A restore of points that expire on purpose
 
 With `--items` and a backup, `verify` demanded that a restore leave nothing out, though one tenant's points expire meanwhile. That is [P31](bug-p31-verify-restored-points-that-expire.md). It now raises that tenant's retention in the new cluster first, and demands the same. No run in CI has both.
 
-No second reader has checked this yet.
-A second reader agrees with both. The old judge was wrong to demand a 2xx for a delta that does not count. Given made-up records, the new one fails such a delta's 2xx, its 400 for another reason, and a `conflicting_deltas` for a first delta or a true retry.
-It has one flaw, which no sender meets: it takes the refused value for an acknowledged one, so it would misjudge the first value if that were sent again after the refusal. A sender repeats a request at most once, after its last retry.
-Keeping the state through a wipe is what a lost disk really does, but it leaves a node more evidence. The stories are as hard as they were before those files existed only with `--new-machines`, so play them both ways. This reader played no story.
+A second reader agrees, by reading. The restore was right to say that it had left points out, so the old demand was wrong. Only that tenant's retention is raised, and any other point that is left out still fails the run.
+A restore that wrongly took a point for expired would not show in that tenant, but the old check could not tell that from a right one either.

@@ -30,7 +30,7 @@ func (b *Block) ConfirmWitnessed(ctx context.Context) error {
 	defer cancel()
 	var failures []error
 	needed := max(1, len(others)/2)
-	for err := range b.askWitnesses(ctx, others) {
+	for _, err := range b.askWitnesses(ctx, others) {
 		if err != nil {
 			failures = append(failures, err)
 		} else if needed--; needed == 0 {
@@ -58,51 +58,57 @@ func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) error {
 		if err := b.ConfirmUpload(ctx); err != nil {
 			return err
 		}
-		timedOut, err := b.lookForDispute(ctx, others)
+		inTime, err := b.lookForDispute(ctx, others)
 		if err != nil {
 			return err
 		}
-		if timedOut {
-			others = nil
-		}
+		others = inTime // One that is paused is waited for only once.
 		b.DropLocal()
 	}
 	return nil
 }
 
-func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (timedOut bool, _ error) {
+// lookForDispute fails if one of some nodes lacks the block. Otherwise it returns those whose calls did not time out.
+func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
-	for err := range b.askWitnesses(asking, others) {
+	for id, err := range b.askWitnesses(asking, others) {
 		// Only an error's text comes from another node.
 		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
-			return false, fmt.Errorf("%w: %v", ErrDisputed, err)
+			return nil, fmt.Errorf("%w: %v", ErrDisputed, err)
+		}
+		if asking.Err() == nil {
+			inTime = append(inTime, id)
 		}
 	}
-	return asking.Err() != nil, ctx.Err()
+	return inTime, ctx.Err()
 }
 
 // askWitnesses asks some nodes at once whether they have seen the block in their buckets, and yields the answers as they come.
-func (b *Block) askWitnesses(ctx context.Context, nodes []rpc.NodeID) iter.Seq[error] {
-	return func(yield func(error) bool) {
+func (b *Block) askWitnesses(ctx context.Context, nodes []rpc.NodeID) iter.Seq2[rpc.NodeID, error] {
+	type answer struct {
+		from rpc.NodeID
+		err  error
+	}
+	return func(yield func(rpc.NodeID, error) bool) {
 		var calls sync.WaitGroup
 		defer calls.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		request := binary.AppendUvarint(nil, uint64(b.partition.id))
 		request = codec.AppendVarints(codec.AppendString(request, b.Name), b.Size)
-		answers := make(chan error, len(nodes))
+		answers := make(chan answer, len(nodes))
 		for _, id := range nodes {
 			calls.Go(func() {
 				_, err := b.store.cfg.Network.Call(ctx, id, rpc.Bulk, methodWitness, request)
 				if err != nil {
 					err = fmt.Errorf("node %v: %w", id, err)
 				}
-				answers <- err
+				answers <- answer{id, err}
 			})
 		}
 		for range nodes {
-			if !yield(<-answers) {
+			if a := <-answers; !yield(a.from, a.err) {
 				return
 			}
 		}

@@ -50,6 +50,26 @@ func TestAnEarlyPassDoesNotJudgeAHole(t *testing.T) {
 	})
 }
 
+// The group begins to wait after its recorder's hole, and before its reader has come to that.
+func TestAnEarlyPassDoesNotJudgeAHoleOfItsOwnGroupThroughAnOffset(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-1000=1`)
+		w.send(`costly{host="a"} 0-170=1 170-210=9 210-600=1 600-1000=9`)
+		w.loadRules(`{record: busy, expr: max by (host) (costly)}, ` + weeklyAlert + `, {alert: Busy, expr: busy offset 2m > 5, for: 1m}`)
+		w.runTo(205)
+		w.fail("bug-in-rule", true)
+		w.runTo(300)
+		w.fail("bug-in-rule", false)
+		w.runTo(310)
+		w.fail("bucket", true)
+		assert.NotContains(t, w.runTo(550), "Busy", "a false page")
+		w.fail("bucket", false)
+		assert.NotContains(t, w.runTo(700), "Busy", "a false page")
+		assert.Contains(t, w.runTo(900), `Busy{host="a"} fires`, "a real breach")
+	})
+}
+
 // A ratio of 0.5 becomes 50 percent, and its reader gets the threshold to match. Another alert keeps one of the groups waiting for the block.
 func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *testing.T) {
 	for _, groups := range []struct{ g, other string }{

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"io"
 	"path"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -378,4 +380,52 @@ func TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped(t *testing.T) {
 	_, err := lead(t, r[0])
 	require.NoError(t, err)
 	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
+}
+
+// The third replica's bucket has the first of two blocks, as it would if the copy was made between them.
+func TestAReplicaThatDoesNotAnswerTakesNoOthersSayAway(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		copied, original := emptyBucket(), emptyBucket()
+		paused := &buckettest.Faulty{Bucket: copied}
+		r := replicasOn(t, copied, paused, original)
+		r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
+		r[0].Append("a", Origin{At: start}, []model.Series{point("a", longAgo, 1, "__name__", "m")})
+		r[0].Append("a", Origin{At: start}, []model.Series{point("a", longAgo+30*24*hour, 1, "__name__", "m")})
+		r[0].Cut(1)
+		_, err := lead(t, r[0])
+		require.NoError(t, err)
+		inBoth, inTheCopy := r[0].served.blocks[0], r[0].served.blocks[1]
+		name := path.Join(blockstore.PartitionFolder(0, 0), inBoth.Name)
+		require.NoError(t, original.Put(t.Context(), name, io.NewSectionReader(inBoth.bytes, 0, inBoth.Size), inBoth.Size))
+
+		paused.Set(buckettest.Fault{Delay: time.Hour})
+		err = r[0].Adopt(t.Context())
+		require.False(t, inBoth.bytes.IsLocal())
+		require.True(t, inTheCopy.bytes.IsLocal(), "the copy was dropped, though a replica that answers lacks the block")
+		require.ErrorIs(t, err, blockstore.ErrDisputed)
+	})
+}
+
+func TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock(t *testing.T) {
+	if knownbug.Open(t, "D32", "the refilled replica lacks the point") {
+		return
+	}
+	r := replicasWithACopy(t, 3, 2)
+	endPeriod(1, start-24*hour, r...)
+	r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
+	state, _ := snapshotNow(t, r[0].Shard)
+	disk := r[0].disk.Crash(nil)
+	var lists [][]byte
+	_, err := r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+		lists = append(lists, list)
+		return publishTo(t, r)(ctx, list)
+	})
+	require.NoError(t, err)
+	r[0].Close()
+	r[0].Shard, r[0].disk = r[0].reopen(disk, state), disk
+	for _, list := range lists {
+		require.True(t, r[0].Publish(decodeList(t, list)))
+	}
+	_ = r[0].Adopt(t.Context()) // It may refuse the list, or keep a copy and say so.
+	refillLast(t, r)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -35,12 +36,15 @@ func TestRandomHistories(t *testing.T) {
 }
 
 func TestEverythingButATenantsLastReleaseIsForgottenInTheEnd(t *testing.T) {
-	s := newScenario(t)
-	fresh := len(s.state.Snapshot())
-	s.playAll("start 4", "wait 1", "write 4 1 10", "refuse 4", "wait 1", "lose 4", "wait 1", "release", "write 1 1 10", "wait 5", "remove 4", "gap 3700", "wait 1")
-	require.Len(t, s.state.releases, 1)
-	clear(s.state.releases)
-	require.Len(t, s.state.Snapshot(), fresh)
+	// At an earlier version the release is forgotten too, since replicas that run an older program must agree.
+	for version, kept := range map[release.Version]int{release.LastingReleases - 1: 0, release.LastingReleases: 1} {
+		s := newScenarioAt(t, version)
+		fresh := len(s.state.Snapshot())
+		s.playAll("start 4", "wait 1", "write 4 1 10", "refuse 4", "wait 1", "lose 4", "wait 1", "release", "write 1 1 10", "wait 5", "remove 4", "gap 3700", "wait 1")
+		require.Len(t, s.state.releases, kept, "version %d", version)
+		clear(s.state.releases)
+		require.Len(t, s.state.Snapshot(), fresh, "version %d", version)
+	}
 }
 
 func TestTroublesAreBounded(t *testing.T) {

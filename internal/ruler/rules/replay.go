@@ -303,7 +303,14 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 	if err != nil {
 		return err
 	}
-	for _, o := range gaps {
+	// With an offset, a rule comes to a gap of its own group only some windows after that has been noted.
+	own := map[rulestate.RuleKey]rulestate.Gap{}
+	for _, r := range e.Group.Rules {
+		if gap := e.State.Rule(r.Key).Gap; r.Recording && gap.To != 0 {
+			own[r.Key] = gap
+		}
+	}
+	for _, o := range slices.Concat(gaps, e.Graph.ShortOutputs(e.State.ID, own)) {
 		for _, s := range e.rule.reads {
 			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && o.affects(s, first) {
 				return fault{errGapAhead}
