@@ -23,4 +23,4 @@ Each node has one more idle connection to each peer that only calls it. We did n
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and saw the test fail when a peer's calls do not count as a sign of life. They ran no case of their own.

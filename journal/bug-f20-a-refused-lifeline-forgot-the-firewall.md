@@ -23,4 +23,4 @@ If the peer's process then ends behind that firewall, hosts that die with it wai
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and saw the test fail when a new attempt forgets the last lifeline. They ran no case of their own.

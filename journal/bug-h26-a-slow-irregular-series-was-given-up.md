@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix. By reading, the new condition can only hold a watermark back, and ends by the clock. They ran no case of their own.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and found nothing. Only one place confirms the retentions, and only an administrator may send that header. They did not run the test.

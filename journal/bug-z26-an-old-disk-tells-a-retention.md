@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw the test fail without the fix. By reading, the partition that a voter looks at is the tenant's first at any shard size. They ran no case of their own.

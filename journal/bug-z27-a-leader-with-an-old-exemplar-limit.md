@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test.
