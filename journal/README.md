@@ -555,7 +555,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check at version 4](promise-check-at-version-4.md): the same with new seeds, after the fixes that came with cluster version 4.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
-- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after.
+- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of two batches.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
 - [P23](bug-p23-expired-points-in-an-election.md): expired points are returned while the catalog does not answer.

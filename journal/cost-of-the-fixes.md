@@ -1,11 +1,17 @@
 # What the bug fixes cost in speed
 
-On the stand-in, the fixes took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.
-**The fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
+The fixes were measured on the stand-in in two batches.
 
-## The method
+- [The first](#the-first-batch), of cluster version 3, took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.
+- [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 
-*Before* is `18c2b0d` and *after* is `49dc22a`. Later commits were not measured. In a checkout of each:
+**Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
+
+## The first batch
+
+### The method
+
+*Before* is `18c2b0d` and *after* is `49dc22a`. In a checkout of each:
 
     go build -o bin/ ./cmd/...
     bin/tidemark-lab bench --no-cache --warmup 35s --duration 60s
@@ -14,7 +20,7 @@ That is [the stand-in](../docs/benchmarks.md#the-load-and-the-method) on six nod
 They ran in turns, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else. No run was discarded.
 Its host had other tenants: the last column below is how long the machine's cores waited for the host's, summed over the whole run.
 
-## All six runs
+### All six runs
 
 Latencies are in milliseconds. They, the cores and the peak memory are those of the steady 60 seconds.
 
@@ -29,7 +35,7 @@ Latencies are in milliseconds. They, the cores and the peak memory are those of 
 
 Every run passed. In each, none of 5,012 answers was wrong, all 29 pages came, and none was false.
 
-## Medians and ranges
+### Medians and ranges
 
 A difference counts only if the new median lies outside the old range.
 
@@ -47,7 +53,7 @@ A difference counts only if the new median lies outside the old range.
 Three runs are few. The two ranges of dashboard p99 overlap, and its rise of 4.5 ms is no larger than the old range is wide, so its size is uncertain. The slowest write is one of about 286,000 in a run.
 For the cores and for write p50 and p99, every new run was above every old one.
 
-## The hot paths that the fixes touched
+### The hot paths that the fixes touched
 
 This list comes from the bugs' pages, not from a profile, and other fixes lie between the two commits too.
 
@@ -57,6 +63,60 @@ This list comes from the bugs' pages, not from a profile, and other fixes lie be
 - **Replication.** [P3](bug-p3-old-disk-forks-the-log.md) adds 9 to 17 bytes to each batch of messages, and an idle node syncs its log about twice a second. [F2](bug-f2-waits-ended-on-a-timer.md) adds fields to ticks, heartbeats, snapshots and outlooks.
 - **Blocks.** With [S1](bug-s1-long-labels-in-blocks.md), a tenant's labels or postings of over 16 MiB are written to the disk once more.
 
-## Not measured
+### Not measured
 
 These runs had no faults, no overload and no starved start. So they say nothing about the longer waits for pages of F2 and [Q4](bug-q4-pair-pages-for-one-half.md), the connections that [C4](bug-c4-senders-that-ignore-retry-after.md) keeps busy in an overload, P3's waits at a restart, or the case of [C6](bug-c6-starved-start.md).
+
+## The second batch
+
+*Before* is `16d2cac` and *after* is `8aa260f`. Later commits were not measured, and neither were those between `49dc22a` and `16d2cac`.
+The build and the command were [the same](#the-method), on another virtual machine of the same kind, so compare these runs only with each other. They ran in turns, three times each. No run was made to warm the machine up, and none was discarded.
+
+### The six runs
+
+| Run | Code | Dashboard p50 | Dashboard p99 | Slowest panel of 100,000 series | Write p50 | Write p99 | Slowest write | Cores | GiB | Waited for the host |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | before | 3.6 | 26.2 | 61.8 | 42.8 | 73.7 | 92.4 | 4.26 | 7.17 | 10 s |
+| 2 | after | 3.7 | 28.1 | 68.8 | 42.7 | 73.8 | 91.2 | 4.34 | 7.12 | 35 s |
+| 3 | before | 3.6 | 26.6 | 65.5 | 42.8 | 73.7 | 90.3 | 4.28 | 7.10 | 48 s |
+| 4 | after | 4.5 | 33.0 | 116.4 | 44.9 | 76.5 | 133.7 | 5.21 | 7.10 | 158 s |
+| 5 | before | 4.5 | 35.5 | 79.5 | 44.4 | 75.7 | 93.6 | 5.12 | 7.32 | 313 s |
+| 6 | after | 3.9 | 32.2 | 73.1 | 43.3 | 74.3 | 100.2 | 4.53 | 7.13 | 44 s |
+
+Every run passed. In each, none of 5,012 answers was wrong, all 29 pages came, and none was false.
+
+### Their medians and ranges
+
+As before, a difference counts only if the new median lies outside the old range.
+
+| | Before | After | Difference |
+|---|---|---|---|
+| Dashboard p50, ms | 3.6 (3.6 to 4.5) | 3.9 (3.7 to 4.5) | not counted |
+| Dashboard p99, ms | 26.6 (26.2 to 35.5) | 32.2 (28.1 to 33.0) | not counted |
+| Slowest panel of 100,000 series, ms | 65.5 (61.8 to 79.5) | 73.1 (68.8 to 116.4) | not counted |
+| Write p50, ms | 42.8 (42.8 to 44.4) | 43.3 (42.7 to 44.9) | not counted |
+| Write p99, ms | 73.7 (73.7 to 75.7) | 74.3 (73.8 to 76.5) | not counted |
+| Slowest write, ms | 92.4 (90.3 to 93.6) | 100.2 (91.2 to 133.7) | 8% more |
+| Cores | 4.28 (4.26 to 5.12) | 4.53 (4.34 to 5.21) | not counted |
+| Peak memory, GiB | 7.17 (7.10 to 7.32) | 7.12 (7.10 to 7.13) | not counted |
+
+Only the slowest write counts. It is one of about 286,000 in a run, and its two ranges overlap.
+
+**That does not show that the rest cost nothing.** The host was much busier in runs 4 and 5, and run 5 is the top of every old range.
+In the other four runs, both new ones were above both old ones in the cores, in write p99 and in all three figures for dashboards. So a small cost is likely, and three runs each cannot give its size.
+
+### The hot paths that these fixes touched
+
+This list comes from "What it cost" on the bugs' pages, not from a profile.
+
+- **Taking a write.** [C7](bug-c7-kept-back-after-a-long-wait.md) makes one more system call for each refusal that may be kept back. By the pages, an ordinary write that is accepted does no more work.
+- **The log.** With [L19](bug-l19-volume-saved-as-a-node-left.md), a node writes 85 bytes five times a second, with no sync.
+- **Queries.** [X26](bug-x26-a-panic-keeps-a-lock.md) and [X28](bug-x28-an-index-listing-keeps-its-lock.md) make one deferred call for each stride of series. With [P23](bug-p23-expired-points-in-an-election.md), a query that reaches the retention takes one more round of calls if the catalog is away.
+- **Rules.** [X19](bug-x19-a-crash-repeats-itself.md) names and labels each evaluation, which took about half a microsecond and 8 allocations. [X29](bug-x29-another-nodes-rule-crashes-again.md) hashes and labels a rule's requests to other nodes. With [H17](bug-h17-a-sender-that-is-always-late.md), a tenant with a sender that is always late has its other alerts evaluated early, which takes more processor time.
+- **Watermarks.** With [H15](bug-h15-a-sample-of-tenants-that-have-left.md), an observer follows up to 160 tenants, where it followed 32. [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) and [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) add fields to snapshots, and F18 adds one to ticks and an idle connection between nodes.
+- **Blocks and the catalog.** [D13](bug-d13-a-copy-of-the-bucket.md) makes a call to each other replica for each new block, and [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) one for each copy that is dropped. With a bucket, [D21](bug-d21-busy-copy-overwrites-the-catalog.md) changes the catalog up to once more in ten seconds.
+
+### What these runs leave out
+
+They had no faults, no overload, no restart and no pairs of senders. So they say nothing about the later pages of [F13](bug-f13-short-absence-short-wait.md), [F14](bug-f14-failure-at-every-try.md), P14 and H17, P14's counting of series while a node is lost, C7's refusals, or the second reading of a pair with [Q17](bug-q17-flaky-half-counts-extra.md).
+Nor do they cover the floods of handshakes of [X17](bug-x17-throttled-with-a-stranger.md), a restore, a recovery or an upgrade. Each run's steady minute is too short to judge the work on blocks.
