@@ -210,7 +210,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L46](bug-l46-a-full-disk-makes-no-room.md) **(open)**: a disk that is full to its headroom never refills after its data was put aside.
 - [L47](bug-l47-a-read-that-hangs-on-a-leader.md) **(open)**: a replica does not catch up while one read of its snapshot hangs on the leader.
 - [L48](bug-l48-a-returned-peer-still-counts-as-gone.md): a node that still waited for one peer went on counting another as gone after its return.
-- [L49](bug-l49-a-replacement-is-listed-too-early.md) **(open)**: a replacement is listed as a replica before it could stand in for the leader.
+- [L49](bug-l49-a-replacement-is-listed-too-early.md): a replacement was listed as a replica before it could stand in for the leader.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

@@ -1,6 +1,4 @@
-# L49: a replacement is listed as a replica before it could stand in for the leader
-
-**This bug is open.**
+# L49: a replacement was listed as a replica before it could stand in for the leader
 
 ## How it showed
 
@@ -9,12 +7,26 @@ It failed about when it counts the partitions without a leader, which points to 
 
 ## The cause
 
-The admin API lists the voters that the leader knows. If the leader fails after it has committed a promotion and before anyone has heard so, the others still count two voters, and wait for it. Nothing is lost if it returns.
+The admin API listed the voters that the leader knows. If the leader fails after it has committed a promotion and before anyone has heard so, the others still count two voters, and wait for it. Nothing is lost if it returns.
+
+## The fix
+
+A leader knows how far each follower has seen the log committed. It reports the voter that it has just promoted as `Unannounced` until every voter that it still hears has seen that promotion, and the admin API leaves such a voter out.
+Elections, commits and the balancer are as they were. The moment itself remains, but the partition is listed with two replicas during it, and the new node as `syncing`.
 
 ## The tests
 
-`TestAReplacementThatTheLeaderListsCanStandInForThatLeader` in `internal/multiraft` is expected to fail. It loses the leader's last messages at each of 200 moments, and three to five of those leave the group without a leader.
+`TestAReplacementThatTheLeaderListsCanStandInForThatLeader` in `internal/multiraft` loses the leader's last messages at each of 200 moments. Without the fix, three of those were seen to leave the group without a leader. The test [had to learn what is listed](changed-fault-tests.md#the-voters-that-a-leader-lists).
+The test in `test/cluster` was run again once, and passed. So do 500 seeds of the log's simulation.
 
-## What is left, and why
+## What it cost
 
-No fix was tried. A leader knows how far each follower has seen the log committed, and could report a new voter only once the others have seen its promotion. Until then the test in `test/cluster` may fail now and then.
+A new replica is listed one round trip later. A status report has one more field, which earlier releases ignore, so the fix needs this release on the leader and on the node that is asked.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.

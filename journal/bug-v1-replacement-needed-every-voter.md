@@ -22,7 +22,7 @@ A replacement votes two changes of members later than before. No format changed.
 
 ## What failed first
 
-Nothing. One moment is left: if the leader fails after it has committed the promotion and before anyone has heard so, the group waits for it, which is [L49](bug-l49-a-replacement-is-listed-too-early.md). So wait until `moving_to` is empty before you stop the next node.
+Nothing. One moment is left: if the leader fails after it has committed the promotion and before anyone has heard so, the group waits for it. Since [L49](bug-l49-a-replacement-is-listed-too-early.md) the replacement is not listed during that moment.
 
 ## How it was attacked
 

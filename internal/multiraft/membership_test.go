@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -149,11 +150,10 @@ func TestRoomIsMadeOnADiskThatIsFullToItsHeadroom(t *testing.T) {
 	})
 }
 
-// The admin API lists the voters that the leader knows. The leader's last messages are lost with it.
+// The admin API lists the voters that the leader knows, but for the unannounced. The leader's last messages are lost with it.
 func TestAReplacementThatTheLeaderListsCanStandInForThatLeader(t *testing.T) {
-	if knownbug.OpenByChance(t, "L49", "two of the three listed voters have no leader") {
-		return
-	}
+	var listed atomic.Bool
+	t.Cleanup(func() { require.True(t, listed.Load(), "the replacement was never listed") })
 	for at := time.Duration(0); at < 3*time.Second; at += 15 * time.Millisecond {
 		t.Run(fmt.Sprint("cut after ", at), func(t *testing.T) {
 			scenario(t, func(t *testing.T, c *cluster) {
@@ -169,9 +169,10 @@ func TestAReplacementThatTheLeaderListsCanStandInForThatLeader(t *testing.T) {
 				c.cutLink(leader, other)
 				c.cutLink(leader, 4)
 				time.Sleep(60 * time.Millisecond)
-				if !slices.Contains(c.status(leader, 0).Voters, 4) {
+				if s := c.status(leader, 0); !slices.Contains(s.Voters, 4) || slices.Contains(s.Unannounced, 4) {
 					return
 				}
+				listed.Store(true)
 				c.crash(leader)
 				time.Sleep(15 * time.Second)
 				require.True(t, c.status(other, 0).Leading || c.status(4, 0).Leading, "two of the three listed voters have no leader")

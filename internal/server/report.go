@@ -27,6 +27,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 		r := statuspoll.Replica{
 			Group: g, Leading: s.Leading, Term: s.Term, Applied: s.Applied,
 			ConfigIndex: s.ConfigIndex, Voters: s.Voters, Learners: s.Learners, Bytes: s.Bytes, Halted: s.HaltedAt != 0,
+			Unannounced: s.Unannounced,
 		}
 		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)

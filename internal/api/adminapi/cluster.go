@@ -102,6 +102,7 @@ func (s server) pollStatus(ctx context.Context, q statuspoll.Request) statuspoll
 }
 
 // voters returns the members that hold a voting replica, going by the catalog if no replica answered.
+// It leaves out a new one that could not yet stand in for the leader.
 func (s server) voters(want catalog.Placement, is statuspoll.Group) []rpc.NodeID {
 	voters := is.Voters
 	if len(voters) == 0 {
@@ -109,7 +110,7 @@ func (s server) voters(want catalog.Placement, is statuspoll.Group) []rpc.NodeID
 	}
 	return slices.DeleteFunc(slices.Clone(voters), func(id rpc.NodeID) bool {
 		m, _ := s.catalog.Member(id)
-		return m.State.Gone()
+		return m.State.Gone() || slices.Contains(is.Unannounced, id)
 	})
 }
 

@@ -69,6 +69,8 @@ type Replica struct {
 	Voters      []rpc.NodeID    `json:"voters"`
 	Learners    []rpc.NodeID    `json:"learners,omitempty"`
 	Bytes       int64           `json:"bytes,omitempty"`
+	// Unannounced are those of Voters whose promotion the leader has yet to make known to the others.
+	Unannounced []rpc.NodeID `json:"unannounced,omitempty"`
 	// Halted says that it cannot apply the entry after Applied, and does not serve.
 	Halted bool `json:"halted,omitempty"`
 	// Watermark is that of a tenant with the default settings and no holds of its own.

@@ -25,6 +25,9 @@ type Status struct {
 	Voters, Learners      []rpc.NodeID // shared; not to be modified
 	ConfigIndex           uint64       // where the membership last changed
 	Bytes                 int64        // of the latest snapshot
+	// Unannounced are the newest Voters, on the leader, while a live voter has yet to hear that their promotion is
+	// committed. Until then they may be of no help if the leader fails. It is shared, like Voters.
+	Unannounced []rpc.NodeID
 	// HaltedAt is the committed entry that the machine could not apply, or 0.
 	HaltedAt uint64
 }
@@ -185,6 +188,7 @@ func (r *replica) publish() {
 	}
 	if r.leading != nil {
 		v.status.TermStart = r.leading.termStart
+		v.status.Unannounced = r.leading.unannounced()
 	}
 	if r.leading != nil && r.term == r.handedTerm {
 		v.status.HandedBy = r.handedBy
