@@ -29,4 +29,4 @@ A peer that had put its damaged disk aside, catalog and all, at first counted as
 
 ## How it was attacked
 
-A second reader found that the path in a peer's file may be the node's own, which is [L43](bug-l43-own-folder-taken-for-a-peers.md). A lone founder also goes ahead if all the peers that it knew are empty while members that joined in its absence are down. That is [L44](bug-l44-a-founder-misses-later-members.md), which is open.
+A second reader found that the path in a peer's file may be the node's own, which is [L43](bug-l43-own-folder-taken-for-a-peers.md). A lone founder also went ahead if all the peers that it knew were empty while members that joined in its absence were down, which is [L44](bug-l44-a-founder-misses-later-members.md).

@@ -93,9 +93,28 @@ func (n *node) peersOnMachine(cfg bootstrap.Config) (find func() map[string][]ui
 	}
 	return func() map[string][]uint64 {
 		peers := forgotten(cfg, was.Cluster, was.Members)
+		if cfg.Saved == nil && cfg.Expect == 1 {
+			for _, address := range state.LaterMembers(was) {
+				peers[address] = []uint64{was.Cluster.ID}
+			}
+		}
 		maps.DeleteFunc(peers, func(address string, _ []uint64) bool { return state.Emptied(address, was.Cluster.ID) })
 		return peers
 	}, state.PeersFile()
+}
+
+// offerRoster lets a node without a catalog tell a founder whom its peers file names, and compare that with what others tell it.
+func (n *node) offerRoster(cfg *bootstrap.Config) {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil || cfg.Saved != nil {
+		return
+	}
+	was, err := state.Peers()
+	if err != nil || len(was.Members) == 0 {
+		return
+	}
+	cfg.Roster = bootstrap.Roster{Cluster: was.Cluster.ID, Version: was.Version, Addresses: slices.Sorted(maps.Values(was.Members))}
+	cfg.Emptied = func(address string) bool { return state.Emptied(address, was.Cluster.ID) }
 }
 
 // savePeers keeps the peers file up to date with a catalog that has just been saved. It needs n.saved.mu. Many nodes have
@@ -111,7 +130,7 @@ func (n *node) savePeers(s catalog.Snapshot) {
 	n.saved.peers = others
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	if err == nil {
-		err = state.SavePeers(s.InitialCluster.Cluster, others)
+		err = state.SavePeers(s.InitialCluster.Cluster, s.Version, others)
 	}
 	unnamed := func(address string) bool { return !slices.Contains(n.cfg.Join, address) }
 	if err != nil && n.cfg.initialMembers() > 0 && slices.ContainsFunc(slices.Collect(maps.Values(others)), unnamed) {

@@ -336,6 +336,7 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
 	}
+	n.offerRoster(&cfg)
 	n.awaitForgottenPeers(ctx, &cfg)
 	if saved == nil && n.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.

@@ -1,12 +1,13 @@
 package bootstrap
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -87,15 +88,61 @@ func TestAFounderRejoinsWhicheverOfItsFormerClustersAPeerServes(t *testing.T) {
 	}
 }
 
+// remembering is forgetting for a node whose peers file was written at a version of the catalog.
+func remembering(version uint64, expect int, others ...rpc.NodeID) Config {
+	cfg := forgetting(expect, others...)
+	cfg.Roster = Roster{Cluster: formerCluster, Version: version, Addresses: slices.Collect(maps.Keys(cfg.Forgotten()))}
+	cfg.Emptied = func(string) bool { return false }
+	return cfg
+}
+
 // Node 4 joined while the founder was down, so only node 2's peers file names it. It is down, and has the cluster's data.
 func TestALoneFounderWaitsForAMemberThatJoinedInItsAbsence(t *testing.T) {
-	if knownbug.Open(t, "L44", "a second cluster was founded") {
-		return
-	}
 	onField(t, func(t *testing.T, f *testNetwork) {
-		f.start(1, 0, forgetting(1, 2))
-		f.start(2, 0, forgetting(0, 1, 4), 1)
+		f.start(1, 0, remembering(1, 1, 2))
+		f.start(2, 0, remembering(2, 0, 1, 4), 1)
 		f.nodes.Wait()
 		require.Zero(t, f.created, "a second cluster was founded")
 	})
+}
+
+func TestALoneFounderRejoinsThroughAMemberThatJoinedInItsAbsence(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		close(f.serve(5, snapshot(formerCluster, 0, 5, 1)).verified)
+		f.node(2, remembering(2, 0, 1, 4))
+		f.node(4, remembering(3, 0, 1, 2, 5))
+		f.start(1, 0, remembering(1, 1, 2))
+		f.nodes.Wait()
+		require.Equal(t, map[rpc.NodeID]uint64{1: formerCluster}, f.clusters)
+	})
+}
+
+// In each case node 2 names node 4, which never answers.
+func TestALoneFounderDoesNotWaitForANodeThatCannotHaveItsCluster(t *testing.T) {
+	seeingItEmptied := func(cfg Config) Config {
+		cfg.Emptied = func(address string) bool { return address == rpc.NodeID(4).String() }
+		return cfg
+	}
+	founder, second, third := remembering(5, 1, 2, 3), remembering(6, 0, 1, 3, 4), remembering(5, 0, 1, 2)
+	stranger := second
+	stranger.Roster.Cluster++
+	for name, nodes := range map[string][3]Config{
+		"the founder saw it leave":           {founder, remembering(4, 0, 1, 3, 4), third},
+		"another peer saw it leave":          {founder, second, remembering(7, 0, 1, 2)},
+		"the founder had been removed":       {founder, remembering(6, 0, 3, 4), third},
+		"it was in another cluster":          {founder, stranger, third},
+		"the founder sees its folder empty":  {seeingItEmptied(founder), second, third},
+		"the peer sees its folder empty":     {founder, seeingItEmptied(second), third},
+		"the founder has no file of its own": {forgetting(1, 2, 3), second, third},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onField(t, func(t *testing.T, f *testNetwork) {
+				f.node(2, nodes[1])
+				f.node(3, nodes[2])
+				f.start(1, 0, nodes[0])
+				f.nodes.Wait()
+				require.Equal(t, 1, f.created)
+			})
+		})
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
@@ -89,34 +88,6 @@ func (k *seeker) ask(ctx context.Context) ([]Introduction, error) {
 	k.setDoubt(doubt)
 	more, err := k.discover(ctx, others, false)
 	return append(seeds, more...), errors.Join(silent, err)
-}
-
-// askForgotten returns the forgotten members through which the node can rejoin. It fails unless each has said that it no longer
-// belongs to their cluster.
-func (k *seeker) askForgotten(ctx context.Context) (serving []string, err error) {
-	var awaited []string
-	var mu sync.Mutex
-	var calls sync.WaitGroup
-	for address, clusters := range k.cfg.Forgotten() {
-		calls.Go(func() {
-			there, err := WhoIsAt(ctx, k.cfg.Network, address)
-			belongs := (there.InCluster || there.Belonged) && (there.Cluster == 0 || slices.Contains(clusters, there.Cluster))
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil || belongs {
-				awaited = append(awaited, address)
-			}
-			if belongs && there.InCluster {
-				serving = append(serving, address)
-			}
-		})
-	}
-	calls.Wait()
-	if len(awaited) > 0 {
-		slices.Sort(awaited)
-		return serving, fmt.Errorf("this node has belonged to a cluster that may live on at %v, so it creates no other", awaited)
-	}
-	return nil, nil
 }
 
 // namesItsCluster reports whether the node's seeds are meant as founders, and not as a way into a cluster that exists.

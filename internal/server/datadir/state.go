@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -21,7 +23,8 @@ type Peers struct {
 	Data    string          `json:"data"`
 	Address string          `json:"address"`
 	Cluster catalog.Cluster `json:"cluster"`
-	// Members has the peer addresses of the other members.
+	// Members has the peer addresses of the other members, as they were at a Version of the catalog.
+	Version uint64                `json:"version,omitempty"`
 	Members map[rpc.NodeID]string `json:"members"`
 }
 
@@ -75,14 +78,34 @@ func (s State) Peers() (p Peers, err error) {
 }
 
 // SavePeers sets what Peers returns. A node that has never had peers gets no file.
-func (s State) SavePeers(cluster catalog.Cluster, members map[rpc.NodeID]string) error {
+func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rpc.NodeID]string) error {
 	if _, err := os.Stat(s.PeersFile()); err != nil && len(members) == 0 {
 		return nil
 	}
 	if err := s.dir().FS.MkdirAll("."); err != nil {
 		return err
 	}
-	return s.dir().save(s.name(peersKind), Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Members: members})
+	return s.dir().save(s.name(peersKind), Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Version: version, Members: members})
+}
+
+// LaterMembers returns the other members' addresses from the newest peers file of the same cluster, if that is a neighbour's
+// and still names this node. They may include some that joined in its absence. The file of a removed node names nobody, and
+// neither counts nor gets an answer.
+func (s State) LaterMembers(own Peers) []string {
+	newest := own
+	names, _ := s.dir().FS.List(".")
+	for _, name := range names {
+		var p Peers
+		if strings.HasPrefix(name, peersKind) && !strings.HasSuffix(name, ".tmp") && s.dir().load(name, &p) == nil &&
+			p.Cluster.ID == own.Cluster.ID && p.Version > newest.Version && len(p.Members) > 0 {
+			newest = p
+		}
+	}
+	addresses := slices.Sorted(maps.Values(newest.Members))
+	if len(own.Members) == 0 || !slices.Contains(addresses, s.address) {
+		return nil
+	}
+	return slices.DeleteFunc(append(addresses, newest.Address), func(address string) bool { return address == s.address })
 }
 
 // Emptied reports whether another address has been served from this machine, and none of the data folders that it was

@@ -23,15 +23,42 @@ func TestOnlyAPeerOnThisMachineIsSeenToBeEmptied(t *testing.T) {
 	own, neighbour, remote := at("10.0.0.1:9500"), at("10.0.0.2:9500"), at("10.0.0.3:9500")
 	remote.host = "another machine with the same home"
 	for _, s := range []State{neighbour, remote} {
-		require.NoError(t, s.SavePeers(catalog.Cluster{ID: 7}, map[rpc.NodeID]string{1: own.address}))
+		require.NoError(t, s.SavePeers(catalog.Cluster{ID: 7}, 1, map[rpc.NodeID]string{1: own.address}))
 	}
 	require.True(t, own.Emptied(neighbour.address, 7))
 	require.False(t, own.Emptied(remote.address, 7))
 	container := at("10.0.0.5:9500")
 	container.data = own.data
-	require.NoError(t, container.SavePeers(catalog.Cluster{ID: 7}, map[rpc.NodeID]string{1: own.address}))
+	require.NoError(t, container.SavePeers(catalog.Cluster{ID: 7}, 1, map[rpc.NodeID]string{1: own.address}))
 	require.False(t, own.Emptied(container.address, 7), "another container has its own folder at that path")
 	require.False(t, own.Emptied("10.0.0.4:9500", 7), "it has never been served from here")
+}
+
+func TestANeighboursNewerFileNamesTheMembersThatJoinedLater(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	save := func(address string, cluster, version uint64, members map[rpc.NodeID]string) (State, Peers) {
+		s, err := StateOf("/data/"+address, address)
+		require.NoError(t, err)
+		require.NoError(t, s.SavePeers(catalog.Cluster{ID: cluster}, version, members))
+		p, err := s.Peers()
+		require.NoError(t, err)
+		return s, p
+	}
+	own, was := save("a", 7, 5, map[rpc.NodeID]string{2: "b"})
+	save("b", 7, 4, map[rpc.NodeID]string{1: "a", 3: "c"})
+	save("x", 8, 9, map[rpc.NodeID]string{1: "a", 3: "y"})
+	require.Empty(t, own.LaterMembers(was), "one file is older, and one is of another cluster")
+
+	save("b", 7, 6, map[rpc.NodeID]string{1: "a", 4: "d"})
+	save("e", 7, 1, map[rpc.NodeID]string{1: "a"})
+	save("e", 7, 7, nil)
+	require.ElementsMatch(t, []string{"b", "d"}, own.LaterMembers(was))
+	was.Members = nil
+	require.Empty(t, own.LaterMembers(was), "it knows that it was removed")
+
+	_, was = save("a", 7, 5, map[rpc.NodeID]string{2: "b"})
+	save("b", 7, 8, map[rpc.NodeID]string{4: "d"})
+	require.Empty(t, own.LaterMembers(was), "it was removed in its absence")
 }
 
 // Two containers share a host name and a folder for state, and neither sees the other's volume.
@@ -48,7 +75,7 @@ func TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied(t *testing.T) {
 	cluster := catalog.Cluster{ID: 7}
 	require.NoError(t, os.MkdirAll(peer.data, 0o755))
 	require.NoError(t, Dir{FS: vfs.OS(peer.data)}.SaveCatalog(catalog.Snapshot{InitialCluster: catalog.InitialCluster{Cluster: cluster}}))
-	require.NoError(t, peer.SavePeers(cluster, map[rpc.NodeID]string{1: own.address}))
+	require.NoError(t, peer.SavePeers(cluster, 1, map[rpc.NodeID]string{1: own.address}))
 	require.False(t, own.Emptied(peer.address, cluster.ID), "its volume is in sight")
 
 	require.NoError(t, os.Rename(volume, volume+" in another container"))
