@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader put a peer's volume at another path and out of sight. The peer still counts as emptied, which is [L45](bug-l45-containers-take-each-other-for-emptied.md) and is open. Nothing else was tried.
+A second reader put a peer's volume at another path and out of sight. The peer still counted as emptied, which is [L45](bug-l45-containers-take-each-other-for-emptied.md) and is open in part. Nothing else was tried.

@@ -4,9 +4,11 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/backup"
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -137,6 +139,43 @@ func (n *node) savePeers(s catalog.Snapshot) {
 		n.cfg.Logger.Warn("cannot note this node's peers outside its data folder, so after the loss of its disk it could create another cluster; "+
 			"set XDG_STATE_HOME to a folder on another disk, or give it a --join and no --expect", "error", err)
 	}
+}
+
+// sightInterval is how often a node looks for the folders of the members that it has not yet seen running on its machine.
+const sightInterval = 5 * time.Second
+
+// lookForNeighbours notes which members seem to share this machine, but run while their folders cannot be seen, as in another
+// container. After the loss of its disk, the node must not take those for emptied. Each is judged once, so that a folder which
+// is later deleted under a running node still counts as emptied.
+func (n *node) lookForNeighbours(ctx context.Context) error {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return nil // Then there is no peers file.
+	}
+	cluster, judged := n.catalog.Cluster().ID, map[rpc.NodeID]bool{}
+	for clock.Sleep(ctx, sightInterval) {
+		for _, m := range n.catalog.Members() {
+			if judged[m.ID] || m.State.Gone() || m.ID == n.self.ID {
+				continue
+			}
+			neighbour, inSight := state.LookFor(m.Peer, cluster)
+			if neighbour && !inSight {
+				if there, err := bootstrap.WhoIsAt(ctx, n.network, m.Peer); err != nil || !there.InCluster || there.Member.ID != m.ID {
+					continue
+				}
+				if own, _ := n.dir.Catalog(); own == nil {
+					continue // The folders of a running cluster are being deleted.
+				}
+				neighbour, inSight = state.LookFor(m.Peer, cluster) // It may have started meanwhile.
+			}
+			if neighbour {
+				n.saved.mu.Lock()
+				judged[m.ID] = state.NoteSight(m.Peer, inSight) == nil
+				n.saved.mu.Unlock()
+			}
+		}
+	}
+	return nil
 }
 
 // peersInBucket returns the forgotten members that the bucket's catalogs name. It returns none if the bucket does not answer,

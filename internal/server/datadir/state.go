@@ -26,6 +26,8 @@ type Peers struct {
 	// Members has the peer addresses of the other members, as they were at a Version of the catalog.
 	Version uint64                `json:"version,omitempty"`
 	Members map[rpc.NodeID]string `json:"members"`
+	// OutOfSight has the addresses of members that seem to share this machine, but ran while their folders could not be seen.
+	OutOfSight []string `json:"out_of_sight,omitempty"`
 }
 
 // State is what a node keeps outside its data folder, since an empty or old folder cannot say that it is one. Its files
@@ -85,7 +87,41 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 	if err := s.dir().FS.MkdirAll("."); err != nil {
 		return err
 	}
-	return s.dir().save(s.name(peersKind), Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Version: version, Members: members})
+	p := Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Version: version, Members: members}
+	if was, err := s.Peers(); err == nil && was.Cluster.ID == cluster.ID {
+		p.OutOfSight = was.OutOfSight
+	}
+	return s.dir().save(s.name(peersKind), p)
+}
+
+// LookFor reports whether a peers file says that a member of the cluster runs at an address on this machine, and if so, whether
+// its catalog can be seen where that file says.
+func (s State) LookFor(address string, cluster uint64) (neighbour, inSight bool) {
+	names, _ := s.dir().FS.List(".")
+	for _, name := range names {
+		var p Peers
+		if !strings.HasPrefix(name, namePrefix(peersKind, address)) || s.dir().load(name, &p) != nil ||
+			p.Host != s.host || p.Data == s.data || p.Cluster.ID != cluster {
+			continue
+		}
+		_, err := os.Stat(filepath.Join(p.Data, catalogFile))
+		neighbour, inSight = true, inSight || !errors.Is(err, fs.ErrNotExist)
+	}
+	return neighbour, inSight
+}
+
+// NoteSight records in the peers file whether a running neighbour's folder can be seen. It must not run beside SavePeers.
+func (s State) NoteSight(address string, inSight bool) error {
+	p, err := s.Peers()
+	switch noted := slices.Index(p.OutOfSight, address); {
+	case err != nil || p.Cluster.ID == 0 || inSight == (noted < 0):
+		return err
+	case inSight:
+		p.OutOfSight = slices.Delete(p.OutOfSight, noted, noted+1)
+	default:
+		p.OutOfSight = append(p.OutOfSight, address)
+	}
+	return s.dir().save(s.name(peersKind), p)
 }
 
 // LaterMembers returns the other members' addresses from the newest peers file of the same cluster, if that is a neighbour's
@@ -111,8 +147,11 @@ func (s State) LaterMembers(own Peers) []string {
 // Emptied reports whether another address has been served from this machine, and none of the data folders that it was
 // served from belongs to the cluster any more. A file or folder that cannot be read proves nothing, and nor does the
 // file of another machine that shares the user's home. Nor does this node's own folder: another container may have one at that path,
-// or the address may have been this node's before it went to a peer.
+// or the address may have been this node's before it went to a peer. Nor does a folder that could not be seen even while its node ran.
 func (s State) Emptied(address string, cluster uint64) (emptied bool) {
+	if own, _ := s.Peers(); own.Cluster.ID == cluster && slices.Contains(own.OutOfSight, address) {
+		return false
+	}
 	names, _ := s.dir().FS.List(".")
 	for _, name := range names {
 		if !strings.HasPrefix(name, namePrefix(peersKind, address)) || strings.HasSuffix(name, ".tmp") {

@@ -61,7 +61,35 @@ func TestANeighboursNewerFileNamesTheMembersThatJoinedLater(t *testing.T) {
 	require.Empty(t, own.LaterMembers(was), "it was removed in its absence")
 }
 
-// Two containers share a host name and a folder for state, and neither sees the other's volume.
+func TestAPeerThatRanOutOfSightDoesNotCountAsEmptied(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	own, err := StateOf(t.TempDir(), "10.0.0.1:9500")
+	require.NoError(t, err)
+	peer, err := StateOf(filepath.Join(t.TempDir(), "data"), "10.0.0.2:9500")
+	require.NoError(t, err)
+	cluster := catalog.Cluster{ID: 7}
+	look := func() [2]bool {
+		neighbour, inSight := own.LookFor(peer.address, cluster.ID)
+		return [2]bool{neighbour, inSight}
+	}
+	require.NoError(t, own.SavePeers(cluster, 1, map[rpc.NodeID]string{2: peer.address}))
+	require.Equal(t, [2]bool{false, false}, look(), "it has no file yet")
+	require.NoError(t, peer.SavePeers(cluster, 1, map[rpc.NodeID]string{1: own.address}))
+	require.Equal(t, [2]bool{true, false}, look())
+
+	require.NoError(t, own.NoteSight(peer.address, false))
+	require.NoError(t, own.SavePeers(cluster, 2, map[rpc.NodeID]string{2: peer.address}))
+	require.False(t, own.Emptied(peer.address, cluster.ID), "the note outlives a restart")
+
+	require.NoError(t, os.MkdirAll(peer.data, 0o755))
+	require.NoError(t, Dir{FS: vfs.OS(peer.data)}.SaveCatalog(catalog.Snapshot{InitialCluster: catalog.InitialCluster{Cluster: cluster}}))
+	require.Equal(t, [2]bool{true, true}, look())
+	require.NoError(t, own.NoteSight(peer.address, true))
+	require.NoError(t, os.RemoveAll(peer.data))
+	require.True(t, own.Emptied(peer.address, cluster.ID), "it had come into sight")
+}
+
+// Two containers share a host name and a folder for state, and neither sees the other's volume. The node has not seen its peer run.
 func TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied(t *testing.T) {
 	if knownbug.Open(t, "L45", "the peer still has its data") {
 		return
