@@ -281,7 +281,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F19](bug-f19-no-lifeline-to-an-intake.md): a node that had only called the leader was taken for ended behind a firewall.
 - [F20](bug-f20-a-refused-lifeline-forgot-the-firewall.md): a lifeline that could not be renewed forgot the firewall.
 - [F21](bug-f21-a-firewall-that-rejects-by-icmp.md): a firewall that rejects by ICMP looked like a process that had ended.
-- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(open)**: a direct writer hides that the load balancer has lost a node.
+- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(partly open)**: a direct writer hides that the load balancer has lost a node, unless most tenants stop there.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.

@@ -1,6 +1,8 @@
 package ingress
 
 import (
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +21,7 @@ func TestAnIntakeNoticesThatTheBalancerHasLostIt(t *testing.T) {
 		"only the writes stop":            {never, start, nil},
 		"the writes had stopped before":   {start, start - time.Minute, nil},
 	} {
-		d := desertion{seen: newEvidence(Memory{})}
+		d := newDesertion()
 		var noticed []time.Duration
 		for now := interval; now < time.Hour; now += interval {
 			var r report
@@ -39,10 +41,7 @@ func TestAnIntakeNoticesThatTheBalancerHasLostIt(t *testing.T) {
 
 // The same, but one tenant goes on writing to this intake without the load balancer.
 func TestADirectWriterDoesNotHideThatTheBalancerHasLostAnIntake(t *testing.T) {
-	if knownbug.Open(t, "F22", "no sign") {
-		return
-	}
-	d := desertion{seen: newEvidence(Memory{})}
+	d := newDesertion()
 	noticed := false
 	for now := interval; now < start+time.Minute; now += interval {
 		r := report{Served: []uint64{1}}
@@ -55,4 +54,61 @@ func TestADirectWriterDoesNotHideThatTheBalancerHasLostAnIntake(t *testing.T) {
 		noticed = d.begins(r) || noticed
 	}
 	assert.True(t, noticed, "no sign")
+}
+
+// signsAfter counts the signs in a quarter of an hour. Some tenants stop together with the health checks, and others go on.
+func signsAfter(stopping, goingOn []uint64) (signs int) {
+	d := newDesertion()
+	for now := interval; now < start+15*time.Minute; now += interval {
+		r := report{Served: goingOn}
+		if now < start {
+			r.Served, r.Checkers = slices.Concat(stopping, goingOn), []uint64{1}
+		}
+		if d.begins(r) {
+			signs++
+		}
+	}
+	return signs
+}
+
+func TestAnIntakeIsDesertedOnceAndOnlyByMostOfItsTenants(t *testing.T) {
+	assert.Equal(t, 1, signsAfter([]uint64{1, 2, 3}, nil), "all stop")
+	assert.Equal(t, 1, signsAfter([]uint64{1, 2, 3}, []uint64{4}), "three of four stop")
+	assert.Equal(t, 1, signsAfter([]uint64{1, 2, 3, 4}, []uint64{5, 6}), "four of six stop")
+	assert.Zero(t, signsAfter([]uint64{1}, []uint64{2}), "one tenant stops with checks of its own")
+	assert.Zero(t, signsAfter([]uint64{1, 2, 3}, []uint64{4, 5, 6, 7}), "three of seven stop")
+}
+
+// Only two tenants are wholly behind the load balancer, and a third writes straight to this intake.
+func TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake(t *testing.T) {
+	if knownbug.Open(t, "F22", "no sign") {
+		return
+	}
+	assert.NotZero(t, signsAfter([]uint64{1, 2}, []uint64{3}), "no sign")
+}
+
+// The tenants' writes come here at random, so some are always overdue. A stranger ends a run of health checks every three seconds.
+func TestAStrangersHealthChecksDoNotMakeAnIntakeSeemDeserted(t *testing.T) {
+	for _, c := range []struct {
+		tenants uint64
+		gap     time.Duration
+	}{{3, 2 * sec}, {3, 15 * sec}, {5, 5 * sec}, {10, 5 * sec}, {10, 30 * sec}, {32, 15 * sec}, {32, 45 * sec}, {500, 45 * sec}} {
+		d, random, signs := newDesertion(), rand.New(rand.NewPCG(1, 1)), 0
+		for now := interval; now < 10*time.Minute; now += interval {
+			r := report{Checkers: []uint64{0}}
+			for run := range uint64(8) {
+				r.Checkers = append(r.Checkers, 1+run+uint64(now/(3*sec)))
+			}
+			for tenant := range c.tenants {
+				if random.Int64N(int64(c.gap)) < int64(interval) {
+					r.Served = append(r.Served, tenant)
+				}
+			}
+			r.Served = append(r.Served, c.tenants)
+			if d.begins(r) {
+				signs++
+			}
+		}
+		assert.Zero(t, signs, "%d tenants that each write every %v", c.tenants, c.gap)
+	}
 }

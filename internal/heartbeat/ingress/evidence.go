@@ -247,7 +247,19 @@ func (e *evidence) anyWriting() bool {
 
 // fellSilent reports whether there is a moment since which several tenants have sent
 // nothing, though each was due to, and they are at least twice as many as those that have.
-func (e *evidence) fellSilent() bool {
+func (e *evidence) fellSilent() bool { return e.silentOutnumber(e.writingAfter) }
+
+func (e *evidence) writingAfter(moment time.Duration) (writing int) {
+	for _, h := range e.tenants {
+		if h.wentOnAfter(moment) {
+			writing++
+		}
+	}
+	return writing
+}
+
+// silentOutnumber is fellSilent with a given way to count the tenants that have written after a moment.
+func (e *evidence) silentOutnumber(writingAfter func(moment time.Duration) int) bool {
 	type absence struct{ last, due time.Duration }
 	var overdue []absence
 	for _, h := range e.tenants {
@@ -257,18 +269,13 @@ func (e *evidence) fellSilent() bool {
 	}
 	for _, earliest := range overdue {
 		moment := earliest.due
-		silent, writing := 0, 0
+		silent := 0
 		for _, a := range overdue {
 			if a.last <= moment && moment <= a.due {
 				silent++
 			}
 		}
-		for _, h := range e.tenants {
-			if h.wentOnAfter(moment) {
-				writing++
-			}
-		}
-		if silent >= severalTenants && silent >= 2*writing {
+		if silent >= severalTenants && silent >= 2*writingAfter(moment) {
 			return true
 		}
 	}

@@ -171,7 +171,7 @@ func (m *Monitor) Run(ctx context.Context) error {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	self := m.cfg.Network.Self()
-	own := desertion{seen: newEvidence(Memory{})}
+	own := newDesertion()
 	var waits map[Wait]func()
 	for round := 0; clock.Sleep(ctx, interval); round++ {
 		intakes := m.cfg.Intakes()

@@ -173,6 +173,10 @@ func (b *batch) try() {
 		r.fail("no connection")
 		return
 	}
+	if !b.direct && w.Now < l.unreachedUntil {
+		w.After(sendTimeout, func() { r.fail("timeout") })
+		return
+	}
 	r.abandoned = b.abandonNext || w.Now < b.abandonsUntil
 	b.abandonNext = false
 	l.connections = append(l.connections, func() { r.fail("reset") })

@@ -106,3 +106,16 @@ func TestRestartsDoNotEndAnOutageThatADirectWriterHides(t *testing.T) {
 		})
 	}
 }
+
+// The load balancer's packets to one node are lost for 40 s. Four tenants are behind it, and the fifth writes straight to that node.
+func TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 5, byChecks, false, likePrometheus, func(w *world) {
+		for _, a := range w.teams[4].agents {
+			a.direct, a.every = true, sec
+		}
+		w.Pass(time.Minute)
+		w.nodes[0].unreachedUntil = w.Now + 40*sec
+		w.Pass(40 * sec)
+	})
+}

@@ -35,6 +35,7 @@ type node struct {
 	healthy, retired bool
 	uninformedUntil  time.Duration
 	pagerLostUntil   time.Duration // until when it can't reach Alertmanager
+	unreachedUntil   time.Duration // until when the load balancer's packets to it are lost
 }
 
 // life is one process, and all that its parts are handed. Its exported methods are for their goroutines.

@@ -209,7 +209,7 @@ func (w *world) found(sizes ...int) {
 			if l := n.life; l == nil || !l.paused || w.Now-l.pausedAt >= checkTimeout {
 				n.healthy = n.running() && !l.stopping && l.sender.Ready()
 			}
-			if n.healthy && n.running() && w.sign == byChecks && w.Now >= w.balancerDownUntil {
+			if n.healthy && n.running() && w.sign == byChecks && w.Now >= w.balancerDownUntil && w.Now >= n.unreachedUntil {
 				n.life.monitor.Checked("")
 			}
 		}
