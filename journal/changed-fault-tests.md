@@ -1051,10 +1051,6 @@ With `--items` and a backup, `verify` demanded that a restore leave nothing out,
 
 A second reader agrees, by reading. The restore was right to say that it had left points out, so the old demand was wrong. Only that tenant's retention is raised, and any other point that is left out still fails the run.
 A restore that wrongly took a point for expired would not show in that tenant, but the old check could not tell that from a right one either.
-No second reader has checked this yet.
-A second reader agrees with both. The old judge was wrong to demand a 2xx for a delta that does not count. Given made-up records, the new one fails such a delta's 2xx, its 400 for another reason, and a `conflicting_deltas` for a first delta or a true retry.
-It has one flaw, which no sender meets: it takes the refused value for an acknowledged one, so it would misjudge the first value if that were sent again after the refusal. A sender repeats a request at most once, after its last retry.
-Keeping the state through a wipe is what a lost disk really does, but it leaves a node more evidence. The stories are as hard as they were before those files existed only with `--new-machines`, so play them both ways. This reader played no story.
 
 ## The voters that a leader lists
 
