@@ -1,0 +1,79 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+// A pulse is a host that measures twice a second without fail, and keeps each point until it is acknowledged.
+type pulse struct {
+	next  time.Time
+	acked int
+}
+
+// beat sends through a node all that the host has measured, for some time.
+func (p *pulse) beat(t *testing.T, n *localcluster.Node, lasts time.Duration) {
+	t.Helper()
+	for end := time.Now().Add(lasts); p.next.Before(end); p.next = p.next.Add(500 * time.Millisecond) {
+		time.Sleep(time.Until(p.next))
+		eventually(t, func(t *assert.CollectT) {
+			a := call("POST", n.URL+"/api/v2/write", fmt.Sprintf("pulse,host=h value=1 %d", p.next.UnixNano()), "X-Scope-OrgID", "a")
+			require.Equal(t, 2, a.status/100, a.body)
+		})
+		p.acked++
+	}
+}
+
+// One of three nodes is down while a healthy host goes on writing. The other two are then lost.
+func TestPointsThatARecoveryLostAreNotTakenForAnAbsence(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L55", "a short answer calls itself complete") {
+		return
+	}
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	m := team{t: t, id: "a", url: behind.URL}
+	m.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 2, "retry_horizon_seconds": 3}`)
+	host := &pulse{next: time.Now()}
+	host.beat(t, behind, 5*time.Second)
+	m.must("POST", "/prometheus/config/v1/rules/n", `{name: g, interval: 1s, rules: [
+		{alert: Absent, expr: "absent_over_time(pulse_value[3s])"},
+		{alert: Sparse, expr: "count_over_time(pulse_value[3s]) < 3"},
+		{record: "window:passed", expr: "vector(1)"}]}`)
+	host.beat(t, behind, 5*time.Second)
+	stopped := time.Now()
+	behind.Stop()
+	host.beat(t, lost[0], 8*time.Second)
+	c.Kill()
+
+	recoverWithout(t, lost, c.Nodes[:1])
+	recovered := time.Now()
+	// The lost nodes would hold the rules for minutes, in case a sender knew only them.
+	host.beat(t, behind, 5*time.Second)
+	m.must("POST", "/admin/tenants/a/release", "")
+	passed := url.Values{"query": {"window:passed[2s]"}, "time": {fmt.Sprint(recovered.Unix() + 2)}}
+	for deadline := time.Now().Add(waitLimit); ; host.beat(t, behind, time.Second) {
+		if a := m.call("GET", "/api/v1/query?"+passed.Encode(), ""); a.status == http.StatusOK && len(decode[reading](t, a).Data.Result) > 0 {
+			break
+		}
+		require.True(t, time.Now().Before(deadline), "the rules are held: %s", m.call("GET", "/api/v1/rules", "").body)
+	}
+
+	points, complete, _ := countOnce(behind, "a", "pulse_value[1h]")
+	require.Less(t, points, host.acked, "the recovery must have lost some points")
+	assert.False(t, complete, "a short answer calls itself complete")
+	paged := url.Values{"query": {fmt.Sprintf("ALERTS[%ds]", recovered.Unix()-stopped.Unix())}, "time": {fmt.Sprint(recovered.Unix())}}
+	assert.NotContains(t, m.must("GET", "/api/v1/query?"+paged.Encode(), "").body, "firing", "a host that never missed a point is paged for")
+}
