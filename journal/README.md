@@ -212,6 +212,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L48](bug-l48-a-returned-peer-still-counts-as-gone.md): a node that still waited for one peer went on counting another as gone after its return.
 - [L49](bug-l49-a-replacement-is-listed-too-early.md): a replacement was listed as a replica before it could stand in for the leader.
 - [L55](bug-l55-a-recovery-leaves-short-answers.md) **(open)**: after `recover`, answers call themselves complete without the lost points, and rules page for them.
+- [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

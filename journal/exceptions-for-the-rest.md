@@ -7,7 +7,7 @@ The ids are those of that list, and not of the bugs that share them. X30 is abou
 |---|---|---|---|
 | X14 | The early resolution | | Nothing that is wrong. Early evaluation stays by choice |
 | X18 | Data that reaches a later tenant | A revoked token at a node that has not heard | |
-| X19 | With a `--join`, a bucket or a peers file | With none of them | Writes that are discarded by a wrong clock |
+| X19 | With a `--join`, a bucket or a peers file. Writes that were discarded by a wrong clock | With none of the three | |
 | X20 | A copied folder | | A machine that is rolled back whole |
 | X21 | All but L19 | L19 | |
 | X22 | Deletions that a survivor knows of | Those that none knows of | Marking what was lost |
@@ -35,8 +35,7 @@ A node that is cut off from the catalog still takes a revoked token for its own 
 The fix of [L12](bug-l12-a-node-that-began-alone.md) makes it wait if its flags, its bucket or its peers file tell of others. `TestAFirstNodeThatHasForgottenGivesNoShortAnswer` shows it.
 With none of the three, it has just what a first `tidemark serve` has, and that must work at once. `TestAFirstNodeOnANewMachineGivesNoShortAnswer` is marked for that.
 
-In that remaining case the node keeps its disk if it has taken a write since it started, whatever the date. If it has restarted since, it goes by the time that it noted for such writes, so a clock that was set back discards them.
-**A fix is left to try:** have the catalog record that note as the cluster grows, and keep any disk whose note differs.
+In that remaining case the node keeps its disk if it has taken a write that its cluster has no note of, whatever the date. That is the fix of [L59](bug-l59-a-clock-set-back-discards-writes.md), shown by `TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites`.
 
 ## X20: an old disk with `--replicas 1`
 

@@ -129,6 +129,8 @@ const (
 	LastingReleases Version = 4
 	// Reinstatement lets a disk that was replaced take its place back, while a group still counts on it.
 	Reinstatement Version = 3
+	// NotedLoneWrites has the catalog note each run in which its only member takes writes.
+	NotedLoneWrites Version = 5
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.
 	CheckedDrains Version = 3
 	// RecentDeletions has the catalog keep each deletion until every replica has it, and a recovery repeat it.
@@ -158,4 +160,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 4} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 5} }

@@ -15,10 +15,16 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
-const remindEvery = time.Minute
+const (
+	remindEvery = time.Minute
+	// noteTimeout is how long a node's first write waits for a catalog that does not work.
+	noteTimeout = 2 * time.Second
+)
 
 // loneWrites remembers whether this node has taken writes while it was its cluster's only member.
 type loneWrites struct {
@@ -27,8 +33,8 @@ type loneWrites struct {
 }
 
 // recordLoneWrites wraps the routes that change data. The first time that one is used while the node is its
-// cluster's only member, the time is saved on disk. If the node is later displaced (see bootstrap.Displaced), that
-// tells whether it has acknowledged anything that its real cluster lacks.
+// cluster's only member, a note is saved on disk and in the catalog. If the node is later displaced (see
+// bootstrap.Displaced), a note that its real cluster's catalog lacks tells that it has acknowledged something without that cluster.
 func (n *node) recordLoneWrites() {
 	for i, route := range n.routes {
 		method, path, _ := strings.Cut(route.Pattern, " ")
@@ -57,9 +63,18 @@ func (n *node) recordLoneWrite() error {
 	if n.lone.taken.Load() {
 		return nil
 	}
-	err := n.dir.SaveWroteAlone(time.Now().UnixMilli())
-	n.lone.taken.Store(err == nil)
-	return err
+	note := time.Now().UnixMilli()
+	if err := n.dir.SaveWroteAlone(note); err != nil {
+		return err
+	}
+	if n.catalog.Versions().Current >= release.NotedLoneWrites {
+		ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
+		defer cancel()
+		// Without the note in the catalog, an old copy of this disk would only be kept where it could have been discarded.
+		_ = n.catalog.Apply(ctx, catalog.Change{NoteLoneWrites: note})
+	}
+	n.lone.taken.Store(true)
+	return nil
 }
 
 func (n *node) alone() bool { return len(n.catalog.Members()) == 1 }

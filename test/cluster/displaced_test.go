@@ -225,6 +225,33 @@ func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) 
 	}
 }
 
+// A restored machine's clock may go on from the time of its snapshot, which is before the cluster grew.
+func TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	c.Kill()
+	loseMachines(t, c.Cluster)
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	dir := datadir.Dir{FS: vfs.OS(c.first.Data)}
+	beforeGrowth, err := dir.WroteAlone()
+	require.NoError(t, err)
+	require.NoError(t, c.first.Restart(patiently(t)))
+	(&feed{tenant: "a"}).write(t, c.first.URL)
+	c.first.Kill()
+	require.NoError(t, dir.SaveWroteAlone(beforeGrowth+1)) // This is what such a clock would have had it note.
+	require.NoError(t, c.first.Restart(patiently(t)))
+	for _, n := range c.others {
+		require.NoError(t, n.Start())
+	}
+	eventually(t, func(t *assert.CollectT) {
+		log, _ := os.ReadFile(c.first.Log())
+		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
+	})
+	kept, err := dir.Displaced()
+	require.NoError(t, err)
+	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")
+}
+
 // Senders drop their data on a 401.
 func TestANodeThatIsAloneDoesNotCallATokenWrongThatItMayHaveForgotten(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -221,17 +222,23 @@ func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
 		s.Members[3] = catalog.Member{ID: 3, Peer: rpc.NodeID(5).String(), Joined: joined, State: catalog.Dead}
 		return s
 	}
+	// It took writes alone in two runs, and the cluster grew at time 20.
+	noted := func(s catalog.Snapshot) catalog.Snapshot {
+		s.LoneWrites = []int64{6, 10}
+		return s
+	}
 	for name, c := range map[string]struct {
 		theirs    catalog.Snapshot
 		displaces bool
-		// The other cluster may lack writes from lacksFrom on.
-		lacksFrom int64
+		// With these notes, and no others, the other cluster has all that is on the disk.
+		has []int64
 	}{
-		"a cluster that listed its address before": {listedSince(4), true, 1},
-		"a cluster that listed it only later":      {listedSince(6), false, 0},
-		"a cluster that does not list it":          {snapshot(8, 1, 2, 3), false, 0},
-		"its own, grown, at a lower version":       {snapshot(7, 1, 20, 5, 30), true, 20},
-		"its own, grown, with no other copy":       {snapshot(7, 1, 5, 20), true, 0},
+		"a cluster that listed its address before": {noted(listedSince(4)), true, []int64{0}},
+		"a cluster that listed it only later":      {listedSince(6), false, nil},
+		"a cluster that does not list it":          {snapshot(8, 1, 2, 3), false, nil},
+		"its own, grown, at a lower version":       {noted(snapshot(7, 1, 20, 5, 30)), true, []int64{0, 6, 10}},
+		"its own, grown, without notes":            {snapshot(7, 1, 20, 5, 30), true, []int64{0}},
+		"its own, grown, with no other copy":       {noted(snapshot(7, 1, 5, 20)), true, nil},
 	} {
 		onField(t, func(t *testing.T, f *testNetwork) {
 			f.serve(2, c.theirs)
@@ -242,8 +249,9 @@ func TestWhatDisplacesANodeThatIsAlone(t *testing.T) {
 			}
 			var d *Displaced
 			require.ErrorAs(t, err, &d, name)
-			require.True(t, d.MayLack(5, c.lacksFrom), name)
-			require.Equal(t, c.lacksFrom == 0, d.MayLack(5, max(0, c.lacksFrom-1)), name)
+			for note := range int64(40) {
+				require.Equal(t, !slices.Contains(c.has, note), d.MayLack(5, note), "%s, with the note %d", name, note)
+			}
 		})
 	}
 }

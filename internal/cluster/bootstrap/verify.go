@@ -59,8 +59,9 @@ func (b *Bootstrapper) displacement(mine catalog.Snapshot, f inquiryResponse) er
 	return nil
 }
 
-// MayLack reports whether the real cluster may lack data that is on this node's disk. wroteAlone is
-// the last time that the node began to take writes while it was alone, or 0 if it never has.
+// MayLack reports whether the real cluster may lack data that is on this node's disk. wroteAlone is the disk's note of the
+// last run in which the node took writes while it was alone, or 0 if it never has. The note is a time, but only its identity
+// counts, since the clock of a restored machine is often behind.
 func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 	if !d.Mine.Alone(self) {
 		return true // Any member may have taken a write.
@@ -68,12 +69,8 @@ func (d *Displaced) MayLack(self rpc.NodeID, wroteAlone int64) bool {
 	if d.Mine.InitialCluster.Cluster.ID != d.Theirs.InitialCluster.Cluster.ID {
 		return wroteAlone != 0
 	}
-	for id, m := range d.Theirs.Members {
-		if _, listed := d.Mine.Members[id]; !listed && m.Joined <= wroteAlone {
-			return true
-		}
-	}
-	return onlyVoter(d.Theirs, self)
+	unknown := wroteAlone != 0 && !slices.Contains(d.Theirs.LoneWrites, wroteAlone)
+	return unknown || onlyVoter(d.Theirs, self)
 }
 
 // Verify returns the catalog that a node should go by, given the one that it has saved or has just created.

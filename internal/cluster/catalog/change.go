@@ -147,6 +147,8 @@ type Change struct {
 	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
 	// MarkSave needs release.MarkedSaves.
 	MarkSave *MarkSave `json:"mark_save,omitempty"`
+	// NoteLoneWrites adds to Snapshot.LoneWrites. It needs release.NotedLoneWrites.
+	NoteLoneWrites int64 `json:"note_lone_writes,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -255,6 +257,8 @@ func (s *state) apply(c Change) (err error) {
 		s.removeLost(c.Lost)
 	case c.MarkSave != nil:
 		s.markSave(*c.MarkSave)
+	case c.NoteLoneWrites != 0:
+		s.noteLoneWrites(c.NoteLoneWrites)
 	case c.Finalize != 0:
 		err = s.finalize(c.Finalize)
 	default:
