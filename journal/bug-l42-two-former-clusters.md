@@ -14,7 +14,7 @@ It keeps them all, and waits for a peer that has any of them.
 
 ## The tests
 
-`TestAFounderRejoinsWhicheverOfItsFormerClustersAPeerServes` in `internal/cluster/bootstrap` fails if only the last ID counts, and passes. No test has two catalogs in a real bucket, and the case was not run on real processes.
+`TestAFounderRejoinsWhicheverOfItsFormerClustersAPeerServes` in `internal/cluster/bootstrap` fails if only the last ID counts, and passes. `TestAFounderKnowsEachClusterOfItsBucketThatHadAnAddress` in `internal/server` has two catalogs in a bucket. The case was not run on real processes.
 
 ## What it cost
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid each half of the fix. No test would have noticed if the node had kept only the last catalog of its bucket, so that reader wrote the second test. Each half now has one that fails without it. Reading found no new wait, since a peer counts only while it is silent or has one of those clusters.

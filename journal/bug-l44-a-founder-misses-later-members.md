@@ -14,7 +14,7 @@ A peers file has the version of the catalog that it was taken from. A node witho
 
 So that no innocent start waits, a file counts only if it is of the same cluster, is the newest, and still names the founder. A member that either node sees to be emptied is left out. Deleting the founder's own file still ends the wait.
 
-If no file that is left names the later members, there is no evidence, as in [L20](bug-l20-founders-return-empty.md).
+If neither the bucket nor any file that is left names the later members, there is no evidence, as in [L20](bug-l20-founders-return-empty.md).
 
 ## The tests
 
@@ -32,4 +32,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its tests fail. Nothing tested that the node reads a neighbour's file, or offers its own, so that reader added `TestAFounderWaitsForTheLaterMembersThatAnEmptiedNeighboursFileNames` in `internal/server`. The run by hand was not repeated.
+Three ways were left in which founders ignored evidence of a later member. They are [L53](bug-l53-founders-ignore-what-others-remember.md), which is fixed.

@@ -30,7 +30,8 @@ Nothing was built and dropped. Noting the folder's file system was considered, b
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+Nothing tested the loop that looks for neighbours, so a second reader wrote `TestANodeNotesOnlyTheNeighboursThatRunOutOfSight` in `internal/server`, which fails if no note is made. A neighbour that never answers gets no note, and nor does one whose folder is deleted after it was seen.
+By reading, a note is dropped once a new member at that address is seen, or the node belongs to another cluster, and no start was found that now waits without cause. The run with mount namespaces was not repeated.
 
 ## What is left, and why
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test time out. By reading, the opinion is dropped only on the word of that very member at its own address, and can come back if an empty node takes that address again. A peer that counts as gone and then hangs delays each round of the check by two seconds, which only puts off the log line and the progress file. Nothing was run on real processes.

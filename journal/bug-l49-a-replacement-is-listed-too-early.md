@@ -11,7 +11,7 @@ The admin API listed the voters that the leader knows. If the leader fails after
 
 ## The fix
 
-A leader knows how far each follower has seen the log committed. It reports the voter that it has just promoted as `Unannounced` until every voter that it still hears has seen that promotion, and the admin API leaves such a voter out.
+A leader knows how far each follower has seen the log committed. It reports the voter that it has just promoted as `Unannounced` until every voter that it still hears has seen that promotion, or [a majority without itself](bug-l52-a-stuck-voter-hides-a-replacement.md), and the admin API leaves such a voter out.
 Elections, commits and the balancer are as they were. The moment itself remains, but the partition is listed with two replicas during it, and the new node as `syncing`.
 
 ## The tests
@@ -29,4 +29,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, saw its test fail, and found three more bugs, which are fixed. Replicas were still listed too early if the status poll was slow ([L50](bug-l50-a-slow-poll-lists-the-goal.md)), and while a single node grew ([L51](bug-l51-newcomers-are-listed-during-a-joint-change.md)). And the fix could keep one of five from being listed at all ([L52](bug-l52-a-stuck-voter-hides-a-replacement.md)).
+By reading, a leader that has been cut off for over a second and a half lists the new voter again, since it hears nobody who is unaware. It has stepped down by then, so the partition is listed without a leader.

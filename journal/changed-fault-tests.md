@@ -1056,4 +1056,5 @@ A restore that wrongly took a point for expired would not show in that tenant, b
 
 `TestAReplacementThatTheLeaderListsCanStandInForThatLeader` took all of the leader's voters for listed, as the admin API did. Since [L49](bug-l49-a-replacement-is-listed-too-early.md) the API leaves out the unannounced ones, and so does the test. Its moments and faults are the same. It now also demands that the replacement is listed at some of them.
 
-No second reader has checked this yet.
+A second reader agrees. The promise is about what is listed, and no protocol can make the followers know of a commit at the moment that the leader does. The test fails if the leader reports nobody as unannounced, and its new demand rules out a fix that never lists the replacement.
+It repeats the admin API's rule and does not call it, so `TestOnlyVotersThatCanStandInForTheLeaderAreListed` now tests that side.

@@ -180,3 +180,54 @@ func TestAReplacementThatTheLeaderListsCanStandInForThatLeader(t *testing.T) {
 		})
 	}
 }
+
+// listed returns the voters that the admin API would list, going by a node's report.
+func (c *cluster) listed(id rpc.NodeID) []rpc.NodeID {
+	s := c.status(id, 0)
+	return slices.DeleteFunc(slices.Clone(s.Voters), func(id rpc.NodeID) bool { return slices.Contains(s.Unannounced, id) })
+}
+
+// One voter grows to three, through a joint membership in which it is still needed. Its last messages are lost with it.
+func TestNewcomersThatTheirFounderListsCanStandInForIt(t *testing.T) {
+	var listed atomic.Bool
+	t.Cleanup(func() { require.True(t, listed.Load(), "the newcomers were never listed") })
+	for at := time.Duration(0); at < 3*time.Second; at += 25 * time.Millisecond {
+		t.Run(fmt.Sprint("cut after ", at), func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.bootstrapped(1, 1).write(0, "a")
+				c.delay(50*time.Millisecond, 2, 3)
+				c.start(2, vfstest.NewMemory())
+				c.start(3, vfstest.NewMemory())
+				c.setTargetVoters(0, 1, 2, 3)
+				time.Sleep(at)
+				c.cutLink(1, 2)
+				c.cutLink(1, 3)
+				time.Sleep(60 * time.Millisecond)
+				if len(c.listed(1)) < 3 {
+					return
+				}
+				listed.Store(true)
+				c.crash(1)
+				time.Sleep(15 * time.Second)
+				require.True(t, c.status(2, 0).Leading || c.status(3, 0).Leading, "two of the three listed voters have no leader")
+			})
+		})
+	}
+}
+
+// A voter whose disk is full still answers its leader, but gets no entries, and so hears of no promotion.
+func TestAReplacementIsListedThoughOneOfFiveVotersIsStuck(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.bootstrapped(1, 1, 2, 3, 4, 5).write(0, "a")
+		c.nodes[4].memory.SetFree(1 << 20)
+		c.crash(5)
+		time.Sleep(10 * time.Second)
+		c.start(6, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2, 3, 4, 6)
+		c.eventually("the replacement is listed", func() bool { return slices.Contains(c.listed(c.leader(0).id), 6) })
+		require.NotContains(t, c.status(4, 0).Voters, rpc.NodeID(6), "the full voter was not stuck")
+
+		c.crash(c.leader(0).id)
+		c.write(0, "b")
+	})
+}

@@ -22,11 +22,14 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 		return
 	}
 	find, file := n.peersOnMachine(*cfg)
+	if len(find()) > 0 && cfg.Saved == nil {
+		find = n.withLaterMembersInBucket(ctx, *cfg, find)
+	}
 	peers := find()
 	message := "this folder has belonged to a cluster with other members, so this node waits for them; " +
 		"if they are gone for good, delete " + file + " and restart it"
 	if len(peers) == 0 {
-		peers = n.peersInBucket(ctx, *cfg)
+		peers = n.peersInBucket(ctx, *cfg, bootstrap.Roster{})
 		find = func() map[string][]uint64 { return peers }
 		message = "the bucket says that this address belongs to a cluster with other members, so this node waits for them; " +
 			"if they are gone for good, start it with --expect 1"
@@ -178,20 +181,44 @@ func (n *node) lookForNeighbours(ctx context.Context) error {
 	return nil
 }
 
-// peersInBucket returns the forgotten members that the bucket's catalogs name. It returns none if the bucket does not answer,
-// since a node must start without that, or if the operator has asked for a cluster of one.
-func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config) map[string][]uint64 {
+// withLaterMembersInBucket extends a function that lists the members of the peers file by those that joined in this node's
+// absence, if the bucket has a newer catalog of that cluster.
+func (n *node) withLaterMembersInBucket(ctx context.Context, cfg bootstrap.Config, find func() map[string][]uint64) func() map[string][]uint64 {
+	if cfg.Roster.Cluster == 0 {
+		return find
+	}
+	later := n.peersInBucket(ctx, cfg, cfg.Roster)
+	return func() map[string][]uint64 {
+		peers := find()
+		for address, clusters := range later {
+			if !cfg.Emptied(address) {
+				peers[address] = clusters
+			}
+		}
+		return peers
+	}
+}
+
+// peersInBucket returns the forgotten members that the bucket's catalogs name. Given a roster, it reads only a newer catalog of
+// the same cluster. It returns none if the bucket does not answer, since a node must start without that, or if the operator has
+// asked for a cluster of one.
+func (n *node) peersInBucket(ctx context.Context, cfg bootstrap.Config, known bootstrap.Roster) map[string][]uint64 {
 	if n.bucket == nil || n.cfg.Expect == 1 {
 		return nil
 	}
 	var cluster string
 	if cfg.Saved != nil {
 		cluster = blockstore.ClusterFolder(cfg.Saved.InitialCluster.Cluster.ID)
+	} else if known.Cluster != 0 {
+		cluster = blockstore.ClusterFolder(known.Cluster)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	peers := map[string][]uint64{}
 	err := backup.EachCatalog(ctx, n.bucket, cluster, func(_ string, m backup.Manifest) {
+		if known.Cluster != 0 && m.Catalog.Version <= known.Version {
+			return
+		}
 		// The founder may have moved since, and its place may have gone to another disk.
 		founders := m.Catalog.InitialCluster.Members
 		_, listed := m.Catalog.MemberAt(n.self.Peer)

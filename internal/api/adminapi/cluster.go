@@ -106,6 +106,9 @@ func (s server) pollStatus(ctx context.Context, q statuspoll.Request) statuspoll
 func (s server) voters(want catalog.Placement, is statuspoll.Group) []rpc.NodeID {
 	voters := is.Voters
 	if len(voters) == 0 {
+		if want.Moving {
+			return []rpc.NodeID{} // The catalog has only the goal, and cannot say who has reached it.
+		}
 		voters = want.Voters
 	}
 	return slices.DeleteFunc(slices.Clone(voters), func(id rpc.NodeID) bool {

@@ -62,7 +62,7 @@ func (k *seeker) withLaterMembers(known map[string][]uint64, newest Roster) map[
 	}
 	members := maps.Clone(known)
 	for _, address := range newest.Addresses {
-		if members[address] == nil && address != k.cfg.Self.Peer && !slices.Contains(k.cfg.Seeds, address) && !k.cfg.Emptied(address) {
+		if members[address] == nil && address != k.cfg.Self.Peer && !k.cfg.Emptied(address) {
 			members[address] = []uint64{newest.Cluster}
 		}
 	}

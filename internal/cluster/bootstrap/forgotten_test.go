@@ -146,3 +146,33 @@ func TestALoneFounderDoesNotWaitForANodeThatCannotHaveItsCluster(t *testing.T) {
 		})
 	}
 }
+
+// A founder that expects no others does not wait for its seeds as such.
+func TestALoneFounderWaitsForALaterMemberThatIsAlsoItsSeed(t *testing.T) {
+	onField(t, func(t *testing.T, f *testNetwork) {
+		f.start(1, 0, remembering(1, 1, 2), 4)
+		f.start(2, 0, remembering(2, 0, 1, 4), 1)
+		f.nodes.Wait()
+		require.Zero(t, f.created, "a second cluster was founded")
+	})
+}
+
+// Only the third founder remembers node 4, which is down. The other two would be enough.
+func TestFoundersWaitWhileOneOfTheirSeedsWaitsForAForgottenMember(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		onField(t, func(t *testing.T, f *testNetwork) {
+			f.start(1, 0, Config{Expect: 2}, 1, 2, 3)
+			f.start(2, 0, Config{Expect: 2}, 1, 2, 3)
+			f.start(3, 10*time.Second, forgetting(2, 4), 1, 2, 3)
+			if returns {
+				f.start(4, 30*time.Second, Config{}, 1)
+			}
+			f.nodes.Wait()
+			if returns {
+				require.Equal(t, 1, f.created, "it has returned empty")
+			} else {
+				require.Zero(t, f.created, "a second cluster was founded")
+			}
+		})
+	}
+}

@@ -84,6 +84,9 @@ func (k *seeker) ask(ctx context.Context) ([]Introduction, error) {
 		serving, awaited := k.askForgotten(ctx)
 		others = append(others, serving...)
 		doubt = cmp.Or(awaited, doubt)
+		k.mu.Lock()
+		k.awaits = awaited != nil
+		k.mu.Unlock()
 	}
 	k.setDoubt(doubt)
 	more, err := k.discover(ctx, others, false)
@@ -143,6 +146,7 @@ func (cfg Config) MayHaveFounded(cluster catalog.Cluster, had []string, answered
 // checked afterwards instead, by Verify.
 func (k *seeker) doubtAfter(seeds []Introduction, silent error) error {
 	former := slices.IndexFunc(seeds, func(x Introduction) bool { return x.Belonged || x.InCluster })
+	waiting := slices.IndexFunc(seeds, func(x Introduction) bool { return x.Awaits })
 	switch {
 	case k.flags().Expect == 1:
 		return nil
@@ -151,6 +155,8 @@ func (k *seeker) doubtAfter(seeds []Introduction, silent error) error {
 			"if that cluster is given up, stop its nodes and restart this one", k.claimant)
 	case former >= 0:
 		return fmt.Errorf("%s belongs to a cluster already", seeds[former].Member.Peer)
+	case waiting >= 0:
+		return fmt.Errorf("%s has belonged to a cluster that may live on, so this node creates no other; see that node's log", seeds[waiting].Member.Peer)
 	case silent != nil:
 		return errors.New("no cluster is created until every node of --join has answered, as a silent one may belong to one already")
 	case time.Since(k.began) < listenFor:

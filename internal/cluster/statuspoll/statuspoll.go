@@ -69,7 +69,7 @@ type Replica struct {
 	Voters      []rpc.NodeID    `json:"voters"`
 	Learners    []rpc.NodeID    `json:"learners,omitempty"`
 	Bytes       int64           `json:"bytes,omitempty"`
-	// Unannounced are those of Voters whose promotion the leader has yet to make known to the others.
+	// Unannounced are those of Voters that are too new to stand in for the leader. See multiraft.Status.
 	Unannounced []rpc.NodeID `json:"unannounced,omitempty"`
 	// Halted says that it cannot apply the entry after Applied, and does not serve.
 	Halted bool `json:"halted,omitempty"`

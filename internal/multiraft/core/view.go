@@ -25,8 +25,8 @@ type Status struct {
 	Voters, Learners      []rpc.NodeID // shared; not to be modified
 	ConfigIndex           uint64       // where the membership last changed
 	Bytes                 int64        // of the latest snapshot
-	// Unannounced are the newest Voters, on the leader, while a live voter has yet to hear that their promotion is
-	// committed. Until then they may be of no help if the leader fails. It is shared, like Voters.
+	// Unannounced are the newest Voters while they may be of no help if the leader fails: during a joint membership, and
+	// on the leader until enough voters have heard that their promotion is committed. It is shared, like Voters.
 	Unannounced []rpc.NodeID
 	// HaltedAt is the committed entry that the machine could not apply, or 0.
 	HaltedAt uint64
@@ -189,6 +189,9 @@ func (r *replica) publish() {
 	if r.leading != nil {
 		v.status.TermStart = r.leading.termStart
 		v.status.Unannounced = r.leading.unannounced()
+	}
+	if founder := r.members.Founder(); founder != 0 {
+		v.status.Unannounced = slices.DeleteFunc(slices.Clone(r.members.Voters), func(id rpc.NodeID) bool { return id == founder })
 	}
 	if r.leading != nil && r.term == r.handedTerm {
 		v.status.HandedBy = r.handedBy
