@@ -372,10 +372,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W36](bug-w36-a-costly-recorder-pages.md): a recording rule that was too costly made its readers page.
 - [W37](bug-w37-every-gap-blames-max-series.md): the readers of a crashed recording rule blamed `max_series`.
 - [W38](bug-w38-an-early-pass-judges-a-gap.md): an early pass judged the windows of a gap, and paged falsely.
-- [W39](bug-w39-a-long-range-sees-an-old-hole.md) (open): an alert with a range of over an hour pages for an old hole in a recorded series.
+- [W39](bug-w39-a-long-range-sees-an-old-hole.md): an alert with a range of over an hour paged for an old hole in a recorded series.
 - [W40](bug-w40-a-restart-just-before-the-resolution.md): an Alertmanager that restarted just before a late page was resolved lost it.
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
+- [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) (open): a breach never pages if it ends while the alert's range covers a hole.
+- [W44](bug-w44-a-gap-is-forgotten.md) (open): a gap is forgotten when its rule moves, and its readers page for the hole.
 
 ### Storage, backups and imports
 

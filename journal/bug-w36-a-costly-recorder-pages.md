@@ -20,7 +20,7 @@ A rule that fails by its own expression, or by a limit on series or points, stil
 
 ## What it cost
 
-The readers neither fire nor resolve for as long as the rule is set aside, and while their range covers the hole, for up to an hour. A breach in that time does not page.
+The readers neither fire nor resolve for as long as the rule is set aside, and while their range covers the hole, for up to an hour. A breach in that time does not page. [W39](bug-w39-a-long-range-sees-an-old-hole.md) tells what follows that hour.
 
 ## What failed first
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw `TestTheHoleOfARecorderThatIsSetAsidePagesNobody` fail. They gave one recorder a crash, left-out series and a crash again within five minutes, with readers one and two rules away. Each error named the cause of the moment, so nothing was found. This was in the simulated world of `ruler`.

@@ -6,16 +6,35 @@ A recording rule needed a lost block for ten minutes. An alert that counted its 
 
 ## The cause
 
-A gap holds its readers for an hour at most, and the hole is never filled.
+A gap held its readers for an hour at most, and the hole is never filled. An offset of over an hour was therefore not held at all.
 
-## Why it is open
+## The fix
 
-No fix was built. To hold a reader for its whole range would trade this for missed pages: a suspended window is never judged, so one hole would blind an alert over 30 days for a month.
-A real fix must record the hole's windows afterwards, once the rule can be evaluated again. That needs the old definition to be kept, and is no help if the block is gone for good.
+The bug was first left open, because to suspend a reader for its whole range would blind an alert over 30 days for a month. But a page may be late and must not be false, so the hole must not be judged. What remained was to hold back as little as possible.
+
+The first hour is as it was. After it, a rule whose range or offset still covers the gap shows an error with the gap's start. A recording rule goes on, and passes the gap to its readers.
+For an alerting rule, `ruler/rules/bounds.go` derives two expressions: one gives only series that are in the true result, and the other all that could be. An alert starts only by the first, and ends only by the second. [The rules' page](../docs/rules.md#holes-in-recorded-series) has what they can tell.
+A pending alert that is in doubt begins again. No early pass judges such a window.
+
+Recording rules that read each other would pass a gap round for ever. So where a recorder reads a later rule of its group, or a group that reads its own, the gap is passed on only for an hour plus the longest range in the reader's group.
 
 ## The tests
 
-`TestARangeOfHoursDoesNotPageForAHole` in `ruler` shows it, and is marked as expected to fail. It passes if the block is not lost.
+`TestARangeOfHoursDoesNotPageForAHole` in `ruler` is the first case. `TestNoReaderOfAnOldHolePagesForIt` has six other ways to read a hole, with restarts and an early pass, and demands that every rule resumes.
+`TestAnOldHoleDelaysOnlyWhatItCouldChange` demands the pages that are certain on time, and the others afterwards. `TestRulesThatReadEachOtherGetOverAHole` has the circles. All of these are in a simulated world, and none runs real processes.
+`TestTheTrueResultLiesWithinItsBounds` in `ruler/rules` has Prometheus's engine evaluate 3,000 random expressions on whole series, and their bounds on series with a hole.
+
+## What it cost
+
+Pages are late, by up to the rule's range, and a breach that ends meanwhile never pages. That is open as [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md). An alert that is in doubt also goes on firing for that long.
+The same now holds after series were left out at `max_series`, whose readers used to resume within an hour. Two holes within a day count as one that spans both.
+Such an alerting rule is parsed in each window, and makes up to two queries outside its group's batch. No format changed.
+
+It does not cover a gap that has been forgotten, which is [W44](bug-w44-a-gap-is-forgotten.md).
+
+## What failed first
+
+The new check also took up gaps that were under an hour old. That stopped the alerts which [W9's fix](bug-w9-one-left-out-series-suspends-whole-rules.md) lets go on, and its test failed.
 
 ## How it was attacked
 

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test fail. They then played 440 histories against a stand-in for Alertmanager: a restart at every seventh second of the page's time, down for between nothing and two minutes, alone or with a second restart four minutes later. Each time the page was shown for five minutes after the last restart, and resolved within seven. They ran no real Alertmanager either.

@@ -26,4 +26,4 @@ Keeping the end for the silences alone. A flush that came after both resolutions
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the joining of spells, and saw the test fail. They then played 462 histories against a real pager state: two or three spells that followed or contained each other, in every order of arrival, with seven silences and three values of `group_interval`. Somebody was paged exactly when the silence did not cover all the time. They did not try mixed versions.

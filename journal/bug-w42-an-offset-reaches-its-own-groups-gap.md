@@ -26,4 +26,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test fail. They then played 60 histories in the simulated world of `ruler`. The reader came before or after its recorder, and read it directly, through a subquery or through a second recorder. The hole had three causes, the wait began before, in or after it, and the leader was restarted and replaced meanwhile. None paged falsely, and each paged for a later, real breach.
+An offset of over an hour was not held at all, which was part of [W39](bug-w39-a-long-range-sees-an-old-hole.md).

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader saw its test fail without the fix. They found that its readers still paged in early passes ([W38](bug-w38-an-early-pass-judges-a-gap.md)), and fixed that, the rules that it had left out ([W36](bug-w36-a-costly-recorder-pages.md)) and its error ([W37](bug-w37-every-gap-blames-max-series.md)). A range of over an hour still sees the hole ([W39](bug-w39-a-long-range-sees-an-old-hole.md)).
+A second reader saw its test fail without the fix. They found that its readers still paged in early passes ([W38](bug-w38-an-early-pass-judges-a-gap.md)), and fixed that, the rules that it had left out ([W36](bug-w36-a-costly-recorder-pages.md)) and its error ([W37](bug-w37-every-gap-blames-max-series.md)). A range of over an hour still saw the hole ([W39](bug-w39-a-long-range-sees-an-old-hole.md)).

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 func TestTheHoleOfARecorderThatIsSetAsidePagesNobody(t *testing.T) {
@@ -95,23 +94,4 @@ func TestAnEarlyPassDoesNotJudgeWhatANewExpressionRecordsByAnOldThreshold(t *tes
 			assert.NotContains(t, w.runTo(500), "Busy", "a false page with %v", groups)
 		})
 	}
-}
-
-// Both rules record every minute, but for the ten in which one needs a lost block.
-func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
-	if knownbug.Open(t, "W39", "a false page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-5000=1`)
-		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}, `+weeklyRecorder+`]}`, 0)
-		w.runTo(130)
-		w.fail("block", true)
-		w.runTo(730)
-		w.fail("block", false)
-		w.runTo(900)
-		w.load(`{name: reader, interval: 1m, rules: [{alert: Few, expr: 'count_over_time(weekly[2h]) < count_over_time(each[2h]) - 3'}]}`, 1)
-		assert.Empty(t, w.runTo(4700), "a false page")
-	})
 }

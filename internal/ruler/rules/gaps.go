@@ -18,8 +18,8 @@ import (
 // unless each of them depends only on series of its own. Those that are stored are then judged as usual.
 
 const (
-	// longestHold is how long after the last series was left out its gap can still hold a rule. Without
-	// it, a range of a month would be held for a month, and rules that read each other for ever.
+	// longestHold is how long after the last series was left out its gap can still suspend a rule. Without it, a range
+	// of a month would be suspended for a month, and rules that read each other for ever. See old_gaps.go for what follows.
 	longestHold = time.Hour
 	// gapMemory is how long a gap is extended rather than replaced, for the sake of readers that are behind.
 	gapMemory = 24 * time.Hour
@@ -27,6 +27,7 @@ const (
 
 // A ShortOutput is a rule that has a gap, as other rules need to know it.
 type ShortOutput struct {
+	group     uint64
 	name      string
 	recording bool
 	interval  time.Duration
@@ -40,6 +41,16 @@ func (o ShortOutput) onlyLacksSeries() bool {
 	return o.recording && !o.derived && o.gap.Cause == o.gap.To
 }
 
+// isWorseThan chooses the gap that a rule's error names, in the same way each time.
+func (o ShortOutput) isWorseThan(other ShortOutput) bool {
+	return cmp.Or(cmp.Compare(o.gap.Cause, other.gap.Cause), cmp.Compare(other.name, o.name)) > 0
+}
+
+// ownOutput names the gap of one of the window's own rules.
+func (w *Window) ownOutput(r *Rule, gap rulestate.Gap) ShortOutput {
+	return ShortOutput{group: w.state.ID, name: r.Name, recording: r.Recording, interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(r.reads)}
+}
+
 // ShortOutputs names the gaps of a group's rules.
 func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap) (short []ShortOutput) {
 	if len(gaps) == 0 {
@@ -49,7 +60,7 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 	derived := g.readsRules(f.reads)
 	for i, name := range slices.Concat(f.records, f.alerts) {
 		if gap, ok := gaps[f.keys[i]]; ok {
-			short = append(short, ShortOutput{name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived})
+			short = append(short, ShortOutput{group: id, name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived})
 		}
 	}
 	return short
@@ -129,7 +140,7 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 			return
 		}
 		onlyLacksSeries = onlyLacksSeries && o.onlyLacksSeries()
-		if worst.name == "" || cmp.Or(cmp.Compare(o.gap.Cause, worst.gap.Cause), cmp.Compare(worst.name, o.name)) > 0 {
+		if worst.name == "" || o.isWorseThan(worst) {
 			worst = o
 		}
 	}
@@ -139,7 +150,7 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 	for writer, gap := range w.gaps {
 		// A rule that reads its own output is not held for having been held.
 		if writer != r || gap.To == gap.Cause {
-			consider(ShortOutput{name: writer.Name, recording: writer.Recording, interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(writer.reads)})
+			consider(w.ownOutput(writer, gap))
 		}
 	}
 	if worst.name == "" {

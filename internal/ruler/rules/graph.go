@@ -27,7 +27,10 @@ type selector struct {
 	// matchers are those on the metric's name, unless name is set, and on the alert's. If it is not set, so are all those of equality.
 	matchers []*labels.Matcher
 	// back and ahead are how far its range and offsets reach from the evaluation time.
+	// Each range counts for longestHold at most.
 	back, ahead time.Duration
+	// reach is back with the whole of its ranges.
+	reach time.Duration
 }
 
 func (s selector) admits(label, value string) bool {
@@ -57,18 +60,22 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 			return nil
 		}
 		offset := v.OriginalOffset
-		var ranges time.Duration
+		var ranges, whole time.Duration
 		for _, outer := range path {
+			var length time.Duration
 			switch outer := outer.(type) {
 			case *parser.SubqueryExpr:
 				offset += outer.OriginalOffset
-				ranges += min(outer.Range, longestHold)
+				length = outer.Range
 			case *parser.MatrixSelector:
-				ranges += min(outer.Range, longestHold)
+				length = outer.Range
 			}
+			ranges += min(length, longestHold)
+			whole = min(whole+min(length, longestReach), longestReach)
 		}
 		anchored := anchoredOffset(v, path)
 		s := selector{back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
+		s.reach = min(max(offset, anchored), longestReach) + whole
 		ahead = max(ahead, s.ahead)
 
 		isName := func(m *labels.Matcher) bool {

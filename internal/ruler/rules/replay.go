@@ -312,7 +312,7 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 	}
 	for _, o := range slices.Concat(gaps, e.Graph.ShortOutputs(e.State.ID, own)) {
 		for _, s := range e.rule.reads {
-			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && o.affects(s, first) {
+			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && (o.affects(s, first) || o.flawIn(s, first) != flawless) {
 				return fault{errGapAhead}
 			}
 		}

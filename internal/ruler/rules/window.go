@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -291,26 +292,17 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if suspended {
 		return rulestate.Change{}, shortInput
 	}
-	if !r.Recording {
-		if precedes, err := w.precedesInput(ctx, store, r); precedes || err != nil {
-			for _, a := range before.Alerts {
-				out.alert(a)
-			}
-			return rulestate.Change{Rule: r.Key}, err
-		}
-	}
-	vector, err := w.query(ctx, store, r)
-	if err != nil {
-		return rulestate.Change{}, err
-	}
-	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
-		if r.Recording {
-			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
-		}
-		return rulestate.Change{}, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
-	}
+	flaws, oldGap := w.checkOldGaps(r)
+	shortInput = cmp.Or(shortInput, oldGap)
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
+		vector, err := w.query(ctx, store, r)
+		if err != nil {
+			return rulestate.Change{}, err
+		}
+		if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
+		}
 		change, err := r.record(vector, before, out)
 		change.Error = r.stateError(fitOutputs(&change, reserve))
 		if shortInput != nil {
@@ -318,7 +310,13 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return change, err
 	}
-	breaches, err := r.breaches(ctx, vector, &expander{store: store, external: w.external, at: out.at})
+	if precedes, err := w.precedesInput(ctx, store, r); precedes || err != nil {
+		for _, a := range before.Alerts {
+			out.alert(a)
+		}
+		return rulestate.Change{Rule: r.Key}, err
+	}
+	breaches, err := w.breaches(ctx, store, r, before, flaws)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -329,6 +327,25 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		change.Error = clip(shortInput)
 	}
 	return change, nil
+}
+
+// breaches evaluates an alerting rule.
+func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, flaws []flaw) (map[string]rulestate.Alert, error) {
+	if flaws != nil {
+		return w.breachesDespite(ctx, store, r, before, flaws)
+	}
+	vector, err := w.query(ctx, store, r)
+	if err != nil {
+		return nil, err
+	}
+	return w.breachesIn(ctx, store, r, vector)
+}
+
+func (w *Window) breachesIn(ctx context.Context, store Store, r *Rule, vector promql.Vector) (map[string]rulestate.Alert, error) {
+	if limit := w.group.Limit; limit > 0 && len(vector) > limit {
+		return nil, faultf("exceeded limit of %d with %d alerts", limit, len(vector))
+	}
+	return r.breaches(ctx, vector, &expander{store: store, external: w.external, at: w.state.Next})
 }
 
 // query returns a rule's result. The first rule that has none in the batch fills that for the rest of the group. It

@@ -1,0 +1,160 @@
+package ruler
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+)
+
+// Both rules record every minute, but for the ten in which one needs a lost block.
+func TestARangeOfHoursDoesNotPageForAHole(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-5000=1`)
+		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}, `+weeklyRecorder+`]}`, 0)
+		w.runTo(130)
+		w.fail("block", true)
+		w.runTo(730)
+		w.fail("block", false)
+		w.runTo(900)
+		w.load(`{name: reader, interval: 1m, rules: [{alert: Few, expr: 'count_over_time(weekly[2h]) < count_over_time(each[2h]) - 3'}]}`, 1)
+		assert.Empty(t, w.runTo(4700), "a false page")
+		assert.Contains(t, w.status(), "Few fails: the output of weekly has a gap since")
+	})
+}
+
+const (
+	// holeRecorders record costly as holed, and load as whole. fewPoints is true only of a hole in holed.
+	holeRecorders = `{record: whole, expr: load}, {record: holed, expr: costly}`
+	fewPoints     = `count_over_time(holed[2h]) < count_over_time(whole[2h]) - 2`
+)
+
+func (w *world) loadSlowly(name, rules string) {
+	owner := 1
+	if name == "g" {
+		owner = 0
+	}
+	w.load(`{name: `+name+`, interval: 2m, rules: [`+rules+`]}`, owner)
+}
+
+// makeHole has the recorder of holed set aside for ten minutes.
+func (w *world) makeHole(from int) {
+	w.runTo(from)
+	w.fail("bug-in-rule", true)
+	w.runTo(from + 600)
+	w.fail("bug-in-rule", false)
+	w.runTo(from + 900)
+}
+
+// The hole lasts from 300 s to 900 s, so it suspends its readers until 4,500 s, and leaves their range at 8,100 s.
+func TestNoReaderOfAnOldHolePagesForIt(t *testing.T) {
+	for name, groups := range map[string][2]string{
+		"in its own group":      {`{alert: False, expr: '` + fewPoints + `'}`, ``},
+		"through an offset":     {``, `{alert: False, expr: 'whole offset 100m unless count_over_time(holed[3m] offset 100m)'}`},
+		"through a subquery":    {``, `{alert: False, expr: 'max_over_time((whole unless count_over_time(holed[3m]))[2h:1m])'}`},
+		"through two recorders": {`{record: few, expr: '` + fewPoints + `'}`, `{record: ever, expr: 'max_over_time(few[70m])'}, {alert: False, expr: ever}`},
+		"before its recorder":   {`{record: again, expr: few}, {record: few, expr: '` + fewPoints + `'}`, `{alert: False, expr: again}`},
+		"beside a wait":         {``, weeklyAlert + `, {alert: False, expr: '` + fewPoints + `'}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-14000=1`)
+				w.send(`costly{host="a"} 0-14000=1`)
+				w.loadSlowly("g", strings.TrimSuffix(holeRecorders+", "+groups[0], ", "))
+				if groups[1] != "" {
+					w.loadSlowly("reader", groups[1])
+				}
+				w.makeHole(300)
+				assert.NotContains(t, w.runTo(5000), "False")
+				for i := range nodes {
+					w.restart(i)
+				}
+				w.fail("bucket", true) // A group that then waits is evaluated early.
+				assert.NotContains(t, w.runTo(5600), "False")
+				w.fail("bucket", false)
+				end := 8700
+				if strings.Contains(groups[1], "ever") {
+					end += 4500
+				}
+				assert.NotContains(t, w.runTo(end), "False")
+				assert.NotContains(t, w.status(), "fails", "it never resumes")
+			})
+		})
+	}
+}
+
+// Both series breach from 5,000 s to 6,000 s, and again from 7,000 s on.
+func TestAnOldHoleDelaysOnlyWhatItCouldChange(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-5000=1 5000-6000=9 6000-7000=1 7000-9000=9`)
+		w.send(`costly{host="a"} 0-5000=1 5000-6000=9 6000-7000=1 7000-9000=9`)
+		w.loadSlowly("g", holeRecorders)
+		w.loadSlowly("reader", `{alert: Peak, expr: 'max_over_time(holed[2h]) > 5'}, {alert: Mean, expr: 'avg_over_time(holed[2h]) > 1.5'}, `+
+			`{alert: Either, expr: 'load > 5 or (load > 3 and avg_over_time(holed[2h]) > 1.5)'}, {alert: Early, expr: 'sum_over_time(holed[2h]) < 45'}`)
+		w.makeHole(300)
+		pages := w.runTo(5400)
+		assert.Contains(t, pages, `Peak{host="a"} fires`)
+		assert.Contains(t, pages, `Either{host="a"} fires`)
+		pages += w.runTo(6400)
+		assert.Contains(t, pages, `Either{host="a"} resolved`)
+		pages += w.runTo(8000)
+		assert.NotContains(t, pages, "Mean")
+		assert.NotContains(t, pages, "Early", "it has fired since before the hole, and the sum is not known")
+		pages = w.runTo(8600)
+		assert.Contains(t, pages, `Mean{host="a"} fires`, "a missed page")
+		assert.Contains(t, pages, `Early{host="a"} resolved`)
+	})
+}
+
+func TestRulesThatReadEachOtherGetOverAHole(t *testing.T) {
+	const first, second = `{record: first, expr: 'holed or second'}`, `{record: second, expr: first}`
+	for _, groups := range [][2]string{{first + ", " + second, `{record: unrelated, expr: load}`}, {first, second}} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`costly{host="a"} 0-6000=1`)
+			w.loadSlowly("g", holeRecorders+", "+groups[0])
+			w.loadSlowly("other", groups[1])
+			w.makeHole(300)
+			w.runTo(5400)
+			assert.NotContains(t, w.status(), "fails")
+		})
+	}
+}
+
+// Without the hole, the mean would be over its threshold from about 5,200 s to 6,100 s.
+func TestABreachPagesThoughItEndsWhileItsRangeCoversAnOldHole(t *testing.T) {
+	if knownbug.Open(t, "W43", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly{host="a"} 0-5000=1 5000-6000=90 6000-7000=-900 7000-9000=1`)
+		w.loadSlowly("g", holeRecorders+`, {alert: Mean, expr: 'avg_over_time(holed[2h]) > 5'}`)
+		w.makeHole(300)
+		assert.Contains(t, w.runTo(8900), `Mean{host="a"} fires`, "a missed page")
+	})
+}
+
+func TestAHoleIsRememberedWhenItsRecorderMoves(t *testing.T) {
+	if knownbug.Open(t, "W44", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-5000=1`)
+		w.send(`costly{host="a"} 0-5000=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.loadSlowly("reader", `{alert: False, expr: '`+fewPoints+`'}`)
+		w.makeHole(300)
+		w.loadSlowly("new", `{record: holed, expr: costly}`)
+		w.loadSlowly("g", `{record: whole, expr: load}`)
+		assert.NotContains(t, w.runTo(2500), "False", "a false page")
+	})
+}
