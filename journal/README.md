@@ -217,6 +217,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L53](bug-l53-founders-ignore-what-others-remember.md): emptied founders went ahead though their bucket or a seed named a member that they had forgotten.
 - [L55](bug-l55-a-recovery-leaves-short-answers.md) **(open)**: after `recover`, answers call themselves complete without the lost points, and rules page for them.
 - [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.
+- [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) **(open)**: with one replica, a machine that is rolled back whole serves while the others are down.
+- [L63](bug-l63-an-only-replica-ignores-the-signs.md): with one replica, a copied folder or a volume that was rolled back was served as complete.
+- [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

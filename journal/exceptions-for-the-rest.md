@@ -8,7 +8,7 @@ The ids are those of that list, and not of the bugs that share them. X30 is abou
 | X14 | The early resolution | | Nothing that is wrong. Early evaluation stays by choice |
 | X18 | Data that reaches a later tenant | A revoked token at a node that has not heard | |
 | X19 | With a `--join`, a bucket or a peers file. Writes that were discarded by a wrong clock | With none of the three | |
-| X20 | A copied folder | | A machine that is rolled back whole |
+| X20 | A copied folder, a volume that is rolled back, and any disk while the catalog's nodes run | A machine that is rolled back whole while they are down | |
 | X21 | All but L19 | L19 | |
 | X22 | Deletions that a survivor knows of | Those that none knows of | Marking what was lost |
 | X23 | | All of it | |
@@ -39,10 +39,10 @@ In that remaining case the node keeps its disk if it has taken a write that its 
 
 ## X20: an old disk with `--replicas 1`
 
-A copied folder now waits for the other members, since the fix of [P3](bug-p3-old-disk-forks-the-log.md). We tried that by hand with two real nodes and one replica. Alone, the old copy was not ready and marked its answer. When the other returned, it stopped and asked for a backup, and the other marked its partitions as missing.
-By reading, the progress file of [L19](bug-l19-volume-saved-as-a-node-left.md) does the same for a volume that was rolled back. No test has either case with one replica.
+This page used to say that a copied folder and a volume that was rolled back would wait. The first tests with one replica, in `test/cluster/one_replica_test.go`, showed that both were served. That was [L63](bug-l63-an-only-replica-ignores-the-signs.md).
+A node that did not hold the catalog served any old disk even while all the others ran, which was [L64](bug-l64-nobody-knows-an-only-replica.md). Both are fixed.
 
-A machine that is rolled back whole still serves, if every other member refuses the connection: see `expectsOthers` in `internal/cluster/bootstrap`. **A fix is left to try:** wait for one member, as with more replicas. A node could then not start while all the others are down, and would still be believed if they had stopped before the snapshot.
+A machine that is rolled back whole still serves while the catalog's nodes are down, which is the open bug [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md). Waiting for one member was tried. It kept a node that had only restarted from serving its own partitions, and the two cases have the same bytes.
 
 ## X21: an old disk, while the only replica that knew better is down
 

@@ -51,6 +51,30 @@ func (n *node) followDiskCheck(ctx context.Context) error {
 	return nil
 }
 
+// witnesses returns the nodes that can find this disk old in a cluster of one replica, where it may share no log with anybody.
+func (n *node) witnesses() []rpc.NodeID {
+	if n.catalog.Cluster().Replicas > 1 {
+		return nil
+	}
+	return n.catalog.Holders(catalog.Group)
+}
+
+// refuseRollback returns an error if the progress file shows that this disk has lost something of which there is no other replica.
+// The witnesses may have been down at the time, and would then find nothing wrong.
+func (n *node) refuseRollback() error {
+	if !n.host.RolledBack() || n.catalog.Cluster().Replicas > 1 || n.alone() {
+		return nil
+	}
+	for g, p := range n.catalog.Placements() {
+		if g != catalog.Group && slices.Contains(p.Holders(), n.self.ID) {
+			state, _ := datadir.StateOf(n.cfg.Data, n.self.Peer) // It has just been read.
+			return fmt.Errorf("%s is older than when this node last ran, and no other node has its data; put back the newer disk, or restore a backup; "+
+				"if all nodes' disks were put back on purpose, delete %s", n.cfg.Data, state.ProgressFile())
+		}
+	}
+	return nil
+}
+
 // progress returns how far this node's log had got in its last run, if that was noted outside the data folder.
 func (n *node) progress() uint64 {
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)

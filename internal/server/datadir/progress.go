@@ -21,6 +21,9 @@ type progress struct {
 // progressBytes is the size to which its JSON is padded, so that one write replaces it.
 const progressBytes = 80
 
+// ProgressFile returns the path of the file that SaveProgress writes.
+func (s State) ProgressFile() string { return filepath.Join(s.folder, s.name(progressKind)) }
+
 // Progress returns what SaveProgress last saved for a node, or 0 if that cannot be read.
 func (s State) Progress(node rpc.NodeID) uint64 {
 	var p progress
@@ -38,7 +41,7 @@ func (s State) SaveProgress(node rpc.NodeID, syncSeq uint64) error {
 		return err
 	}
 	data := fmt.Appendf([]byte{FormatVersion}, "%-*s", progressBytes, body)
-	f, err := os.OpenFile(filepath.Join(s.folder, s.name(progressKind)), os.O_CREATE|os.O_WRONLY, 0o644)
+	f, err := os.OpenFile(s.ProgressFile(), os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}
