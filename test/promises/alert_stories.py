@@ -193,6 +193,50 @@ def edits_in_a_hold(run):
 
 
 @story
+def pairs(run):
+    """The halves of a pair scrape at different moments. Each is stuck or dead in turn, then both are stuck, while nodes fail."""
+    c = run.cluster("--block-duration", "40s")
+    c.form(3)
+    load, shop, began, hosts = Load(c, run.seed), Tenant(c, "shop", **QUICK), int(now()), ("h0", "h1", "h2")
+    deaths, gone = [], [float("inf")]
+    for half, phase in (("a", 0), ("b", run.rng.randrange(300, 1700))):
+        def measure(s, half=half, phase=phase):  # Every two seconds, a counter that rises by one in each millisecond.
+            t = (s - 2) * 1000 + phase
+            scrapes = s % 2 == 0 and not any(who == half and start <= t < end for who, start, end in deaths)
+            return [[key("req_total", __replica__=half, host=h), t, t - began * 1000 + 9000.0] for h in hosts if scrapes and (h != "h0" or t < gone[0])]
+        load.sender(shop, half, "remote", measure, mistakes=0)
+    time.sleep(25)
+    rules = {"Dead": "count_over_time(req_total[1h]) unless count_over_time(req_total[6s])", "Reset": "resets(req_total[20s]) > 0",
+             "Rate": "abs(rate(req_total[10s]) - 1000) > 1", "Doubled": "count_over_time(req_total[20s]) > 13", "Twice": "count(req_total) > 3"}
+    c.must("POST", RULES + "watch", {"name": "g", "interval": "2s", "rules": [{"alert": k, "expr": v} for k, v in rules.items()]}, tenant="shop")
+    load.every("reader", 0.5, lambda rng: shop.read(load.any(rng), "points", {"__replica__": rng.choice("ab")}, ms() - 30000, ms()))
+    spells = [("a", ""), ("b", ""), ("", "a"), ("", "b"), ("ab", ""), ("a", "b"), ("b", "a")]
+    for stuck, down in run.rng.sample(spells, len(spells)):
+        load.stuck.update({("shop", half): float("inf") for half in stuck})
+        deaths.append([down, ms(), float("inf")])
+        time.sleep(run.rng.uniform(0, 6))
+        run.strike(c, run.rng.choice(["kill", "pause", "isolate", "kill-majority", "kill-all", "shatter"]))
+        time.sleep(8)
+        load.stuck.clear()
+        deaths[-1][2] = ms()
+        time.sleep(15)
+    gone[0] = ms()
+    paged = lambda: {(p["labels"]["alertname"], p["labels"].get("host"), millis(p["starts"]) - gone[0]) for p in recorded(run, "page") if p["labels"]["alertname"] in rules}
+    run.claim("G11 R16", until(lambda: any(p[:2] == ("Dead", "h0") and p[2] > 0 for p in paged()) or time.sleep(2), 300), "a target that both halves have lost pages")
+    load.stop()
+    false = sorted(p for p in paged() if p[1] != "h0" or p[2] < 0)
+    run.claim("B1 S8", not false, f"a pair of which one half has the points pages nobody {false[:5] or ''}")
+    for n in c.nodes:
+        merged = ask(shop, n, "query", query="req_total[1h]", time=gone[0] / 1000)["data"]["result"]
+        run.claim("S7", [r["metric"] for r in merged] == [{"__name__": "req_total", "host": h} for h in hosts], "a pair's series come once, without the label")
+        for r in merged:
+            times = [round(t * 1000) for t, _ in r["values"]]
+            gaps, extra = [b - a for a, b in zip(times, times[1:])], len(times) - 1 - (times[-1] - times[0]) / 2000
+            run.claim("S7", max(gaps) <= 3000, "where one half missed scrapes, the other's stand in" + f": a gap of {max(gaps)} ms" * (max(gaps) > 3000))
+            run.claim("S7", extra <= 3, "there is one point for each scrape, and at most one more for each outage and for the start" + f": {extra}" * (extra > 3))
+
+
+@story
 def failing_rule(run):
     """A rule begins to fail while its alert fires, and nodes fail. Its breach then ends, and another host's begins."""
     c = run.cluster()

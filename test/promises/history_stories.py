@@ -114,6 +114,43 @@ def downsampled(run):
 
 
 @story
+def downsampled_apart(run):
+    """History is sent partly before two reshardings and partly after, so that a series' hourly points lie in several partitions."""
+    c = run.cluster()
+    c.form(3)
+    moved, whole = Tenant(c, "moved", partitions=1), Tenant(c, "whole", partitions=1)
+    end = ms() // DAY * DAY - DAY
+    start, cut = end - 9 * DAY, run.rng.randrange(3 * 2880, 6 * 2880)
+    # Each host's points are dealt in another way: at two moments, by stretches that are no whole hours, one by one, or with repeats.
+    turns = [lambda i: {(i > cut) + (i > cut + 3000)}, lambda i: {i // 173 % 3}, lambda i: {i % 3}, lambda i: {0, 1, 2} if i % 1000 < 300 else {i // 1000 % 3}]
+    for turn, size in enumerate((4, 16, None)):
+        for h, dealt in enumerate(turns):
+            points = [[key("old_total", host=f"h{h}"), t + 7 * h, i % (5000 + h) * 1.25 + i % 3 / 7] for i, t in enumerate(range(start, end, 30000)) if turn in dealt(i)]
+            for tenant in (moved, whole):
+                sure(lambda: tenant.write(run.rng.choice(c.nodes), points, backfill=True))
+        if size:
+            c.must("PUT", "/admin/tenants/moved", {"partitions": size})
+        run.strike(c, run.rng.choice(["kill", "pause", "isolate"]))
+        time.sleep(30)
+    ranged = lambda t, n, expr, step, shift=0, **more: ask(t, n, "query_range", query=expr, start=start / 1000 + shift, end=end / 1000, step=step, **more)
+    hourly = lambda t: ranged(t, c.nodes[0], "rate(old_total[5m])", 1700, 13)["tidemark"].get("resolution") == "1h"
+    assert until(lambda: hourly(whole) and hourly(moved) or time.sleep(5), 300), "nothing was downsampled"
+    for kind in ("kill-all", "wipe", "pause"):
+        time.sleep(20)
+        run.strike(c, kind)
+        n = run.rng.choice(c.nodes)
+        for expr in ("old_total", "increase(old_total[1h])", "rate(old_total[5m])", "max_over_time(old_total[1d])", "count_over_time(old_total[1h])", "resets(old_total[1d])"):
+            truth = ranged(whole, n, expr, 3600, resolution="raw")["data"]
+            run.claim("O7 Q4", ranged(moved, n, expr, 3600, resolution="raw")["data"] == truth, f"{expr} from raw points is as without a resharding")
+            run.claim("O7 Q9", ranged(moved, n, expr, 3600)["data"] == truth, f"{expr} on the hour is as from raw points without a resharding")
+        totals = lambda **more: [sum(float(v) for _, v in r["values"]) for r in ranged(moved, n, "increase(old_total[1700s])", 1700, 13, **more)["data"]["result"]]
+        guesses, truths = totals(), totals(resolution="raw")
+        near = len(guesses) == len(truths) == len(turns) and all(abs(g / t - 1) < 0.01 for g, t in zip(guesses, truths))
+        run.claim("O7 Q9", near, "an estimate loses no increase and counts none twice" + f": {guesses}, not {truths}" * (not near))
+    moved.read(c.nodes[0], "points", {}, start, end)
+
+
+@story
 def expiry(run):
     """A point passes its retention every second, while nodes fail."""
     c = run.cluster("--block-duration", "20s")

@@ -1,6 +1,6 @@
 """How a story is played, and the stories that draw their faults from the seed. The fixed ones are in the files named *_stories.py."""
 import contextlib, json, os, random, re, shutil, signal, threading, time
-from cluster import ADMIN, Cluster, Receiver, now, until
+from cluster import ADMIN, BIN, OLD_BIN, Cluster, Receiver, now, until
 from load import Load, Tenant
 
 STORIES = {}
@@ -309,3 +309,28 @@ def recover(run, count=3):
 def recover_five(run):
     """The same with two nodes of five, so that only some partitions lose their majority."""
     recover(run, 5)
+
+
+@story
+def upgrade(run):
+    """Nodes go from TIDEMARK_OLD_BIN to the new program, back and forth, between faults. The upgrade is finalized as a node fails."""
+    assert OLD_BIN, "set TIDEMARK_OLD_BIN to a program of an earlier cluster version"
+    old = os.path.abspath(OLD_BIN)
+    c = run.cluster("--block-duration", "40s", program=old)
+    c.form(3)
+    state = lambda: c.must("GET", "/admin/upgrade").json()
+    load, first = run.load(c), state()["cluster_version"]
+    a, b, last = run.rng.sample(c.nodes, 3)
+    for n, program in ((a, BIN), (b, BIN), (a, old), (last, BIN), (a, BIN)):
+        with run.fault(c, "replace", [n]):
+            n.stop(run.rng.choice([signal.SIGTERM, signal.SIGKILL]))
+            n.program = program
+            n.start()
+        run.storm(c, run.seconds / 10)
+    assert until(lambda: state()["stage"] == "unfinalized", 60), f"there is nothing to finalize: {state()}"
+    finalize = lambda: run.rng.choice(c.nodes).call("POST", "/admin/upgrade/finalize").ok
+    run.claim("O12", until(finalize, 60), "an upgrade can be finalized once all nodes run the new program")
+    run.strike(c, run.rng.choice(["kill", "kill-majority", "kill-all", "isolate"]))
+    run.claim("O12", until(lambda: state()["stage"] == "finalized" and state()["cluster_version"] > first, 120), "a finalization ends by itself after a fault")
+    run.storm(c, run.seconds / 4)
+    run.finish(c, load)
