@@ -578,3 +578,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P29](bug-p29-revoking-no-token.md): revoking a token that never existed reported success.
 - [P30](bug-p30-a-replaced-newcomer-was-promoted.md): a newcomer that had just been replaced was made a voter, and its partition never had a leader again.
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
+- [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.

@@ -262,6 +262,17 @@ func TestAPairHasARateInARollingRestartThoughItsClocksDiffer(t *testing.T) {
 	assert.Empty(t, p.graph(`absent(rate(n[30s]))`, 60, 600, 0.5), "the moments without a rate")
 }
 
+// Both clocks are right, and the other half misses nothing. Either half alone has a rate of exactly 1 at every moment.
+func TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver(t *testing.T) {
+	if knownbug.Open(t, "P32", "the lowest rate") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
+	assert.InDelta(t, 1, p.at(`min_over_time(rate(n[1m])[8m:1s])`, 600)[0], 0.01, "the lowest rate over four intervals")
+}
+
 func TestAPairPagesForATargetThatNeitherHalfCanReach(t *testing.T) {
 	p := newPairedNode(t)
 	down := func(at float64) float64 { return 1 - math.Floor(at/500) }

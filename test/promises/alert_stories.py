@@ -224,8 +224,9 @@ def pairs(run):
     paged = lambda: {(p["labels"]["alertname"], p["labels"].get("host"), millis(p["starts"]) - gone[0]) for p in recorded(run, "page") if p["labels"]["alertname"] in rules}
     run.claim("G11 R16", until(lambda: any(p[:2] == ("Dead", "h0") and p[2] > 0 for p in paged()) or time.sleep(2), 300), "a target that both halves have lost pages")
     load.stop()
-    false = sorted(p for p in paged() if p[1] != "h0" or p[2] < 0)
-    run.claim("B1 S8", not false, f"a pair of which one half has the points pages nobody {false[:5] or ''}")
+    for name in rules:
+        false = sorted(p for p in paged() if p[0] == name and (p[1] != "h0" or p[2] < 0))
+        run.claim("S8" + " B1" * (name == "Dead"), not false, f"{name} does not page for a pair of which one half has the points {false[:5] or ''}")
     for n in c.nodes:
         merged = ask(shop, n, "query", query="req_total[1h]", time=gone[0] / 1000)["data"]["result"]
         run.claim("S7", [r["metric"] for r in merged] == [{"__name__": "req_total", "host": h} for h in hosts], "a pair's series come once, without the label")
