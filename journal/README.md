@@ -207,14 +207,15 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L43](bug-l43-own-folder-taken-for-a-peers.md): a node took its own empty folder for a peer's.
 - [L44](bug-l44-a-founder-misses-later-members.md): a lone founder went ahead without the members that joined in its absence.
 - [L45](bug-l45-containers-take-each-other-for-emptied.md) **(open)**: containers that share a host name and a folder for state take each other for emptied, unless they have run side by side.
-- [L46](bug-l46-a-full-disk-makes-no-room.md) **(open)**: a disk that is full to its headroom never refills after its data was put aside.
-- [L47](bug-l47-a-read-that-hangs-on-a-leader.md) **(open)**: a replica does not catch up while one read of its snapshot hangs on the leader.
+- [L46](bug-l46-a-full-disk-makes-no-room.md): a disk that was full to its headroom never refilled after its data was put aside.
+- [L47](bug-l47-a-read-that-hangs-on-a-leader.md): a replica did not catch up while one read of its snapshot hung on the leader.
 - [L48](bug-l48-a-returned-peer-still-counts-as-gone.md): a node that still waited for one peer went on counting another as gone after its return.
 - [L49](bug-l49-a-replacement-is-listed-too-early.md): a replacement was listed as a replica before it could stand in for the leader.
 - [L50](bug-l50-a-slow-poll-lists-the-goal.md): a partition whose replicas did not answer in time was listed with replicas that it did not have yet.
 - [L51](bug-l51-newcomers-are-listed-during-a-joint-change.md): a partition that grew from one replica was listed with three while it still needed the first.
 - [L52](bug-l52-a-stuck-voter-hides-a-replacement.md): one stuck voter of five kept a replacement from ever being listed.
 - [L53](bug-l53-founders-ignore-what-others-remember.md): emptied founders went ahead though their bucket or a seed named a member that they had forgotten.
+- [L54](bug-l54-a-snapshot-that-is-never-written.md) **(open)**: a replica is not filled while the writing of its snapshot hangs on the leader.
 - [L55](bug-l55-a-recovery-leaves-short-answers.md) **(open)**: after `recover`, answers call themselves complete without the lost points, and rules page for them.
 - [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.
 - [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) **(open)**: with one replica, a machine that is rolled back whole serves while the others are down.

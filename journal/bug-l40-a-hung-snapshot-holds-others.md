@@ -18,7 +18,7 @@ A transfer that has got no further for 30 s gives up its turn. It goes on, since
 
 ## What it cost
 
-Snapshots that take over 30 s to write may share the limit again. A transfer still waits for a source that hangs and stays the leader.
+Snapshots that take over 30 s to write may share the limit again. A transfer still waited for a source that hung and stayed the leader, until L47 was fixed.
 
 ## What failed first
 
@@ -26,4 +26,4 @@ The first test hung the receiver's own disk by mistake.
 
 ## How it was attacked
 
-A second reader let a read hang on a source that stays the leader. The replica never caught up, which is [L47](bug-l47-a-read-that-hangs-on-a-leader.md) and is open. Nothing else was tried.
+A second reader let a read hang on a source that stays the leader. The replica never caught up, which is [L47](bug-l47-a-read-that-hangs-on-a-leader.md) and is fixed. Nothing else was tried.

@@ -28,4 +28,4 @@ Nothing.
 
 A second reader wrote the test of the deletion. Other groups are kept, and so are the present identity's replica, that of an identity which is still a member, and that of one which the catalog does not know. The test fails if either the group or the member's state is ignored.
 By reading, a new replica's offer comes only from a leader whose disk is confirmed, after its new entry is committed, and no way was found to delete the last copy of an acknowledged point. A crash during the deletion was not run.
-A disk that is full to its headroom still makes no room, which is [L46](bug-l46-a-full-disk-makes-no-room.md) and is open.
+A disk that is full to its headroom still made no room, which is [L46](bug-l46-a-full-disk-makes-no-room.md) and is fixed.

@@ -1,19 +1,36 @@
-# L47: a replica does not catch up while one read of its snapshot hangs on the leader
-
-**This bug is open.**
+# L47: a replica did not catch up while one read of its snapshot hung on the leader
 
 ## How it showed
 
-A replica needs a snapshot, and one read of it hangs on the leader, whose disk works otherwise. Six minutes later the replica has not caught up, though a second try would have worked. This is what the fix of [L40](bug-l40-a-hung-snapshot-holds-others.md) left.
+A replica needed a snapshot, and one read of it hung on the leader, whose disk worked otherwise. Six minutes later the replica had not caught up, though a second try would have worked. This is what the fix of [L40](bug-l40-a-hung-snapshot-holds-others.md) left.
 
 ## The cause
 
-A transfer that gets no further is ended only if the group has another leader, since a large snapshot may take long to write.
+A transfer that got no further was ended only if the group had another leader, since a large snapshot may take long to write.
+
+## The fix
+
+Once the offer has come, the snapshot is written, and 30 s without a chunk mean that a read hangs. The replica then asks another voter that it hears. If there is none, or that one refuses or hangs too, it begins again at the leader.
+
+It asks that voter for a snapshot at least as new as the one that it gave up. That is what makes it safe for a replica without a log, which otherwise takes its first snapshot only from the leader: the leader's offer came after all that the replica could once have acknowledged. No message is new.
+
+The replica waits twice as long after each source that it leaves. So a source that is only slow still gets done. A source with two reads of a group that have outlasted their transfers refuses more until one returns.
 
 ## The tests
 
-`TestAReplicaCatchesUpThoughOneReadHangsOnItsLeader` in `internal/multiraft` is expected to fail. It passes without the read that hangs.
+`TestAReplicaCatchesUpThoughOneReadHangsOnItsLeader` in `internal/multiraft` failed before the fix, and passes. `TestANewReplicaIsFilledByAFollowerIfEveryReadHangsOnTheLeader`, `TestHungReadsDoNotPileUpOnAnOnlySource` and `TestASourceThatIsOnlySlowGetsDone` are beside it. The case was not run on real processes.
+500 seeds of the log's simulation pass. So do 500 with the first wait cut to 0.3 s, in which a voter stood in 478 times, 323 of them for a replica without a log.
 
-## What is left, and why
+## What it cost
 
-No fix was tried. Asking again could leave one more hung read on the leader each time. Asking another voter, or having the leader step down, would avoid that.
+A source that takes over 30 s for one chunk loses its transfer, and the file that was under way is fetched again. A group whose reads always hang now keeps two of its leader's six workers for transfers, and not one. If no other voter could stand in either time, the replica waits until one of those reads returns.
+
+## What failed first
+
+At first only the doubling held back new tries. An only source that always hung had four hung reads after seven minutes, and the same workers trim its log. Hence the limit of two.
+
+A snapshot that hangs while it is written is not helped, which is [L54](bug-l54-a-snapshot-that-is-never-written.md).
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -118,6 +118,12 @@ type cluster struct {
 	unreadable atomic.Pointer[string]
 	// hangsBesides makes the next opening of a snapshot's file take an hour, on any disk but this one.
 	hangsBesides atomic.Pointer[vfs.Faulty]
+	// hangsOn makes every opening of a snapshot's file on that disk take hangsFor, once hungReads has counted it.
+	hangsOn   atomic.Pointer[vfs.Faulty]
+	hangsFor  time.Duration
+	hungReads atomic.Int64
+	// writeHangsOn makes the next creation of a snapshot's file on that disk take an hour.
+	writeHangsOn atomic.Pointer[vfs.Faulty]
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
 	// gone is the ID of a node that will never come back.
@@ -142,6 +148,10 @@ func (s fileLimitFS) Open(name string) (vfs.File, error) {
 	if spared != nil && s.FS != spared && strings.HasPrefix(name, "groups/") && s.c.hangsBesides.CompareAndSwap(spared, nil) {
 		time.Sleep(time.Hour)
 	}
+	if s.FS == s.c.hangsOn.Load() && strings.HasPrefix(name, "groups/") {
+		s.c.hungReads.Add(1)
+		time.Sleep(s.c.hangsFor)
+	}
 	f, err := s.FS.Open(name)
 	if bad := s.c.unreadable.Load(); err == nil && bad != nil && strings.HasPrefix(name, *bad) {
 		f = unreadableFile{f}
@@ -156,6 +166,9 @@ func (unreadableFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EIO
 func (s fileLimitFS) Create(name string) (vfs.File, error) {
 	if s.fails("create", name) {
 		return nil, syscall.EMFILE
+	}
+	if disk := s.c.writeHangsOn.Load(); s.FS == disk && strings.HasPrefix(name, "groups/") && s.c.writeHangsOn.CompareAndSwap(disk, nil) {
+		time.Sleep(time.Hour)
 	}
 	return s.FS.Create(name)
 }
@@ -213,6 +226,12 @@ func (c *cluster) start(id rpc.NodeID, memory *vfstest.Memory) *node {
 	n.Host, err = multiraft.Open(multiraft.Config{Self: id, FS: fileLimitFS{n.disk, c}, Network: n, Limits: c.limits,
 		Gone:     func(id rpc.NodeID) bool { return uint64(id) == c.gone.Load() },
 		MakeRoom: func(multiraft.Group) { _ = memory.Remove(ballast) },
+		Reclaimable: func() []multiraft.Group {
+			if _, err := vfs.Size(memory, ballast); err != nil {
+				return nil
+			}
+			return []multiraft.Group{0}
+		},
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			l, err := openList(dir, from)
 			if err != nil {

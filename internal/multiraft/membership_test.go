@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -134,9 +133,6 @@ func TestRoomIsMadeForANewReplicaOnlyIfItDoesNotFit(t *testing.T) {
 }
 
 func TestRoomIsMadeOnADiskThatIsFullToItsHeadroom(t *testing.T) {
-	if knownbug.Open(t, "L46", "waited in vain until the new replica votes") {
-		return
-	}
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.limits.Headroom = 100 << 10
 		entry := strings.Repeat("x", 200<<10)
@@ -147,6 +143,24 @@ func TestRoomIsMadeOnADiskThatIsFullToItsHeadroom(t *testing.T) {
 		c.start(3, memory)
 		c.setTargetVoters(0, 1, 2, 3)
 		c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
+	})
+}
+
+// Each request for a first snapshot makes the leader commit an entry, and write a snapshot.
+func TestAFullDiskWithNothingLeftToDeleteAsksForNoSnapshots(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.limits.Headroom = 100 << 10
+		c.bootstrapped(1, 1, 2).write(0, "a")
+		memory := vfstest.NewMemory()
+		require.NoError(t, vfs.WriteFile(memory, ballast, []byte("too little")))
+		memory.SetFree(50 << 10)
+		c.start(3, memory)
+		c.setTargetVoters(0, 1, 2, 3)
+		c.eventually("it has made room", func() bool { _, err := vfs.Size(memory, ballast); return err != nil })
+		time.Sleep(10 * time.Second)
+		commit := c.status(1, 0).Commit
+		time.Sleep(time.Minute)
+		require.Equal(t, commit, c.status(1, 0).Commit)
 	})
 }
 

@@ -1,6 +1,7 @@
 package multiraft_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func TestAReplicaWhoseManifestCannotBeReadIsCopiedAgain(t *testing.T) {
@@ -74,9 +76,6 @@ func TestASnapshotWhoseSourceHangsMakesWay(t *testing.T) {
 
 // One read hangs on the leader, whose disk works otherwise.
 func TestAReplicaCatchesUpThoughOneReadHangsOnItsLeader(t *testing.T) {
-	if knownbug.Open(t, "L47", "waited in vain until it has caught up") {
-		return
-	}
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.withShortMemory().bootstrapped(1, 1, 2, 3)
 		c.cutLink(1, 3)
@@ -90,5 +89,68 @@ func TestAReplicaCatchesUpThoughOneReadHangsOnItsLeader(t *testing.T) {
 		c.mu.Unlock()
 		time.Sleep(5 * time.Minute)
 		c.eventually("it has caught up", func() bool { return c.status(3, 0).Applied == c.status(1, 0).Applied })
+	})
+}
+
+// withSavedEntry gives group 0 a snapshot with a file, and returns its leader.
+func (c *cluster) withSavedEntry() *node {
+	c.write(0, "a")
+	time.Sleep(time.Minute)
+	return c.leader(0)
+}
+
+func TestANewReplicaIsFilledByAFollowerIfEveryReadHangsOnTheLeader(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(2, 1, 2)
+		c.start(3, vfstest.NewMemory())
+		c.setTargetVoters(1, 1, 2, 3) // So it hears from both.
+		c.setTargetVoters(0, 1, 2)
+		leader := c.withSavedEntry()
+		c.hangsFor = time.Hour
+		c.hangsOn.Store(leader.disk)
+		c.setTargetVoters(0, 1, 2, 3)
+		c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
+		require.Equal(t, []string{"a"}, c.read(0, 3))
+		require.EqualValues(t, 1, c.hungReads.Load())
+		require.Same(t, leader, c.leader(0))
+	})
+}
+
+// Each hung read keeps one of the leader's six workers.
+func TestHungReadsDoNotPileUpOnAnOnlySource(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.hangsFor = 10 * time.Minute
+		c.hangsOn.Store(c.withShortMemory().bootstrapped(1, 1).withSavedEntry().disk)
+		c.start(2, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2)
+		time.Sleep(9*time.Minute + 30*time.Second)
+		require.EqualValues(t, 2, c.hungReads.Load())
+		c.hangsOn.Store(nil)
+		c.eventually("the new replica votes", func() bool { return len(c.status(2, 0).Voters) == 2 })
+	})
+}
+
+func TestASourceThatIsOnlySlowGetsDone(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.hangsFor = 100 * time.Second
+		c.hangsOn.Store(c.withShortMemory().bootstrapped(1, 1).withSavedEntry().disk)
+		c.start(2, vfstest.NewMemory())
+		c.setTargetVoters(0, 1, 2)
+		time.Sleep(3 * time.Minute)
+		c.eventually("the new replica votes", func() bool { return len(c.status(2, 0).Voters) == 2 })
+	})
+}
+
+// The leader's log is written as ever, so its disk does not count as stalled.
+func TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader(t *testing.T) {
+	if knownbug.Open(t, "L54", "waited in vain until the new replica votes") {
+		return
+	}
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.writeHangsOn.Store(c.withShortMemory().bootstrapped(1, 1, 2, 3).withSavedEntry().disk)
+		c.start(4, vfstest.NewMemory())
+		c.setTargetVoters(0, c.leader(0).id, c.leader(0).id%3+1, 4)
+		time.Sleep(10 * time.Minute)
+		c.eventually("the new replica votes", func() bool { return slices.Contains(c.status(4, 0).Voters, 4) })
 	})
 }

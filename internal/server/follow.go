@@ -189,6 +189,17 @@ func (n *node) makeRoom(group multiraft.Group) {
 	}
 }
 
+// reclaimable lists the groups for which makeRoom would delete something.
+func (n *node) reclaimable() (groups []multiraft.Group) {
+	_ = n.dir.PurgeReplicas(func(id rpc.NodeID, g multiraft.Group) bool { // Only a deletion can fail, and all are kept.
+		if m, _ := n.catalog.Member(id); m.State.Gone() {
+			groups = append(groups, g)
+		}
+		return true
+	})
+	return groups
+}
+
 // appliedGenerations returns the tenants' generations, once this node's replica of a partition has applied the
 // deletions that they stand for. It returns nil while the cluster version forbids recording them.
 func (n *node) appliedGenerations(ctx context.Context, p model.Partition) (map[string]uint64, error) {

@@ -69,7 +69,9 @@ func TestMakingRoomDeletesOneGroupOfIdentitiesThatAreGoneAndNothingElse(t *testi
 		return names
 	}
 
+	require.ElementsMatch(t, []multiraft.Group{1, 1, 11, 11}, n.reclaimable())
 	n.makeRoom(1)
+	require.NotContains(t, n.reclaimable(), multiraft.Group(1))
 	require.ElementsMatch(t, []string{"present", "member", "stranger"}, kept(1))
 	require.ElementsMatch(t, []string{"present", "member", "stranger", "replaced", "removed"}, kept(11))
 }

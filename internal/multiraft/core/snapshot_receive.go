@@ -19,6 +19,8 @@ const (
 	// A transfer that has got no further for receiveHungTicks makes way for others. It may only be slow, and so goes on
 	// unless there is a better source.
 	receiveHungTicks ticks = 300
+	// maxHangs bounds how often a replica doubles its patience with sources that hang.
+	maxHangs = 10
 )
 
 // snapshotReceiver downloads another replica's snapshot, for a replica that is uninitialized, damaged or
@@ -28,6 +30,8 @@ type snapshotReceiver struct {
 	id       uint64
 	from     *peerState
 	download *snapshot.Download
+	// givenUp is the index of the snapshot whose source hung, once another voter has taken its place, or else 0.
+	givenUp uint64
 
 	asked     ticks
 	advanced  ticks // when it began, last got further, or last waited for the node's limit
@@ -51,18 +55,36 @@ func (n *Node) tickReceivers() {
 			}
 		case !n.isActive(rx.from) && n.now-rx.asked >= receiveRetryTicks:
 			r.abortReceive()
-		case rx.hung() && r.leader != 0 && r.leader != rx.from.id:
+		case rx.hung() && rx.givenUp == 0 && r.leader != 0 && r.leader != rx.from.id:
 			r.abortReceive()
+		case n.now-rx.advanced >= receiveHungTicks<<r.hangs && (rx.download != nil || rx.givenUp != 0):
+			rx.leaveSource()
 		case rx.throttled || n.now-rx.asked >= receiveRetryTicks:
 			rx.request()
 		}
 	}
+	n.findReclaimable()
 	n.startReceivers()
+}
+
+// findReclaimable asks now and then, while the disk is full, for which groups room can be made.
+func (n *Node) findReclaimable() {
+	if n.health&diskFull == 0 || n.cfg.Reclaimable == nil || n.findingReclaimable || n.now%receiveRetryTicks != 0 {
+		return
+	}
+	n.findingReclaimable = true
+	found := map[Group]bool{}
+	n.startJob(QueueTransfer, func() {
+		for _, g := range n.cfg.Reclaimable() {
+			found[g] = true
+		}
+	}, func() { n.findingReclaimable, n.reclaimable = false, found })
 }
 
 // startReceivers begins at a random replica, so that none that keeps failing can starve the rest.
 func (n *Node) startReceivers() {
-	if len(n.replicaList) == 0 || n.stopped || n.health&diskFull != 0 || !n.wal.initialized() {
+	full := n.health&diskFull != 0
+	if len(n.replicaList) == 0 || n.stopped || (full && len(n.reclaimable) == 0) || !n.wal.initialized() {
 		return
 	}
 	first := n.cfg.Rand.IntN(len(n.replicaList))
@@ -71,7 +93,12 @@ func (n *Node) startReceivers() {
 		if !r.needsSnapshot() || (r.outrun() && slices.ContainsFunc(n.replicaList, (*replica).receivesAgain)) {
 			continue
 		}
+		// On a full disk only the offer is of use, as the proof that an old copy may be deleted.
+		if full && (r.raft != nil || !n.reclaimable[r.group]) {
+			continue
+		}
 		if from := r.snapshotSource(); from != 0 {
+			delete(n.reclaimable, r.group)
 			n.receivers++
 			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from), advanced: n.now}
 			r.receiver.request()
@@ -86,6 +113,29 @@ func (r *replica) outrun() bool { return r.slowSnapshot != 0 && r.slowSnapshot =
 func (r *replica) receivesAgain() bool { return r.receiver != nil && r.outrun() && !r.receiver.hung() }
 
 func (rx *snapshotReceiver) hung() bool { return rx.r.n.now-rx.advanced >= receiveHungTicks }
+
+// leaveSource gives up a source whose read hangs, and asks another voter. If there is none, or that one hangs too, the
+// transfer ends, and the next begins at the leader. Each time the replica waits twice as long, so that a source which is
+// only slow gets done.
+func (rx *snapshotReceiver) leaveSource() {
+	r, n := rx.r, rx.r.n
+	r.hangs = min(r.hangs+1, maxHangs)
+	var others []rpc.NodeID
+	if rx.givenUp == 0 {
+		others = slices.DeleteFunc(slices.Clone(rx.download.Manifest.Members.Voters), func(id rpc.NodeID) bool {
+			return id == n.cfg.Self || id == rx.from.id || !n.isActive(n.peer(id))
+		})
+	}
+	if len(others) == 0 {
+		r.abortReceive()
+		return
+	}
+	rx.release()
+	next := n.peer(others[n.cfg.Rand.IntN(len(others))])
+	r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: next, givenUp: rx.download.Manifest.Index, advanced: n.now}
+	r.receiver.request()
+	r.markDirty()
+}
 
 func (r *replica) needsSnapshot() bool {
 	m := &r.machine
@@ -122,8 +172,9 @@ func (r *replica) minSnapshotIndex() uint64 {
 
 func (rx *snapshotReceiver) request() {
 	r, n := rx.r, rx.r.n
-	msg := &corepb.Transfer{Kind: corepb.Transfer_REQUEST, Group: uint32(r.group), Id: rx.id, MinIndex: r.minSnapshotIndex()}
-	if r.raft == nil {
+	msg := &corepb.Transfer{Kind: corepb.Transfer_REQUEST, Group: uint32(r.group), Id: rx.id, MinIndex: max(r.minSnapshotIndex(), rx.givenUp)}
+	// Only the leader knows what a replica without a log may once have acknowledged. Any snapshot that is as new as its offer covers that too.
+	if r.raft == nil && rx.givenUp == 0 {
 		msg.Kind = corepb.Transfer_REQUEST_INITIAL
 	}
 	if rx.download != nil {
@@ -146,6 +197,9 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 	switch {
 	case rx.busy || rx.complete:
 	case msg.Kind == corepb.Transfer_REFUSE:
+		r.abortReceive()
+	case msg.Kind == corepb.Transfer_OFFER && rx.download == nil && r.raft == nil && r.n.health&diskFull != 0:
+		r.makeRoom() // There may be none even to begin the download.
 		r.abortReceive()
 	case msg.Kind == corepb.Transfer_OFFER && rx.download == nil:
 		folder := r.folder
@@ -193,7 +247,13 @@ func (rx *snapshotReceiver) checkRoom(free int64) {
 		}
 	}
 	rx.aborted = (others > 0 || rx.r.raft == nil) && others+rx.download.Manifest.Bytes() > free-n.headroom()
-	if group := rx.r.group; rx.aborted && others == 0 && n.cfg.MakeRoom != nil {
+	if rx.aborted && others == 0 {
+		rx.r.makeRoom()
+	}
+}
+
+func (r *replica) makeRoom() {
+	if n, group := r.n, r.group; n.cfg.MakeRoom != nil {
 		n.startJob(QueueTransfer, func() { n.cfg.MakeRoom(group) }, func() {})
 	}
 }
@@ -239,12 +299,16 @@ func (r *replica) abortReceive() {
 	}
 }
 
-func (r *replica) endReceive() {
-	rx, n := r.receiver, r.n
+func (rx *snapshotReceiver) release() {
 	if rx.download != nil {
 		_ = rx.download.Close()
 	}
-	n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_RELEASE, Group: uint32(r.group), Id: rx.id})
+	rx.r.n.sendTransfer(rx.from.id, &corepb.Transfer{Kind: corepb.Transfer_RELEASE, Group: uint32(rx.r.group), Id: rx.id})
+}
+
+func (r *replica) endReceive() {
+	n := r.n
+	r.receiver.release()
 	r.receiver = nil
 	r.behind = false
 	n.receivers--
@@ -256,7 +320,7 @@ func (r *replica) endReceive() {
 func (r *replica) installSnapshot() {
 	rx, m := r.receiver, &r.machine
 	manifest := rx.download.Manifest
-	if r.suspended || r.forkedFromSnapshot(rx.from.id, manifest) || manifest.Index < r.minSnapshotIndex() {
+	if r.suspended || r.forkedFromSnapshot(rx.from.id, manifest) || manifest.Index < max(r.minSnapshotIndex(), rx.givenUp) {
 		r.abortReceive()
 		return
 	}
@@ -300,7 +364,7 @@ func (r *replica) installSnapshot() {
 			r.abortReceive()
 			return
 		}
-		r.slowSnapshot = 0
+		r.slowSnapshot, r.hangs = 0, 0
 		if rx.heldUp {
 			r.slowSnapshot = manifest.Index
 		}

@@ -16,6 +16,9 @@ const (
 	maxSenders = 4 * maxReceivers
 	// senderIdleTicks is how long a transfer is kept after the receiver's last message.
 	senderIdleTicks ticks = 300
+	// maxStrayReads is how many reads may have outlasted their transfers before a replica serves no more. Each keeps a
+	// worker, and the WAL is trimmed by the same few.
+	maxStrayReads = 2
 )
 
 // snapshotSender keeps a snapshot's files while another node downloads them. A new snapshot is taken for
@@ -66,7 +69,7 @@ func (n *Node) serveSnapshot(to rpc.NodeID, r *replica, msg *corepb.Transfer) {
 
 func (r *replica) canServeSnapshot(msg *corepb.Transfer) bool {
 	r.drainReady()
-	if !r.active() || !r.diskVerified || r.machine.state != machineOpen || len(r.n.senders) >= maxSenders {
+	if !r.active() || !r.diskVerified || r.machine.state != machineOpen || len(r.n.senders) >= maxSenders || r.strayReads >= maxStrayReads {
 		return false
 	}
 	if msg.Kind == corepb.Transfer_REQUEST_INITIAL {
@@ -139,6 +142,9 @@ func (s *snapshotSender) read(file uint64, offset int64) {
 	s.reading = true
 	n.startJob(QueueTransfer, func() { err = folder.ReadAt(generation, files[file].Name, data, offset) }, func() {
 		s.reading = false
+		if !slices.Contains(n.senders, s) {
+			s.r.strayReads--
+		}
 		if err == nil {
 			s.sendChunk(file, offset, data)
 			return
@@ -192,6 +198,9 @@ func (s *snapshotSender) end() {
 	if i := slices.Index(n.senders, s); i >= 0 {
 		n.senders = slices.Delete(n.senders, i, i+1)
 		s.r.machine.pins--
+		if s.reading {
+			s.r.strayReads++
+		}
 	}
 }
 
