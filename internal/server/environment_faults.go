@@ -7,6 +7,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/server/fault"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -19,6 +20,16 @@ func newEnvironment(data string) environment {
 	}
 	faults := fault.New(base, vfs.OS(data))
 	return environment{clock: faults, fast: fast, disk: faults.Disk, wrap: faults.Wrap, wrapBucket: faults.WrapBucket, catalogCut: faults.CatalogCut, routes: func(n *node) []rest.Route {
-		return faults.Routes(fault.Cluster{Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
+		return faults.Routes(fault.Cluster{Route: n.partitionOf, Network: n.network, Holders: n.catalog.Holders, Suspend: n.host.Suspend})
 	}}
+}
+
+// partitionOf is fault.Cluster.Route.
+func (n *node) partitionOf(tenant string, series model.Labels) (model.Partition, bool) {
+	t, ok := n.catalog.Tenant(tenant)
+	if !ok {
+		return 0, false
+	}
+	id := model.NewHasher(n.catalog.Cluster().Seed, t.ID).ID(series)
+	return t.Layout.Route(id, n.time.Now().UnixMilli()), true
 }

@@ -23,6 +23,7 @@ type Scenario struct {
 	world                              world.Spec
 	nodes, partitions, replicas, zones int
 	wide                               bool // the largest tenant is on every partition
+	aimed                              bool // its stall is Aimed, since no other tenant is likely to share the partition
 	timed                              bool // it is one of PageScenarios
 	noExternalURL                      bool // the nodes are not told the address of the real load balancer
 	tracks                             [][]scenarioStep
@@ -45,7 +46,7 @@ func Scenarios() []Scenario {
 		{Name: "healthy", Story: "nothing fails but Alertmanager, for 60 s", tracks: one(fault.ReceiverDown, 60)},
 		{Name: "partition-down", Story: "one partition is down for 90 s", Trap: true, tracks: one(fault.StallPartition, 90)},
 		{Name: "lagging-partition", Story: "one of 512 partitions falls 90 s behind as its leader dies", Trap: true,
-			partitions: 512, tracks: one(fault.Failover, 90)},
+			partitions: 512, aimed: true, tracks: one(fault.Failover, 90)},
 		{Name: "slow-replay", Story: "one partition is down for 300 s, and agents replay at twice real time", Trap: true,
 			world: world.Spec{SlowReplay: true}, tracks: one(fault.StallPartition, 300)},
 		{Name: "tenant-refused", Story: "a tenant is over its limit for 180 s", Trap: true, tracks: one(fault.Refuse, 180)},
@@ -138,7 +139,7 @@ func (s Scenario) plan(speed int) fault.Plan {
 	plan := make(fault.Plan, len(s.tracks))
 	for i, track := range s.tracks {
 		for _, b := range track {
-			plan[i] = append(plan[i], fault.Step{Kind: b.kind, After: b.after * second, For: b.lasts * second, Pick: b.pick})
+			plan[i] = append(plan[i], fault.Step{Kind: b.kind, After: b.after * second, For: b.lasts * second, Pick: b.pick, Aimed: s.aimed})
 		}
 	}
 	return plan

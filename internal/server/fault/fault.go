@@ -13,10 +13,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -116,12 +119,14 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // Cluster is what the stall of a partition acts on.
 type Cluster struct {
+	// Route returns the partition that takes a series' new points, and false if there is no such tenant.
+	Route   func(tenant string, series model.Labels) (model.Partition, bool)
 	Network *rpc.Network
 	Holders func(multiraft.Group) []rpc.NodeID
 	Suspend func(multiraft.Group, bool)
 }
 
-// Routes returns POST /admin/faults, and starts to take stalls from other nodes.
+// Routes returns those under /admin/faults, and starts to take stalls from other nodes.
 func (in *Injector) Routes(c Cluster) []rest.Route {
 	rpc.HandleJSON(c.Network, methodStall, func(_ context.Context, _ rpc.NodeID, order stallOrder) (bool, error) {
 		in.stall(c, order)
@@ -139,7 +144,32 @@ func (in *Injector) Routes(c Cluster) []rest.Route {
 		}
 		rest.Success(w, nil)
 	}
-	return []rest.Route{{Pattern: "POST /admin/faults", Scope: rest.Admin, Serve: serve}}
+	return []rest.Route{
+		{Pattern: "POST /admin/faults", Scope: rest.Admin, Serve: serve},
+		{Pattern: "POST /admin/faults/locate", Scope: rest.Admin, Serve: c.locate},
+	}
+}
+
+// locate answers with the partition of each series, so that a test can aim a stall. That depends on the cluster's random seed.
+func (c Cluster) locate(w http.ResponseWriter, r *http.Request, _ string) {
+	var req struct {
+		Tenant string              `json:"tenant"`
+		Series []map[string]string `json:"series"`
+	}
+	if err := rest.ReadJSON(w, r, &req); err != nil {
+		rest.Fail(w, http.StatusBadRequest, "%v", err)
+		return
+	}
+	partitions := make([]model.Partition, len(req.Series))
+	for i, series := range req.Series {
+		var known bool
+		partitions[i], known = c.Route(req.Tenant, model.FromPrometheus(labels.FromMap(series)))
+		if !known {
+			rest.Fail(w, http.StatusServiceUnavailable, "this node does not know the tenant %q; create it, or try again", req.Tenant)
+			return
+		}
+	}
+	rest.JSON(w, http.StatusOK, partitions)
 }
 
 func (in *Injector) inject(ctx context.Context, c Cluster, r request) error {

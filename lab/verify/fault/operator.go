@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/lab/verify/record"
+	"github.com/harborlight/tidemark/lab/verify/world"
 )
 
 // member and partition are rows of the admin API.
@@ -207,7 +208,10 @@ func (in *Injector) stallPartition(ctx context.Context, s Step) error {
 			return err
 		}
 		if tenant == 0 {
-			stalled = own[s.Pick%uint64(len(own))]
+			stalled, err = in.partitionToStall(ctx, s, own)
+			if err != nil {
+				return err
+			}
 		}
 		if slices.Contains(own, stalled) {
 			f.Tenants = append(f.Tenants, tenant)
@@ -231,6 +235,41 @@ func (in *Injector) stallPartition(ctx context.Context, s Step) error {
 		return in.during(ctx, s, f, stall, in.ask(ctx, order{"isolate_seconds": s.For.Seconds()}, leader), wait(ctx, s.For))
 	}
 	return in.during(ctx, s, f, stall, in.kill(leader), wait(ctx, s.For), in.start(leader))
+}
+
+// partitionToStall picks one of the largest tenant's. Where a series lies depends on the cluster's own random seed, so
+// in some clusters the picked partition has too few of the watched series for its stall to test the rules.
+func (in *Injector) partitionToStall(ctx context.Context, s Step, own []int) (int, error) {
+	at := int(s.Pick % uint64(len(own)))
+	if !s.Aimed {
+		return own[at], nil
+	}
+	tenant := in.World.Tenants[0]
+	rack := in.World.Racks[tenant.Racks[0]]
+	var watched []map[string]string
+	for host := rack.From; host < rack.To; host++ {
+		for _, slot := range []int{world.UpSlot, world.LoadSlot} {
+			series := map[string]string{}
+			for _, l := range in.World.Labels(host, slot) {
+				series[l.Name] = l.Value
+			}
+			watched = append(watched, series)
+		}
+	}
+	var located []int
+	if err := in.admin(ctx, http.MethodPost, "/admin/faults/locate", order{"tenant": tenant.Name, "series": watched}, &located); err != nil {
+		return 0, err
+	}
+	holds := map[int]int{}
+	for _, p := range located {
+		holds[p]++
+	}
+	for _, p := range slices.Concat(own[at:], own[:at]) {
+		if holds[p]*len(own) >= len(watched) {
+			return p, nil
+		}
+	}
+	return 0, fmt.Errorf("the series of %s lie in the partitions %v, but its own are %v", tenant.Name, located, own)
 }
 
 func (in *Injector) leader(ctx context.Context, of int) (leader int, err error) {

@@ -112,6 +112,8 @@ type Step struct {
 	Kind       Kind
 	After, For time.Duration // After counts from the end of the track's last step
 	Pick       uint64        // decides its victims
+	// Aimed has a stall pass over partitions that hold less than their share of the series that the first rack's rules read.
+	Aimed bool `json:",omitempty"`
 }
 
 func (s Step) String() string { return fmt.Sprintf("%s for %s", s.Kind, s.For.Round(time.Second/10)) }
