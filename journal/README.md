@@ -469,6 +469,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K31](bug-k31-many-late-senders-hold-for-good.md): many senders that stayed behind held their tenant's alerts for good.
 - [K32](bug-k32-a-run-of-failures-holds-for-good.md): a steady trickle of failed requests held a tenant's alerts for as long as it lasted.
 - [K33](bug-k33-a-restart-forgets-points-of-a-step.md): a restart during the trial of a step made queries short again.
+- [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md): a silence that was made after a step of all clocks muted nothing.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 
@@ -580,3 +581,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P30](bug-p30-a-replaced-newcomer-was-promoted.md): a newcomer that had just been replaced was made a voter, and its partition never had a leader again.
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
+- [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.

@@ -37,7 +37,7 @@ An outvoted intake makes one more call with each heartbeat. The answer of `heart
 
 ## What failed first
 
-We suspected the same cause of the false pages that `verify --items` once gave when the machine's clock stepped. In the failed upgrade, watermarks did come early as soon as two nodes had been restarted, and so were 95 s ahead of the senders. But a rolling restart after such a step paged nobody on a fake clock, even without the fix, and none of the runs above reported a false page. The last of them suggests that silences ended early by the checker's time, as its points did. So that remains unproven.
+We suspected the same cause of the false pages that `verify --items` once gave when the machine's clock stepped. In the failed upgrade, watermarks did come early as soon as two nodes had been restarted, and so were 95 s ahead of the senders. But a rolling restart after such a step paged nobody on a fake clock, even without the fix, and none of the runs above reported a false page. The last of them suggests that silences ended early by the checker's time, as its points did. That guess was wrong: such pages have since been reproduced, and were [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md).
 
 ## How it was attacked
 

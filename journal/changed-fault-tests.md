@@ -1058,3 +1058,19 @@ A restore that wrongly took a point for expired would not show in that tenant, b
 
 A second reader agrees. The promise is about what is listed, and no protocol can make the followers know of a commit at the moment that the leader does. The test fails if the leader reports nobody as unannounced, and its new demand rules out a fix that never lists the replacement.
 It repeats the admin API's rule and does not call it, so `TestOnlyVotersThatCanStandInForTheLeaderAreListed` now tests that side.
+
+## A stall that is aimed
+
+`lagging-partition` demands that its fault would have fooled a fixed delay. In one cluster of 27 the stalled partition had none of the series that the rules read, which is [C8](bug-c8-a-stall-that-missed-the-rules.md).
+The stall now passes over a partition that has less than its even share of those. Its seed, load, timing and demands are the same. It is always a partition of the same tenant, and never one with fewer watched series than before, but no longer always that tenant's first.
+`partition-down`, `slow-replay` and `three-failures` still stall the first.
+
+No second reader has checked this yet.
+
+## Items go by the run's time
+
+With `--items`, silences, alerts and points were dated by the machine's wall clock, and judged by the run's time, which is monotonic. After a step of that clock, the checker demanded that an alert be gone whose end it had put in the nodes' future. See [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md).
+They are now dated by the run's time, as the senders' points always were. Without a step the two are the same, and no check changed. With a step of 95 s, `--items --faults none --seed 25` failed before and passes now.
+It passes without the fix of C9 too, so that has a test of its own.
+
+No second reader has checked this yet.

@@ -133,6 +133,13 @@ func (c checkedClock) Now() time.Time {
 	return now
 }
 
+// SteppedTo reports whether the machine's clock has run ahead of Now, and shows the given time. A client that names
+// that time shares the step, and so means the present.
+func (t *NodeTime) SteppedTo(ms int64) bool {
+	wall := t.machine.Now().UnixMilli()
+	return wall-t.Now().UnixMilli() > tolerance && abs(wall-ms) <= tolerance
+}
+
 // Proven returns the time that the node has run through, in Unix milliseconds. It is to be kept for the next start.
 func (t *NodeTime) Proven() int64 { return t.mono() + t.proven.Load() }
 

@@ -148,6 +148,35 @@ func TestAStepOnANodeWithoutAnIntakeExpiresNoSilence(t *testing.T) {
 	assert.Empty(t, hook.distinct("firing Muted"), "silenced alerts paged")
 }
 
+// The client's clock has made the same step, as after a suspension. Without senders the nodes follow it only after ten minutes.
+func TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce(t *testing.T) {
+	t.Parallel()
+	const step = time.Hour
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 2})
+	hook := startWebhook(t)
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.configure(hook.URL, true)
+	m.silence("Other") // It waits until the node has compared its clock.
+	for _, n := range c.Nodes {
+		stepClock(t, n, step, time.Hour)
+	}
+	for name, in := range map[string]time.Duration{"Muted": 0, "Later": 10 * time.Minute, "Between": -step / 2} {
+		eventually(t, func(t *assert.CollectT) {
+			begins := time.Now().Add(step + in)
+			a := m.call("POST", "/alertmanager/api/v2/silences", fmt.Sprintf(`{"matchers": [{"name": "alertname", "value": %q}], "startsAt": %q, "endsAt": %q}`,
+				name, begins.Format(time.RFC3339Nano), begins.Add(time.Hour).Format(time.RFC3339)))
+			require.Equal(t, http.StatusOK, a.status, a.body)
+		})
+	}
+	for _, name := range []string{"Muted", "Later", "Between"} {
+		m.post(name, 3*step)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		require.Subset(t, hook.distinct("firing"), []string{"firing Later", "firing Between"}, "a silence that is to begin at another time mutes already")
+	})
+	assert.Empty(t, hook.distinct("firing Muted"), "the silenced alert paged")
+}
+
 // The step is the fault clock-behind of tidemark-lab. The node believes it, because its sender is catching up with a backlog.
 func TestAStepBackDuringABacklogUnmutesNothing(t *testing.T) {
 	t.Parallel()

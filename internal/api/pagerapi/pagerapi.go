@@ -54,6 +54,8 @@ type Config struct {
 	Memory *budget.Pool
 	// ExternalURL is the address by which people reach the cluster.
 	ExternalURL string
+	// SteppedTo reports whether the machine's clock has been stepped forwards to a time, and the pagers have not followed.
+	SteppedTo func(ms int64) bool
 }
 
 // requestsPerTenant is how many of a tenant's requests a node serves at once. Each may fetch the pager's whole state.

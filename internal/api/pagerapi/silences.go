@@ -159,6 +159,10 @@ func (a api) postSilence(r *request) error {
 	if err != nil {
 		return err
 	}
+	// The UI and amtool begin a silence at once by naming their own time. After a step forwards that is ahead of now.
+	if a.SteppedTo(s.StartsAt) {
+		s.StartsAt = now
+	}
 	var old *pagerstate.Silence
 	if posted.ID == "" {
 		_, err = a.source(r)

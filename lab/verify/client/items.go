@@ -56,6 +56,9 @@ func NewItems(w *world.World, nodes *Nodes, rec Recorder) *Items {
 
 func (it *Items) tenant(s record.Store) string { return it.w.Prefix + "-" + string(s) }
 
+// now is the run's time, by which its senders date their points and its checks judge. A step of the machine's clock does not move it.
+func (it *Items) now() time.Time { return time.UnixMilli(it.w.Clock(it.rec.Now())) }
+
 // Run changes the stores until calm is closed, and then finishes the removals that it has begun, unless ctx ends first.
 // A Receiver's ServePages must listen at the webhook's URL.
 func (it *Items) Run(ctx context.Context, webhook string, calm <-chan struct{}) error {

@@ -65,7 +65,7 @@ func (it *Items) writeItem(ctx context.Context, node int, tenant string, number 
 func (it *Items) exemplars() store {
 	tenant := it.tenant(record.Exemplars)
 	add := func(ctx context.Context, node, number int) error {
-		withExemplar, err := it.writeItem(ctx, node, tenant, number, time.Now())
+		withExemplar, err := it.writeItem(ctx, node, tenant, number, it.now())
 		if err == nil && !withExemplar {
 			return errors.New("the point was stored without its exemplar")
 		}
@@ -114,7 +114,7 @@ func (it *Items) remoteRead(kind prompb.ReadRequest_ResponseType, decode func([]
 	return func(ctx context.Context, node int) (numbers []int, marked bool, err error) {
 		request := prompb.ReadRequest{AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}, Queries: []*prompb.Query{{
 			StartTimestampMs: it.w.Start - time.Minute.Milliseconds(),
-			EndTimestampMs:   time.Now().Add(time.Minute).UnixMilli(),
+			EndTimestampMs:   it.now().Add(time.Minute).UnixMilli(),
 			Matchers:         []*prompb.LabelMatcher{{Name: "__name__", Value: itemMetric}},
 		}}}
 		raw, _ := request.Marshal() // plain values
@@ -170,7 +170,7 @@ func streamedItems(body []byte) (numbers []int, err error) {
 // queryItems lists the items whose points a query returns. It looks back well beyond the retention.
 func (it *Items) queryItems(ctx context.Context, node int, tenant string) (numbers []int, marked bool, err error) {
 	query := fmt.Sprintf("last_over_time(%s[%s])", itemMetric, 2*retention)
-	answer, err := it.nodes.query(ctx, node, tenant, "/api/v1/query", url.Values{"query": {query}, "time": {unix(time.Now().UnixMilli())}})
+	answer, err := it.nodes.query(ctx, node, tenant, "/api/v1/query", url.Values{"query": {query}, "time": {unix(it.now().UnixMilli())}})
 	if err != nil {
 		return nil, false, err
 	}
@@ -184,7 +184,7 @@ func (it *Items) queryItems(ctx context.Context, node int, tenant string) (numbe
 func (it *Items) expiring() store {
 	tenant := it.tenant(record.Expiring)
 	add := func(ctx context.Context, node, number int) error {
-		_, err := it.writeItem(ctx, node, tenant, number, time.Now().Add(record.ExpiresAfter-retention))
+		_, err := it.writeItem(ctx, node, tenant, number, it.now().Add(record.ExpiresAfter-retention))
 		return err
 	}
 	list := func(ctx context.Context, node int) ([]int, bool, error) { return it.queryItems(ctx, node, tenant) }
@@ -202,7 +202,7 @@ func (it *Items) tenants() store {
 			generation.Add(1)
 			spoiled = false
 		}
-		_, err := it.writeItem(ctx, node, tenant(), number, time.Now())
+		_, err := it.writeItem(ctx, node, tenant(), number, it.now())
 		return err
 	}
 	remove := func(ctx context.Context, node, _ int) error {

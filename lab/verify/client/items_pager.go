@@ -85,7 +85,7 @@ func (it *Items) postAlert(ctx context.Context, node int, s record.Store, number
 	return it.nodes.sendJSON(ctx, node, http.MethodPost, "/alertmanager/api/v2/alerts", it.tenant(s), []map[string]any{{
 		"labels":   map[string]string{"alertname": "Item", "item": strconv.Itoa(number)},
 		"startsAt": time.UnixMilli(it.w.Start),
-		"endsAt":   time.Now().Add(lasts),
+		"endsAt":   it.now().Add(lasts),
 	}})
 }
 
@@ -126,8 +126,8 @@ func (it *Items) silences() store {
 	add := func(ctx context.Context, node, number int) error {
 		err := it.nodes.sendJSON(ctx, node, http.MethodPost, "/alertmanager/api/v2/silences", tenant, map[string]any{
 			"matchers":  []map[string]any{{"name": "item", "value": strconv.Itoa(number), "isRegex": false}},
-			"startsAt":  time.Now(),
-			"endsAt":    time.Now().Add(forever),
+			"startsAt":  it.now(),
+			"endsAt":    it.now().Add(forever),
 			"createdBy": "verify",
 			"comment":   strconv.Itoa(number),
 		})

@@ -1,0 +1,39 @@
+# C9: a silence that was made after a step of all clocks muted nothing
+
+## How it showed
+
+`tidemark-lab verify --items` once gave false pages when the machine's own clock stepped. [K28](bug-k28-restart-after-a-step-of-all-clocks.md) could not reproduce them, since it stepped the nodes' clocks and not the client's.
+
+We built both programs with a `time.Now` that steps forwards by 95 s, at the same moment in every process, and leaves monotonic time alone. `--items --faults none --seed 25` then had 25 false pages with no fault at all. Each was a silence that did not mute its alert.
+We do not have the record of the first case, so we cannot say that its pages were of this kind.
+
+## The cause
+
+The UI, amtool and `verify` begin a silence at once by naming their own time. After a step forwards, a node keeps the old time until senders have agreed with the new for 30 s, or for 10 minutes if there are none. To the pagers such a silence began in the future.
+It was acknowledged and listed as `pending`, and its alerts paged. The senders of `verify` never agree with a step, so there it lasted.
+
+## The fix
+
+While a node's machine is over 5 s ahead of the node's time, a silence that begins within 5 s of what the machine shows begins at once. The client has made the same step, so it means the present. The silence ends when it says.
+
+Beginning every silence at once that the machine takes to have begun would let one wrong clock start tomorrow's maintenance window today.
+
+## The tests
+
+`TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce` in `test/cluster` fails without the fix. It also demands that silences for other times do not begin. The run above had no false page with the fix.
+
+That run still had 600 of `stray-item`, which were the checker's own. It ended alerts by the stepped clock, and judged them by the run's time. [It now dates its items by the run's time too](changed-fault-tests.md#items-go-by-the-runs-time).
+
+## What it cost
+
+If the step turns out to be wrong, such a silence lasts longer by the step. It used to mute for as long as was asked, but that much later.
+
+An alert that a client ends by the stepped time still resolves only when the node's time gets there. A silence that is posted to a node whose machine has not stepped is still `pending`, as any from a client whose clock is ahead.
+
+## What failed first
+
+K28 guessed that the silences had ended early. They last two days.
+
+## How it was attacked
+
+No second reader has attacked it yet.
