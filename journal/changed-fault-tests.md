@@ -1071,6 +1071,6 @@ No second reader has checked this yet.
 
 With `--items`, silences, alerts and points were dated by the machine's wall clock, and judged by the run's time, which is monotonic. After a step of that clock, the checker demanded that an alert be gone whose end it had put in the nodes' future. See [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md).
 They are now dated by the run's time, as the senders' points always were. Without a step the two are the same, and no check changed. With a step of 95 s, `--items --faults none --seed 25` failed before and passes now.
-It passes without the fix of C9 too, so that has a test of its own.
+It passes without the fix of C9 too, so that has a test of its own. The mix of seed 25 in CI also passed across such a step.
 
 No second reader has checked this yet.
