@@ -3,6 +3,7 @@
 package server
 
 import (
+	"math"
 	"os"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
@@ -31,5 +32,5 @@ func (n *node) partitionOf(tenant string, series model.Labels) (model.Partition,
 		return 0, false
 	}
 	id := model.NewHasher(n.catalog.Cluster().Seed, t.ID).ID(series)
-	return t.Layout.Route(id, n.time.Now().UnixMilli()), true
+	return t.Layout.Route(id, math.MaxInt64), true
 }
