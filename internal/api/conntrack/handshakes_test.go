@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -158,4 +159,49 @@ func takeAllTurns(in *Listener) {
 // awaitHandshakes waits until so many addresses have a handshake that waits for its turn.
 func awaitHandshakes(t *testing.T, in *Listener, addresses int) {
 	require.Eventually(t, func() bool { return in.turns.waiting() == addresses }, time.Minute, time.Millisecond)
+}
+
+// longestWaitOfRepeaters has some clients keep coming straight back to a node that signs 500 handshakes a second and is
+// paused once, at the start. It returns the longest wait that began after the first few seconds, and whether the line counts as long.
+func longestWaitOfRepeaters(t *testing.T, clients int, pause time.Duration) (longest time.Duration, crowded bool) {
+	bubble.Test(t, func(t *testing.T) {
+		turns := newTurns(1, 100)
+		require.True(t, turns.take("", false, nil))
+		settled := time.Now().Add(pause + 2*time.Second)
+		end := settled.Add(20 * time.Second)
+		waits := make([]time.Duration, clients)
+		var all sync.WaitGroup
+		for i := range clients {
+			all.Go(func() {
+				for came := time.Now(); came.Before(end); came = time.Now() {
+					granted := turns.take("flood", false, time.After(longestHandshakeWait))
+					if came.After(settled) {
+						waits[i] = max(waits[i], time.Since(came))
+					}
+					if granted {
+						time.Sleep(2 * time.Millisecond)
+						turns.give()
+					}
+				}
+			})
+			time.Sleep(pause / time.Duration(clients))
+		}
+		turns.give()
+		time.Sleep(10 * time.Second)
+		crowded = turns.crowded()
+		all.Wait()
+		longest = slices.Max(waits)
+	})
+	return longest, crowded
+}
+
+// Such a line is over the length that is short at any pace. A pause makes it long for a moment, and that must not last.
+func TestALineThatTheNodeSignsWithinASecondKeepsNobodyWaitingLonger(t *testing.T) {
+	for _, pause := range []time.Duration{0, 3 * time.Second} {
+		longest, crowded := longestWaitOfRepeaters(t, 400, pause)
+		require.Less(t, longest, handshakePatience, "after a pause of %v", pause)
+		require.False(t, crowded, "a throttle would turn some away, which holds every tenant")
+	}
+	_, crowded := longestWaitOfRepeaters(t, 600, 0)
+	require.True(t, crowded, "a line that takes over a second is not long")
 }

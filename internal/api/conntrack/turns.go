@@ -10,6 +10,9 @@ import (
 // A handshake needs only a few. The bound keeps clients that drag theirs out from shutting out all others.
 const begunPerFresh = 16
 
+// paceSpan is about how many of the latest new handshakes the pace of their line goes by.
+const paceSpan = 32
+
 // turns shares the processors that TLS handshakes get. A handshake takes a turn for each piece that it reads.
 //
 // Serving them in order of arrival fails once the line is longer than a handshake's deadline: each is signed, queues again,
@@ -17,17 +20,23 @@ const begunPerFresh = 16
 // newest goes first, since its client is the surest to be there still. Addresses take turns, so a flood delays only its own.
 //
 // A short line is served in order all the same. Otherwise a few clients that come straight back would keep the oldest waiting for
-// good, and the node would report missed senders though it can serve everyone.
+// good, and the node would report missed senders though it can serve everyone. A line is short if the node, at its present pace,
+// works it off before CatchUp loses patience. How long the oldest has waited would not do, since serving the newest keeps it waiting.
 type turns struct {
 	mu           sync.Mutex
 	free         int
 	begun, fresh line
 	begunInARow  int
-	// short is how many new handshakes may wait before the line is long.
+	// short is how many new handshakes may wait at any pace. With 0 every line is long.
 	short int
+	// pace is how long the line of new handshakes has lately taken to move by one. moved is when it last did, or formed.
+	pace  time.Duration
+	moved time.Time
 }
 
-func newTurns(processors, short int) *turns { return &turns{free: processors, short: short} }
+func newTurns(processors, short int) *turns {
+	return &turns{free: processors, short: short, pace: handshakePatience / time.Duration(max(short, 1))}
+}
 
 // take waits for a turn, which must be given back. It gives up if expired, which may be nil, yields first.
 func (t *turns) take(address string, begun bool, expired <-chan time.Time) (granted bool) {
@@ -40,6 +49,9 @@ func (t *turns) take(address string, begun bool, expired <-chan time.Time) (gran
 		t.free--
 		t.mu.Unlock()
 		return true
+	}
+	if t.fresh.empty() {
+		t.moved = time.Now()
 	}
 	w := &waiter{address: address, granted: make(chan struct{})}
 	l.add(w)
@@ -67,7 +79,9 @@ func (t *turns) give() {
 		close(t.begun.next(false).granted)
 	case !t.fresh.empty():
 		t.begunInARow = 0
-		close(t.fresh.next(t.fresh.length > t.short).granted)
+		now := time.Now()
+		t.pace, t.moved = t.pace+(now.Sub(t.moved)-t.pace)/paceSpan, now
+		close(t.fresh.next(t.isLong(t.fresh.length)).granted)
 	default:
 		t.free++
 	}
@@ -77,7 +91,12 @@ func (t *turns) give() {
 func (t *turns) crowded() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.fresh.length >= t.short
+	return t.isLong(t.fresh.length + 1)
+}
+
+// isLong judges a line of new handshakes. The caller holds mu.
+func (t *turns) isLong(length int) bool {
+	return t.short == 0 || (length > t.short && time.Duration(length)*t.pace > handshakePatience)
 }
 
 // waiting counts the addresses that have a handshake in each line.
