@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/rest"
 )
 
@@ -19,8 +20,8 @@ type Backend struct {
 	Handler http.Handler
 	// Ready returns nil if the node can take writes and queries, or else the reason.
 	Ready func() error
-	// Checked, unless nil, is given the User-Agent of each check that found the node ready.
-	Checked func(userAgent string)
+	// Checked, unless nil, is given the address and the User-Agent of each check that found the node ready.
+	Checked func(address, userAgent string)
 }
 
 // A FrontHandler answers HTTP from the moment that the process starts, which may be long before the node has joined
@@ -64,7 +65,7 @@ func serveReady(w http.ResponseWriter, r *http.Request, b *Backend) {
 		return
 	}
 	if b.Checked != nil {
-		b.Checked(r.UserAgent())
+		b.Checked(conntrack.Address(r.Context()), r.UserAgent())
 	}
 	fmt.Fprintln(w, "ready")
 }

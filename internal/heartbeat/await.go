@@ -16,6 +16,16 @@ func (s *Sender) Await(t *tenant.Tenant, since int64) (prolong func()) {
 	}
 }
 
+// DesertedBy is Deserted for one tenant, whose requests may have been hanging since a time. Its watermark stands for a retry horizon.
+func (s *Sender) DesertedBy(t *tenant.Tenant, since int64) {
+	s.mu.Lock()
+	expected := s.ready && !s.leaving
+	s.mu.Unlock()
+	if expected {
+		s.Await(t, since)()
+	}
+}
+
 // await holds a tenant as a refusal of all its senders would. It dates from when the wait began, so that a release ends it for good.
 func (tr *tracker) await(f *activeRequest, now int64) {
 	tr.late.add(f, watermark.Hold{

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/api/conntrack"
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
@@ -34,15 +35,16 @@ func (n *node) assembleIngress() *ingress.Monitor {
 		Waits: codec.Convert(saved.Waits, func(w datadir.Wait) ingress.Wait { return ingress.Wait(w) }),
 	}
 	monitor := ingress.New(ingress.Config{
-		Memory:   memory,
-		Intakes:  func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
-		Probe:    probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
-		Deserted: func() { n.sender.Deserted() },
-		Tenants:  n.catalog.Tenants,
-		Await:    func(t *tenant.Tenant, since int64) func() { return n.sender.Await(t, since) },
-		Now:      func() time.Time { return n.sender.Now() },
-		Seed:     n.catalog.Cluster().Seed,
-		Network:  n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Memory:     memory,
+		Intakes:    func() []rpc.NodeID { return n.livingMembers(catalog.Intake) },
+		Probe:      probeOf(n.cfg.ExternalURL, func(id rpc.NodeID) { n.sender.SeenServing(id) }),
+		Deserted:   func() { n.sender.Deserted() },
+		DesertedBy: func(t *tenant.Tenant, since int64) { n.sender.DesertedBy(t, since) },
+		Tenants:    n.catalog.Tenants,
+		Await:      func(t *tenant.Tenant, since int64) func() { return n.sender.Await(t, since) },
+		Now:        func() time.Time { return n.sender.Now() },
+		Seed:       n.catalog.Cluster().Seed,
+		Network:    n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, monitor.Run, n.probeRefusingNodes, func(ctx context.Context) error { return n.keepBalancer(ctx, monitor, saved) })
 	n.checked = monitor.Checked
@@ -140,7 +142,7 @@ func (in monitoredIntake) Accept(ctx context.Context, r intake.Request) (written
 	if r.Backfill {
 		return in.Intake.Accept(ctx, r)
 	}
-	request := in.monitor.Begin(r.Tenant)
+	request := in.monitor.Begin(conntrack.Address(ctx), r.Tenant)
 	defer func() {
 		refusal, refused := errors.AsType[*limits.Refusal](err)
 		// A sender that has gone was told nothing. The load balancer may have died under it.

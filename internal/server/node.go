@@ -67,8 +67,8 @@ type node struct {
 	meter     *usage.Meter
 	exemplars *exemplars.Service
 	proposer  *heartbeat.Proposer
-	sender    *heartbeat.Sender      // nil without the intake role
-	checked   func(userAgent string) // likewise
+	sender    *heartbeat.Sender               // nil without the intake role
+	checked   func(address, userAgent string) // likewise
 	notifier  *notify.Client
 	pagers    *pager.Service
 	// tasks run concurrently. An error from any of them stops the node.

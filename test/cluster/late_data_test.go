@@ -225,12 +225,19 @@ func TestAHoldThatOutlastsTheRetentionPagesNobody(t *testing.T) {
 // A load balancer checks the node, and brings it one host's points. For 14 s it cannot reach it, and the requests hang.
 func TestANodeThatTheBalancerCannotReachHoldsItsTenants(t *testing.T) {
 	t.Parallel()
+	cutTheBalancerOffANode(t, http.DefaultTransport, 1)
+}
+
+// cutTheBalancerOffANode has a load balancer call the first node through a transport. Another sender writes straight to the given node.
+func cutTheBalancerOffANode(t *testing.T, transport http.RoundTripper, directlyTo int) {
 	var cut sync.RWMutex
 	var target atomic.Pointer[url.URL]
 	balancer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		cut.RLock()
 		defer cut.RUnlock()
-		httputil.NewSingleHostReverseProxy(target.Load()).ServeHTTP(w, request)
+		proxy := httputil.NewSingleHostReverseProxy(target.Load())
+		proxy.Transport = transport
+		proxy.ServeHTTP(w, request)
 	}))
 	t.Cleanup(balancer.Close)
 	r := startScrapeRig(t, 3, `{"lateness_seconds": 8, "retry_horizon_seconds": 20}`)
@@ -251,6 +258,7 @@ func TestANodeThatTheBalancerCannotReachHoldsItsTenants(t *testing.T) {
 	repeat(func() {
 		call("GET", r.nodes[1].URL+"/-/ready", "")
 		call("POST", r.nodes[1].URL+"/api/v2/write", "other up=1")
+		call("POST", r.nodes[directlyTo].URL+"/api/v2/write", "direct up=1")
 	})
 	r.until(15)
 	r.put(`{name: g, interval: 1s, rules: [{alert: Gone, expr: 'absent_over_time(load[2s])'}]}`)

@@ -79,36 +79,41 @@ func TestAnIntakeIsDesertedOnceAndOnlyByMostOfItsTenants(t *testing.T) {
 	assert.Zero(t, signsAfter([]uint64{1, 2, 3}, []uint64{4, 5, 6, 7}), "three of seven stop")
 }
 
-// Only two tenants are wholly behind the load balancer, and a third writes straight to this intake.
-func TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake(t *testing.T) {
-	if knownbug.Open(t, "F22", "no sign") {
-		return
+// signsByAStranger counts the signs in ten minutes. The tenants' writes come here at random, so some are always overdue.
+// A stranger ends a run of health checks every three seconds, while those of the load balancer go on.
+func signsByAStranger(tenants uint64, gap time.Duration, steady ...uint64) (signs int) {
+	d, random := newDesertion(), rand.New(rand.NewPCG(1, 1))
+	for now := interval; now < 10*time.Minute; now += interval {
+		r := report{Checkers: []uint64{0}}
+		for run := range uint64(8) {
+			r.Checkers = append(r.Checkers, 1+run+uint64(now/(3*sec)))
+		}
+		for tenant := range tenants {
+			if random.Int64N(int64(gap)) < int64(interval) {
+				r.Served = append(r.Served, tenant)
+			}
+		}
+		r.Served = append(r.Served, steady...)
+		if d.begins(r) {
+			signs++
+		}
 	}
-	assert.NotZero(t, signsAfter([]uint64{1, 2}, []uint64{3}), "no sign")
+	return signs
 }
 
-// The tenants' writes come here at random, so some are always overdue. A stranger ends a run of health checks every three seconds.
 func TestAStrangersHealthChecksDoNotMakeAnIntakeSeemDeserted(t *testing.T) {
 	for _, c := range []struct {
 		tenants uint64
 		gap     time.Duration
 	}{{3, 2 * sec}, {3, 15 * sec}, {5, 5 * sec}, {10, 5 * sec}, {10, 30 * sec}, {32, 15 * sec}, {32, 45 * sec}, {500, 45 * sec}} {
-		d, random, signs := newDesertion(), rand.New(rand.NewPCG(1, 1)), 0
-		for now := interval; now < 10*time.Minute; now += interval {
-			r := report{Checkers: []uint64{0}}
-			for run := range uint64(8) {
-				r.Checkers = append(r.Checkers, 1+run+uint64(now/(3*sec)))
-			}
-			for tenant := range c.tenants {
-				if random.Int64N(int64(c.gap)) < int64(interval) {
-					r.Served = append(r.Served, tenant)
-				}
-			}
-			r.Served = append(r.Served, c.tenants)
-			if d.begins(r) {
-				signs++
-			}
-		}
-		assert.Zero(t, signs, "%d tenants that each write every %v", c.tenants, c.gap)
+		assert.Zero(t, signsByAStranger(c.tenants, c.gap, c.tenants), "%d tenants that each write every %v", c.tenants, c.gap)
 	}
+}
+
+// No tenant writes steadily here, so now and then all writes are overdue.
+func TestAStrangersHealthChecksDoNotMakeAQuietIntakeSeemDeserted(t *testing.T) {
+	if knownbug.Open(t, "H27", "a stranger held every tenant") {
+		return
+	}
+	assert.Zero(t, signsByAStranger(1, 5*sec), "a stranger held every tenant")
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Probe func(context.Context) bool
 	// Deserted, if it is set, is called when the load balancer seems unable to reach this one intake.
 	Deserted func()
+	// DesertedBy is called instead for each tenant that has used a load balancer, if only that one's checks and writes have stopped.
+	DesertedBy func(t *tenant.Tenant, since int64)
 	// Tenants lists them all. Await begins a wait for one of them alone, which lasts for as long as its result keeps being called.
 	Tenants func() []*tenant.Tenant
 	Await   func(t *tenant.Tenant, since int64) (prolong func())
@@ -81,6 +83,7 @@ type Monitor struct {
 	// refused has an entry for each tenant seen in this interval, which says whether its last request was refused.
 	refused  map[uint64]bool
 	checkers []uint64
+	routes   routes
 	probed   bool
 	// failed says that a probe has failed in this interval.
 	failed bool
@@ -94,7 +97,10 @@ type Monitor struct {
 // New returns a Monitor that sees no outage until Run.
 func New(cfg Config) *Monitor {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	m := &Monitor{cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, signs: watermark.Ingress{Unvisited: true}}
+	m := &Monitor{
+		cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, routes: routes{},
+		signs: watermark.Ingress{Unvisited: true},
+	}
 	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
@@ -128,11 +134,12 @@ func (m *Monitor) Memory() Memory {
 	return m.memory
 }
 
-// Checked reports that a program has been told that this intake is ready.
-func (m *Monitor) Checked(userAgent string) {
+// Checked reports that a program at an address has been told that this intake is ready.
+func (m *Monitor) Checked(address, userAgent string) {
 	checker := xxh3.HashStringSeed(userAgent, m.cfg.Seed)
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.routes.checked(address)
 	if len(m.checkers) < sampleSize && !slices.Contains(m.checkers, checker) {
 		m.checkers = append(m.checkers, checker)
 	}
@@ -145,13 +152,14 @@ type Request struct {
 	round   int
 }
 
-// Begin reports a tenant's write. End must follow.
-func (m *Monitor) Begin(tenant string) *Request {
+// Begin reports a tenant's write from an address. End must follow.
+func (m *Monitor) Begin(address, tenant string) *Request {
 	r := &Request{monitor: m, tenant: xxh3.HashStringSeed(tenant, m.cfg.Seed)}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r.round = m.round
 	m.open[r] = struct{}{}
+	m.routes.written(address, r.tenant)
 	return r
 }
 
@@ -182,8 +190,11 @@ func (m *Monitor) Run(ctx context.Context) error {
 		if isObserver {
 			waits = m.prolongWaits(waits)
 		}
+		lost := m.advanceRoutes()
 		if own.begins(r) && m.cfg.Deserted != nil {
 			m.cfg.Deserted()
+		} else if len(lost) > 0 {
+			m.reportLost(lost)
 		}
 		for _, observer := range observers {
 			if observer != self && (r.Probed || len(r.Served)+len(r.Refused)+len(r.Checkers) > 0) {
@@ -195,6 +206,22 @@ func (m *Monitor) Run(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (m *Monitor) advanceRoutes() map[uint64]time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.routes.advance()
+}
+
+// reportLost takes the tenants whose route has been lost, and for how long it has been silent.
+func (m *Monitor) reportLost(silent map[uint64]time.Duration) {
+	now := m.cfg.Now()
+	for _, t := range m.cfg.Tenants() {
+		if d, ok := silent[xxh3.HashStringSeed(t.ID, m.cfg.Seed)]; ok {
+			m.cfg.DesertedBy(t, now.Add(-d-interval).UnixMilli())
+		}
+	}
 }
 
 // endInterval returns the interval's report, and whether a probe failed in it.

@@ -24,6 +24,8 @@ type agent struct {
 	home          *node
 	// direct says that it writes to its home, even if the others use a load balancer.
 	direct bool
+	// besideBalancer says that it does so from the load balancer's own address.
+	besideBalancer bool
 
 	// The time between two scrapes is every, plus up to jitter.
 	every, jitter        time.Duration

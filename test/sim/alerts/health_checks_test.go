@@ -13,7 +13,7 @@ import (
 func checkHealth(w *world, running func() bool) {
 	if running() {
 		for _, n := range w.nodes {
-			n.life.monitor.Checked("curl")
+			n.life.monitor.Checked("elsewhere", "curl")
 		}
 	}
 	w.After(checkEvery, func() { checkHealth(w, running) })
@@ -108,14 +108,57 @@ func TestRestartsDoNotEndAnOutageThatADirectWriterHides(t *testing.T) {
 }
 
 // The load balancer's packets to one node are lost for 40 s. Four tenants are behind it, and the fifth writes straight to that node.
+// It does so from the load balancer's address, so only the number of those that stop tells.
 func TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 5, byChecks, false, likePrometheus, func(w *world) {
 		for _, a := range w.teams[4].agents {
-			a.direct, a.every = true, sec
+			a.direct, a.besideBalancer, a.every = true, true, sec
 		}
 		w.Pass(time.Minute)
 		w.nodes[0].unreachedUntil = w.Now + 40*sec
 		w.Pass(40 * sec)
 	})
+}
+
+// loseTheWayToANode has the load balancer's packets to the first node lost for 40 s. The last tenant's first agent writes straight to that node.
+func loseTheWayToANode(t *testing.T, tenants int, every time.Duration, besideBalancer bool) {
+	playOutage(t, 3, tenants, byChecks, false, likePrometheus, func(w *world) {
+		for _, team := range w.teams {
+			for _, a := range team.agents {
+				a.every = every
+			}
+		}
+		direct := w.teams[tenants-1].agents[0]
+		direct.direct, direct.besideBalancer, direct.every = true, besideBalancer, sec
+		w.Pass(4 * time.Minute)
+		w.nodes[0].unreachedUntil = w.Now + 40*sec
+		w.Pass(40*sec + 2*time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
+
+func TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		tenants int
+		every   time.Duration
+	}{
+		"one tenant writes both ways":        {1, scrapeEvery},
+		"only two stop":                      {3, scrapeEvery},
+		"each is missed only late by itself": {5, 15 * sec},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			loseTheWayToANode(t, c.tenants, c.every, false)
+		})
+	}
+}
+
+func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "F22", "early watermark") {
+		return
+	}
+	loseTheWayToANode(t, 3, scrapeEvery, true)
 }

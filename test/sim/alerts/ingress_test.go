@@ -59,9 +59,20 @@ func (w *world) addSmallTenants(settings tenant.Settings) {
 	}
 }
 
+const balancerAddress = "balancer"
+
+// comesFrom returns the address at which a node sees the agent.
+func (a *agent) comesFrom() string {
+	if (a.w.pinned || a.direct) && !a.besideBalancer {
+		return a.host
+	}
+	return balancerAddress
+}
+
 func (l *life) newMonitor() *ingress.Monitor {
 	cfg := ingress.Config{Network: l, Memory: l.remembered, Intakes: func() []rpc.NodeID { return l.view.Load().members }}
 	cfg.Deserted = func() { l.sender.Deserted() }
+	cfg.DesertedBy = func(t *tenant.Tenant, since int64) { l.sender.DesertedBy(t, since) }
 	cfg.Tenants = func() []*tenant.Tenant { return slices.Collect(maps.Values(l.view.Load().tenants)) }
 	cfg.Await = func(t *tenant.Tenant, since int64) func() { return l.sender.Await(t, since) }
 	cfg.Now = func() time.Time { return l.sender.Now() }

@@ -210,7 +210,7 @@ func (w *world) found(sizes ...int) {
 				n.healthy = n.running() && !l.stopping && l.sender.Ready()
 			}
 			if n.healthy && n.running() && w.sign == byChecks && w.Now >= w.balancerDownUntil && w.Now >= n.unreachedUntil {
-				n.life.monitor.Checked("")
+				n.life.monitor.Checked(balancerAddress, "")
 			}
 		}
 		w.After(checkEvery, check)
