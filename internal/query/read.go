@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,6 +94,7 @@ type read struct {
 	stats Stats
 	// damaged has the replicas that cannot read each partition, and for each whether it has found the points lost.
 	damaged map[model.Partition]map[rpc.NodeID]bool
+	panics  panics
 	// outOfMemory is the refusal of a node that other work has filled. It fails the read if no other replica serves.
 	outOfMemory error
 }
@@ -300,7 +302,7 @@ func (r *read) gather(ctx context.Context, tasks []scan.Task, partitions []model
 		if result.Err != nil || len(partitions) == 0 {
 			return replies, result.Err
 		}
-		if err := r.memoryRefusal(); err != nil {
+		if err := cmp.Or(r.memoryRefusal(), r.ownBug(partitions)); err != nil {
 			return nil, err
 		}
 
@@ -463,6 +465,7 @@ func (r *read) call(ctx context.Context, c fanout.Call, q *scan.Request) (*scan.
 		if ctx.Err() == nil {
 			stats.Outcome = "failed: " + err.Error()
 		}
+		r.notePanic(c, err)
 		return nil, c.Partitions, nil
 	}
 	stats.Outcome = "answered"

@@ -2,12 +2,14 @@ package querytest
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
@@ -24,14 +26,16 @@ type Fault int
 
 // The faults.
 const (
-	Healthy      Fault = iota
-	Killed             // every call to it fails
-	Paused             // every call to it waits
-	PausesOnRead       // it becomes Paused when it is next asked to read
-	SlowToRead         // it answers probes, and reads wait
-	FailsToRead        // it answers probes, and reads fail
-	Unaware            // it hears of no more commits
-	Behind             // it hears of commits, and applies none
+	Healthy        Fault = iota
+	Killed               // every call to it fails
+	Paused               // every call to it waits
+	PausesOnRead         // it becomes Paused when it is next asked to read
+	SlowToRead           // it answers probes, and reads wait
+	FailsToRead          // it answers probes, and reads fail
+	PanicsOnRead         // it answers probes, and reads meet a bug
+	SetsReadsAside       // it answers probes, and refuses reads because they have crashed it
+	Unaware              // it hears of no more commits
+	Behind               // it hears of commits, and applies none
 )
 
 // Node is one member of a Cluster.
@@ -192,6 +196,12 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 		})
 		if err != nil || fault == Killed || (fault == FailsToRead && isRead) {
 			return nil, errFault
+		}
+		switch {
+		case isRead && fault == PanicsOnRead:
+			return nil, fmt.Errorf("%w: a bug", scan.ErrPanic)
+		case isRead && fault == SetsReadsAside:
+			return nil, &crashguard.Error{Work: crashguard.Work{Kind: "rule's scan"}, Cause: "it crashed a node"}
 		}
 		return h(ctx, from, body)
 	})

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"runtime/debug"
@@ -27,6 +28,9 @@ func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(contex
 	return x.turn(ctx, f)
 }
 
+// ErrPanic begins the error of work that has panicked. Other nodes know it by its text, so that must not change.
+var ErrPanic = errors.New("unexpected error")
+
 // turn runs f on a core, with a yieldingContext. A bug that it meets fails the query and not the node.
 func (x *execution) turn(ctx context.Context, f func(context.Context) error) (err error) {
 	turn, err := x.job.Begin(ctx)
@@ -37,7 +41,7 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 		turn.End()
 		if bug := recover(); bug != nil {
 			x.cfg.Logger.Error("a query met a bug; please report it", "tenant", x.Tenant, "panic", bug, "stack", string(debug.Stack()))
-			err = fmt.Errorf("unexpected error: %v", bug)
+			err = fmt.Errorf("%w: %v", ErrPanic, bug)
 		}
 	}()
 	return f(&yieldingContext{ctx, x, turn})
