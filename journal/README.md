@@ -291,7 +291,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F19](bug-f19-no-lifeline-to-an-intake.md): a node that had only called the leader was taken for ended behind a firewall.
 - [F20](bug-f20-a-refused-lifeline-forgot-the-firewall.md): a lifeline that could not be renewed forgot the firewall.
 - [F21](bug-f21-a-firewall-that-rejects-by-icmp.md): a firewall that rejects by ICMP looked like a process that had ended.
-- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(partly open)**: a direct writer hides that the load balancer has lost a node, unless most tenants stop there.
+- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(partly open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
+- [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
+- [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
@@ -319,6 +321,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H24](bug-h24-restarts-forgot-a-wait.md): restarts ended the wait for a tenant that had stopped with the health checks.
 - [H25](bug-h25-a-released-wait-came-back.md): a wait came back an hour after its release.
 - [H26](bug-h26-a-slow-irregular-series-was-given-up.md): a slow, irregular series was given up just after its sender had returned.
+- [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
@@ -516,6 +519,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X27](bug-x27-a-burst-holds-every-tenant.md): a stranger's short bursts of handshakes held every tenant.
 - [X28](bug-x28-an-index-listing-keeps-its-lock.md): a panic in a listing or a search kept the index's lock.
 - [X29](bug-x29-another-nodes-rule-crashes-again.md): a rule that crashed another node in its scan was never set aside.
+- [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md): a rule whose scan panicked stopped its whole group.
+- [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md) **(open)**: a scan that every replica has set aside stops its rule's group.
 
 ### Queries, the UI and the commands
 

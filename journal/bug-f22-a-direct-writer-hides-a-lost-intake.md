@@ -13,28 +13,34 @@ An intake counted all its tenants as one for this sign, since it may see too lit
 
 ## The fix
 
-It now also follows each tenant (`ingress/desertion.go`). It is a sign too if at least three fall silent with a checker, and they are at least twice as many as those that have written since. That is the majority which the observers ask for.
-So one tenant with checks of its own cannot give this sign, as it could in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). Checks that have stopped count once. There is no new format.
+It came in two steps, and neither has a new format.
+
+**By tenant.** An intake also follows each tenant (`ingress/desertion.go`). It is a sign too if at least three fall silent with a checker, and they are at least twice as many as those that have written since. That is the majority which the observers ask for.
+So one tenant with checks of its own cannot give this sign, as it could in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). Checks that have stopped count once. This sign holds every tenant.
+
+**By address.** That left small clusters, tenants that write both ways, [F23](bug-f23-many-direct-writers-outvoted-the-sample.md) and [F24](bug-f24-slow-tenants-were-missed-too-late.md). So an intake now follows each address from which checks come (`ingress/routes.go`), and counts all the writes from there as one.
+If those checks and writes stop together, the tenants that have written from that address in the last hour are held for one horizon. A tenant that does so on purpose, from an address of its own, holds only itself. The address is the connection's, so no header can feign it.
 
 ## The tests
 
-`TestADirectWriterDoesNotHideThatTheBalancerHasLostAnIntake` is the first case, and `TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode` plays it in the simulation. Both fail without the fix, and so does `TestAnIntakeIsDesertedOnceAndOnlyByMostOfItsTenants`.
-It was not run on real processes.
+`TestADirectWriterDoesNotHideThatTheBalancerHasLostAnIntake` is the first case, and `TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode` plays it in the simulation. Both fail without the first step, and so does `TestAnIntakeIsDesertedOnceAndOnlyByMostOfItsTenants`.
+
+`TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode`, in the simulation, fails without the second. `TestADirectWriterDoesNotHideThatTheBalancerCannotReachANode` has three real nodes, and paged falsely with the first step alone. `routes_test.go` has each rule.
 
 ## What it cost
 
-Taking a running node out of the load balancer now delays doubtful alerts by a horizon even if a tenant writes to it directly.
+Taking a running node out of the load balancer now delays doubtful alerts by a horizon even if a tenant writes to it directly. So does taking away one of several load balancers, for the tenants that used it. A host that both checks a node and writes to it pages a horizon late when it dies.
+Each write looks up its address, which was not timed.
+
 In a quiet cluster most tenants can be silent at one intake by chance, and a stranger's checks that stop just then cost a horizon. With 3 to 32 tenants that wrote at random, every 2 to 45 s, and one direct writer, such a silence came at most 4 times in 6 hours.
+F4's own sign is easier to meet by chance, which is [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md).
 
 ## What is left
 
-The direct writers still hide the loss if fewer than three tenants stop at the intake, or fewer than twice as many as go on. A tenant that writes both ways counts as going on.
-`TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake` shows it, marked.
+Addresses tell nothing if the direct writer has the load balancer's, or if the checks come from another address than the writes, as when the load balancer keeps its clients' addresses. Then only the first step applies, and it needs three tenants that stop, each missed within its lateness, and a majority.
+`TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode` shows it, marked. The intake then sees checks that stop, and some tenants that are overdue. A stranger can show it just that, and it would hold tenants at will if that were enough: see "What failed first".
 
-A fix may be possible: the intake could follow checks and writes by the address that they come from, and hold only the tenants that wrote from one which has stopped. That has not been built.
-
-F4's own sign, in which all tenants count as one, is unchanged, and is much easier to meet by chance. In the same runs, not counting the direct writer, all writes were overdue up to 223 times in 6 hours.
-So a stranger who keeps ending runs of health checks could often hold a cluster that quiet. We counted the silences, and did not play that through.
+A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. And an intake follows 256 addresses, so strangers at that many, who check before the load balancer first does, leave it with the first step alone.
 
 ## What failed first
 
@@ -43,4 +49,5 @@ The observers take any three tenants that stop with a checker for a sign. That i
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the twelve fleets and the mixed faults of `make test-sim` with the first step, and they passed. Only two of those fleets have health checks, and the mixed faults have none. Its tests failed when it was undone.
+They then tried more tenants and slower ones, and found F23 and F24, where this page had promised a sign. They wrote the second step. No second reader has attacked that yet.

@@ -18,7 +18,19 @@ From cluster version 4 on it takes every series of the lost node that the shard 
 ## What is left
 
 A shard forgets a series after 20 minutes without a point, so that it stops counting towards `max_series`. From then on the partition's state is the same as if that sender had never written.
-Remembering more is possible, and we have not built it. Nothing tells a slow sender from a pod that ended without a stale marker, so each such pod of that longer time would hold its tenant for a whole outage.
+Nothing tells a slow sender from a pod that ended without a stale marker. The marked test's sender writes every 5 s and then pauses for half an hour, which is just what the partition sees of a pod that has ended. Whatever awaits the one awaits the other, and holds its tenant for a whole outage.
+
+A sender that has always been slow can be told from such a pod, so we built a prototype. A shard kept a series for 70 minutes if it had been written only once, or last after a gap of over 10 minutes. In the simulation:
+
+| Story | Now | Prototype |
+|---|---|---|
+| A new sender writes every 30 minutes | An early watermark | None, up to the node's return. The replicas then differed, since the prototype left its mark out of snapshots |
+| It writes every 90 minutes | An early watermark | The same |
+| The marked test | An early watermark | The same |
+| A job wrote once, 46 minutes before its node was lost for 15 | On time | The group was held for the whole outage |
+
+It was not kept. It only moves the limit, since any time after which a series is forgotten leaves the senders that are slower. And every series that is written once would hold its tenant so, and count towards `max_series` over three times as long, which refuses other points.
+That narrower fix is still possible, at that price and with a new format of snapshots. A whole one needs evidence from outside, such as a tenant's word on how seldom it writes.
 
 ## The tests
 

@@ -21,4 +21,5 @@ A page may be late but never false, so the fix of H18 stays. This is [X6](bug-x6
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the marked test, which still shows the bug, and agrees with the proof. They checked in the simulation that the hold ends: after six minutes of reports, the dead host paged 93 to 95 s after the last. One report a minute did not hold it for good, and it paged 65 to 118 s after its death.
+The node reports a queue that is seven eighths full, though nothing is dropped until it is full. Asking the kernel for its drops would not help, since a flood can as well fill it. They too ran no real flood.

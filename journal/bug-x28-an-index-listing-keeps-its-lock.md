@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail once the lock was released without `defer`, and read every place where `shard/index` takes a lock. Those that still lack a `defer` add, remove or copy series, and no query runs them. Nothing was found.

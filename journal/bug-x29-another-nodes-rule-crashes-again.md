@@ -26,4 +26,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and followed a scan's failure back to the rule. A panic that the scan recovers from stopped the whole group, which is [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md), and is fixed.
+The wait for replicas that all refuse has no end, so the rule is still not set aside then. That is [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md). They too ran no cluster whose processes die in a scan.

@@ -1,6 +1,6 @@
 # X6: a flood of TLS handshakes holds every tenant's missing-data alerts
 
-**This bug is open** for floods that keep a handshake waiting for over a second. That takes over 50 at once for each of a node's processors, or fewer with a key that is slow to sign.
+**This bug is open** for floods that keep a handshake waiting for over a second. That takes more at once than the node signs in a second.
 
 ## How it shows
 
@@ -24,9 +24,15 @@ This page used to say that no rule on the node could mend any of the rest. That 
 
 A short line is now served in order. `TestAFewClientsThatRepeatHandshakesHoldNoTenant`, beside the first case, has those 30. It got no page in two minutes before, and gets one after 9.7 s now. `TestAShortLineOfHandshakesIsServedInOrder` checks the order. This cost nothing.
 
+A line was at first short only up to 50 for each processor, far fewer than a node signs in a second. It now also counts as short if the node works it off within a second, at the pace that it has lately kept. Nobody is turned away from such a line either.
+On a real node with two processors, 250 clients and then 400 held the page for the whole two minutes before, and it came after 10.6 s now, in one run each. `TestALineThatTheNodeSignsWithinASecondKeepsNobodyWaitingLonger` fails without this.
+It costs a longer line in a flood, since the throttle lets in up to a second's worth. No second reader has attacked this part yet.
+
 ## What failed
 
 The node once held only the tenants that it had lately seen at a flooding address, if those were four or fewer. The page then came after 9.6 s. But that paged falsely, which is [X16](bug-x16-unseen-tenant-behind-a-flood.md), and it was undone.
+
+Choosing the order by how long the oldest has waited was built too: in order until that is a second, and then the newest first. It served 400 clients well until the node was paused for 3 s. From then on the newest went first, which kept the oldest old, so handshakes waited their full 8 s for the rest of the run. The test above has that pause.
 
 These were thought through, and not built:
 
@@ -43,4 +49,4 @@ A fix needs evidence from outside, such as a list of each tenant's addresses. Un
 ## How it was attacked
 
 A second reader ran the slow tests: the marked one still shows the bug, and with 30 clients the page came after 9.7 s. They found that bursts which the node could have signed held every tenant too, which is [X27](bug-x27-a-burst-holds-every-tenant.md).
-They agree with the proof, but it covers less than is open. A line that is a little over the limit is served newest first, so its oldest wait though the node could sign them all. Choosing the order by how long the oldest has waited might mend that, and was not tried.
+They agree with the proof, but it covers less than is open. A line that is a little over the limit is served newest first, so its oldest wait though the node could sign them all. Choosing the order by how long the oldest has waited might mend that. It has since been tried, and choosing by the line's pace did better. What is still open beyond the proof is a line that takes the node between one second and a sender's patience.

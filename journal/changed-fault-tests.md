@@ -1074,3 +1074,11 @@ They are now dated by the run's time, as the senders' points always were. Withou
 It passes without the fix of C9 too, so that has a test of its own. The mix of seed 25 in CI also passed across such a step.
 
 No second reader has checked this yet.
+
+## A direct writer and the load balancer's address
+
+Since the second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md), the simulation's checks and writes have addresses. The direct writer of `TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode` was given the load balancer's, so that it still needs the first step.
+The marked `TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake` asked a part that knows no addresses. Its story is now played in the simulation twice: with another address, where it passes, and with the same, where it is marked.
+`TestANodeThatTheBalancerCannotReachHoldsItsTenants` shares its body with a new test, and so sends one more write each round to a node that is not cut off. No limit, timing or seed changed.
+
+No second reader has checked this yet.

@@ -50,8 +50,8 @@ type Limits struct {
 	Bytes       func() int64
 	// Grace is how long a new connection has to send its request before it may be evicted.
 	Grace time.Duration
-	// Handshakes is how many TLS handshakes may wait before their line is long, and how many a second an address then gets
-	// once it has wasted too many. With 0 every line is long, and no address is limited.
+	// Handshakes is how many TLS handshakes may always wait without their line being long, and how many a second an address
+	// gets while it is, once it has wasted too many. With 0 every line is long, and no address is limited.
 	Handshakes int
 }
 

@@ -1,0 +1,25 @@
+# H27: a stranger's health checks now and then make a quiet node seem deserted
+
+**This bug is open.**
+
+## How it shows
+
+The author of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md)'s first fix suspected it, and a second reader played it through an intake's evidence. A stranger ended a run of health checks every three seconds, while the load balancer's went on. 1 to 32 tenants wrote at random, each every 2 to 45 s.
+In 5 of 16 such runs of ten minutes the intake took itself for deserted, once each. That holds every tenant's alerts about missing data for one horizon, even with `--external-url`. It was not run on real processes.
+
+## The cause
+
+The sign of [F4](bug-f4-balancer-lost-one-node.md) is that some checker stops together with all writes. Checks need no token, and at a quiet intake all writes are sometimes overdue by chance.
+
+## The test
+
+`TestAStrangersHealthChecksDoNotMakeAQuietIntakeSeemDeserted`, marked.
+
+## Why no rule on the node can mend it
+
+In one history the checker that stopped is a stranger's, and the one that goes on is the load balancer's. In the other the first is the load balancer's, and the second is a supervisor's, such as a kubelet. The intake sees the same in both until the next write, and must hold before that.
+Addresses do not settle it, since a load balancer may check from another address than its writes come from, and a stranger may check through it. A page may be late but never false, so the sign stays. A fix needs evidence from outside, such as a token on the checks.
+
+## How it was attacked
+
+No second reader has attacked it yet.
