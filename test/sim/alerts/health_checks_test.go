@@ -121,7 +121,8 @@ func TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode(t *testing.T)
 	})
 }
 
-// loseTheWayToANode has the load balancer's packets to the first node lost for 40 s. The last tenant's first agent writes straight to that node.
+// loseTheWayToANode has the load balancer's packets to the first node lost for 40 s.
+// The last tenant writes straight to that node. If it is the only one, just one of its agents does.
 func loseTheWayToANode(t *testing.T, tenants int, every time.Duration, besideBalancer bool) {
 	playOutage(t, 3, tenants, byChecks, false, likePrometheus, func(w *world) {
 		for _, team := range w.teams {
@@ -129,8 +130,13 @@ func loseTheWayToANode(t *testing.T, tenants int, every time.Duration, besideBal
 				a.every = every
 			}
 		}
-		direct := w.teams[tenants-1].agents[0]
-		direct.direct, direct.besideBalancer, direct.every = true, besideBalancer, sec
+		direct := w.teams[tenants-1].agents
+		if tenants == 1 {
+			direct = direct[:1]
+		}
+		for _, a := range direct {
+			a.direct, a.besideBalancer, a.every = true, besideBalancer, sec
+		}
 		w.Pass(4 * time.Minute)
 		w.nodes[0].unreachedUntil = w.Now + 40*sec
 		w.Pass(40*sec + 2*time.Minute)
