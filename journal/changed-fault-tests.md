@@ -1052,6 +1052,13 @@ With `--items` and a backup, `verify` demanded that a restore leave nothing out,
 A second reader agrees, by reading. The restore was right to say that it had left points out, so the old demand was wrong. Only that tenant's retention is raised, and any other point that is left out still fails the run.
 A restore that wrongly took a point for expired would not show in that tenant, but the old check could not tell that from a right one either.
 
+## Accepting the loss after a recovery
+
+Since [L55](bug-l55-a-recovery-leaves-short-answers.md), answers are marked after `recover` until the operator accepts the loss. The tests of `test/cluster` that demand a complete answer after a recovery, and the second checker's stories of recoveries,
+now take that step of the procedure once the nodes are up, and again after a restore, and then demand all that they did. Their faults, limits and loads are the same. The step is one more change of the catalog. The tests that read no points do not take it.
+
+No second reader has checked this yet.
+
 ## The voters that a leader lists
 
 `TestAReplacementThatTheLeaderListsCanStandInForThatLeader` took all of the leader's voters for listed, as the admin API did. Since [L49](bug-l49-a-replacement-is-listed-too-early.md) the API leaves out the unannounced ones, and so does the test. Its moments and faults are the same. It now also demands that the replacement is listed at some of them.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -96,7 +97,7 @@ func (o recoverFlags) writeReport(out io.Writer) error {
 }
 
 func (o recoverFlags) request() (server.RecoveryRequest, error) {
-	q := server.RecoveryRequest{Accept: o.accept}
+	q := server.RecoveryRequest{Accept: o.accept, At: time.Now()}
 	if o.accept && len(o.lost)+len(o.reset) == 0 {
 		return q, misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 	}
@@ -158,6 +159,10 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 			len(r.Beyond), r.Beyond)
 	}
 	fmt.Fprintf(out, "Tenants concerned: %v\n", r.Tenants)
+	if r.Marked {
+		fmt.Fprintln(out, "Their answers that reach back to now will be marked incomplete. Restore what you can, and then end that with:")
+		fmt.Fprintf(out, "tidemark tenant set _default loss_accepted_until=$(date +%%s)\n")
+	}
 	if len(r.Replaced) > 0 {
 		fmt.Fprintf(out, "Empty nodes have replaced these, which count as lost only if --lost names them: %v\n", r.Replaced)
 	}

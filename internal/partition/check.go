@@ -59,6 +59,8 @@ func CheckEntry(entry []byte) (err error) {
 		err = dashboard.CheckEntry(in.Rest())
 	case kindSave:
 		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.SaveEntry))
+	case kindRecovery:
+		err = codec.UnmarshalStrict(in.Rest(), new(partitionpb.RecoveryEntry))
 	default:
 		err = unknownKind(kind)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -48,6 +49,7 @@ const (
 	kindPager
 	kindRepeatedDeletion
 	kindSave
+	kindRecovery
 )
 
 // Replica is one node's copy of a partition.
@@ -79,6 +81,7 @@ type Replica struct {
 
 	dashboards dashboard.Store
 	saves      saves
+	lostSpan   atomic.Pointer[watermark.Span]
 }
 
 // The host finds these by type assertions, so without these lines a changed signature would go unnoticed.
@@ -244,6 +247,8 @@ func (r *Replica) Apply(_ uint64, entry []byte) (result any, err error) {
 		result, err = r.dashboards.Apply(in.Rest(), r.deletedTenants)
 	case kindSave:
 		err = r.saves.apply(in.Rest())
+	case kindRecovery:
+		err = r.applyRecovery(in.Rest())
 	default:
 		err = unknownKind(kind)
 	}
@@ -275,6 +280,8 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		DeletedTenants: r.snapshotDeletedTenants(),
 		SaveMarks:      r.saves.snapshot(),
 		Leaps:          r.snapshotLeaps(),
+		LostFrom:       r.LostSpan().From,
+		LostTo:         r.LostSpan().To,
 	}
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
@@ -354,6 +361,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	}
 	r.fences.restore(snapshot.Fences)
 	r.saves.marks = snapshot.SaveMarks
+	r.lostSpan.Store(&watermark.Span{From: snapshot.LostFrom, To: snapshot.LostTo})
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)

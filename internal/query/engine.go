@@ -197,6 +197,7 @@ func (e *Engine) run(ctx context.Context, id string, o Options, f func(context.C
 	} else {
 		r.lease.Release()
 	}
+	r.coverRecoveries()
 	stats := r.finish()
 	e.metrics.observe(o, r.coverage, stats, err)
 	return r.coverage, stats, err

@@ -77,6 +77,8 @@ type read struct {
 	hasPairs bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
+	// recoveries are those that the nodes have reported.
+	recoveries []scan.Recovery
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
 	// laggingByTask has the nodes keep the lagging series of each task apart.
@@ -267,6 +269,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 // cover adds to the coverage what a reply says of its results.
 func (r *read) cover(q *scan.Request, reply *scan.Reply) {
 	r.coverage.Watermark = min(r.coverage.Watermark, reply.Watermark)
+	r.recoveries = append(r.recoveries, reply.Recoveries...)
 	r.coverage.Downsampled = r.coverage.Downsampled || reply.Work.Downsampled
 	r.coverage.Estimated = r.coverage.Estimated || (reply.Work.Downsampled && q.Estimates())
 	// No target gives its own series a reserved name.

@@ -117,9 +117,10 @@ func (r *read) splice(ctx context.Context, old *resultcache.Entry, g kernel.Grid
 }
 
 // keep makes an answer the key's entry if it is complete, exact and undisputed, and otherwise leaves the key with none.
+// One that a recovery may have left short is not kept, since the next would read only its newest steps, and not learn of that.
 // A subquery can be estimated whatever the query's own step.
 func (r *read) keep(ctx context.Context, key resultcache.Key, g kernel.Grid, out plan.Output) error {
-	if !r.coverage.Complete || r.coverage.Downsampled || r.coverage.DisputedLabel != "" || r.changes.Until <= 0 {
+	if !r.coverage.Complete || len(r.recoveries) > 0 || r.coverage.Downsampled || r.coverage.DisputedLabel != "" || r.changes.Until <= 0 {
 		r.cache.Put(key, nil)
 		return nil
 	}

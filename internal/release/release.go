@@ -151,6 +151,8 @@ const (
 	PatientLosses Version = 4
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
+	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers and rules allow for what it may have lost.
+	RecordedRecoveries Version = 5
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

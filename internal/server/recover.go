@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -29,6 +30,8 @@ type RecoveryRequest struct {
 	Reset []model.Partition
 	// Reports are those of the survivors, with this node's own. A sole survivor needs none.
 	Reports []recovery.Report
+	// At is the present time, by which the lost nodes have acknowledged their last point.
+	At time.Time
 	// Accept is false for a dry run, which changes nothing.
 	Accept bool
 }
@@ -47,6 +50,8 @@ type Recovery struct {
 	Reset []model.Partition `json:"reset"`
 	// Beyond had all their replicas on the lost nodes, and stay down.
 	Beyond []model.Partition `json:"beyond_recovery"`
+	// Marked says that answers are marked for what those partitions and the ones that go on may lack. That needs release.RecordedRecoveries.
+	Marked bool `json:"marked"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
 	// Replaced are nodes whose addresses empty nodes have taken, but that were not named as lost. They are reported
@@ -162,7 +167,7 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 			return fmt.Errorf("nothing has been changed, as the nodes %v survive too and may have newer replicas, or a newer catalog; "+
 				"run tidemark recover --report on each survivor and give all the files to --reports, or name those that are gone in --lost", plan.Unreported)
 		}
-		return s.carryOut(plan, q.Lost)
+		return s.carryOut(plan, q.Lost, q.At)
 	})
 	return r, err
 }
@@ -191,7 +196,7 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 	return recovery.Decide(reports, q.Lost, reset)
 }
 
-func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
+func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time) error {
 	self := s.report.Node
 	if len(lost) > 0 {
 		if err := s.dir.SaveLost(lost); err != nil {
@@ -218,6 +223,17 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID) error {
 				return err
 			}
 			revival.Keep[g] = entries
+		}
+	}
+	if s.saved.Versions.Current >= release.RecordedRecoveries {
+		entry, err := partition.RecoveryEntry(at.UnixMilli())
+		if err != nil {
+			return err
+		}
+		for g, c := range plan.Choices {
+			if c.Node == self && g != catalog.Group {
+				revival.Keep[g] = append(revival.Keep[g], entry)
+			}
 		}
 	}
 	if err := multiraft.Revive(self, s.logs, revival); err != nil {
@@ -296,6 +312,7 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 			r.Outdated = append(r.Outdated, p)
 		}
 	}
+	r.Marked = len(r.Partitions)+len(r.Reset) > 0 && s.Versions.Current >= release.RecordedRecoveries
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
 		if slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {

@@ -55,6 +55,8 @@ type Settings struct {
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
 	RetentionDays       float64 `json:"retention_days"`
+	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
+	LossAcceptedUntil int64 `json:"loss_accepted_until"`
 	// MaxStoredBytes bounds the tenant's files and blocks, not counting replicas.
 	MaxStoredBytes int64 `json:"max_stored_bytes"`
 	// ExemplarBytes is the memory for the tenant's newest exemplars. With 0, none are stored.
@@ -132,6 +134,12 @@ const MaxRetentionDays = 36500
 
 // Retention is how long points are kept.
 func (s Settings) Retention() time.Duration { return seconds(s.RetentionDays * 24 * 60 * 60) }
+
+// latestAcceptance is in the year 5138. It keeps a time in milliseconds from accepting every loss to come.
+const latestAcceptance = 100_000_000_000
+
+// AcceptsLoss reports whether the operator has accepted what a recovery at the given time has lost.
+func (s Settings) AcceptsLoss(recoveredAt int64) bool { return recoveredAt/1000 <= s.LossAcceptedUntil }
 
 // QueryTimeout is how long a query may run, or 0 for no limit.
 func (s Settings) QueryTimeout() time.Duration { return seconds(s.MaxQuerySeconds) }
@@ -214,6 +222,8 @@ func (s Settings) check() error {
 		return errors.New("each of external_labels needs a name")
 	case s.RetentionDays == 0 || s.RetentionDays > MaxRetentionDays:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", MaxRetentionDays)
+	case s.LossAcceptedUntil > latestAcceptance:
+		return errors.New("loss_accepted_until must be a time in Unix seconds, as date +%s prints it")
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:
 		return fmt.Errorf("lateness_seconds, retry_horizon_seconds and max_query_seconds must be at most %d", day)
 	}

@@ -186,6 +186,21 @@ func reportsOf(t *testing.T, nodes []*localcluster.Node) string {
 	return " --reports " + strings.Join(files, ",")
 }
 
+// acceptLoss ends the marks of the recoveries so far, and waits until some nodes know of that.
+func acceptLoss(t *testing.T, nodes []*localcluster.Node) {
+	t.Helper()
+	setting := fmt.Sprintf(`"loss_accepted_until":%d`, time.Now().Unix())
+	eventually(t, func(t *assert.CollectT) {
+		a := call("PUT", nodes[0].URL+"/admin/tenants/_default", "{"+setting+"}")
+		require.Equal(t, http.StatusOK, a.status, a.body)
+	})
+	for _, n := range nodes {
+		eventually(t, func(t *assert.CollectT) {
+			require.Contains(t, call("GET", n.URL+"/admin/tenants/_default", "").body, setting)
+		})
+	}
+}
+
 func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 	t.Parallel()
 	for _, size := range []struct{ nodes, replicas, lost int }{{3, 3, 2}, {5, 5, 3}} {
@@ -216,6 +231,7 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 				require.NoError(t, n.Start())
 			}
 			require.NoError(t, c.WaitReady(t.Context()))
+			acceptLoss(t, left)
 			f.write(t, left[0].URL)
 			f.check(t, left...)
 			for _, n := range lost {
@@ -250,6 +266,7 @@ func TestRecoverNamesALostNodeThatWasAlreadyReplaced(t *testing.T) {
 		require.NoError(t, n.Start())
 	}
 	settle(t, 2, c.Nodes...)
+	acceptLoss(t, c.Nodes)
 	f.write(t, lost.URL)
 	f.check(t, c.Nodes...)
 }
@@ -267,6 +284,7 @@ func TestAnOnlyReplicaIsReset(t *testing.T) {
 	f := &feed{tenant: "a"}
 	for range 2 {
 		require.NoError(t, n.Restart(patiently(t)))
+		acceptLoss(t, []*localcluster.Node{n})
 		f.write(t, n.URL)
 		f.check(t, n)
 		n.Kill()
@@ -292,6 +310,7 @@ func TestAPartitionWithNoReplicaLeftIsReset(t *testing.T) {
 	shell{node: heir}.run(t, command, 1, lost[1]+" has a replica")
 	shell{node: heir}.run(t, command+","+lost[1], 0, "start again empty", "Done")
 	require.NoError(t, heir.Restart(patiently(t)))
+	acceptLoss(t, left)
 
 	f := &feed{tenant: "a"}
 	f.write(t, left[1].URL)

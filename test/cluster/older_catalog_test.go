@@ -109,6 +109,7 @@ func TestARestoreDoesNotConfirmTheRetentionsOfARevivedCatalog(t *testing.T) {
 		writeHistory(m, n)
 	}, "--block-duration", "2s")
 	shell{node: n}.run(t, "restore "+place, 0)
+	acceptLoss(t, []*localcluster.Node{n}) // The restore has put back the earlier settings.
 	sealOnce(m, n)
 	m.must("PUT", "/admin/tenants/"+m.id, `{"retention_days": 400}`)
 	assert.Equal(t, 100, pointsIn(t, n, m.id, "history[200d]"))

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -39,9 +38,6 @@ func (p *pulse) beat(t *testing.T, n *localcluster.Node, lasts time.Duration) {
 // One of three nodes is down while a healthy host goes on writing. The other two are then lost.
 func TestPointsThatARecoveryLostAreNotTakenForAnAbsence(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L55", "a short answer calls itself complete") {
-		return
-	}
 	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1})
 	behind, lost := c.Nodes[0], c.Nodes[1:]
 	m := team{t: t, id: "a", url: behind.URL}
@@ -54,11 +50,11 @@ func TestPointsThatARecoveryLostAreNotTakenForAnAbsence(t *testing.T) {
 		{record: "window:passed", expr: "vector(1)"}]}`)
 	host.beat(t, behind, 5*time.Second)
 	stopped := time.Now()
-	behind.Stop()
+	behind.Kill()
 	host.beat(t, lost[0], 8*time.Second)
 	c.Kill()
 
-	recoverWithout(t, lost, c.Nodes[:1])
+	recoverAndStart(t, lost, c.Nodes[:1])
 	recovered := time.Now()
 	// The lost nodes would hold the rules for minutes, in case a sender knew only them.
 	host.beat(t, behind, 5*time.Second)
@@ -76,4 +72,38 @@ func TestPointsThatARecoveryLostAreNotTakenForAnAbsence(t *testing.T) {
 	assert.False(t, complete, "a short answer calls itself complete")
 	paged := url.Values{"query": {fmt.Sprintf("ALERTS[%ds]", recovered.Unix()-stopped.Unix())}, "time": {fmt.Sprint(recovered.Unix())}}
 	assert.NotContains(t, m.must("GET", "/api/v1/query?"+paged.Encode(), "").body, "firing", "a host that never missed a point is paged for")
+
+	// The mark is part of the partition, so it reaches a new replica by a snapshot, and outlasts a restart.
+	require.Equal(t, http.StatusOK, call("GET", behind.URL+"/admin/backup/partitions/0", "").status)
+	behind.Stop()
+	for _, n := range lost {
+		require.NoError(t, n.Wipe())
+	}
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, c.WaitReady(patiently(t)))
+	settle(t, 3, c.Nodes...)
+	behind.Kill()
+	eventually(t, func(t *assert.CollectT) {
+		_, complete, warnings := countOnce(lost[0], "a", "pulse_value[1h]")
+		require.False(t, complete)
+		require.Contains(t, warnings, "loss_accepted_until")
+	})
+	acceptLoss(t, lost[:1])
+	require.Less(t, pointsIn(t, lost[0], "a", "pulse_value[1h]"), host.acked)
+}
+
+func TestAPartitionThatWasResetMarksItsAnswers(t *testing.T) {
+	t.Parallel()
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Hour))
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "loss_accepted_until", "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	eventually(t, func(t *assert.CollectT) {
+		_, complete, warnings := countOnce(n, "a", "m[1h] offset 30m")
+		require.False(t, complete, "a short answer calls itself complete")
+		require.Contains(t, warnings, "loss_accepted_until")
+	})
 }

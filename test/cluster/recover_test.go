@@ -113,7 +113,7 @@ func TestRecoverKeepsTheSurvivorThatHasMost(t *testing.T) {
 	c.Kill()
 	require.Len(t, savedCatalog(t, healthy).RuleGroups["a"], 1)
 
-	recoverWithout(t, lost, []*localcluster.Node{behind, healthy})
+	recoverAndStart(t, lost, []*localcluster.Node{behind, healthy})
 	for deadline := time.Now().Add(waitLimit); ; time.Sleep(200 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline))
 		if a := call("GET", healthy.URL+"/admin/nodes", ""); a.status == http.StatusOK && len(decode[[]nodeStatus](t, a)) == 2 {
@@ -161,7 +161,7 @@ func TestARuleThatWasEditedBeforeARecoveryStillFires(t *testing.T) {
 	c.Stop()
 	forget()
 
-	recoverWithout(t, lost, []*localcluster.Node{behind, healthy})
+	recoverAndStart(t, lost, []*localcluster.Node{behind, healthy})
 	require.NoError(t, c.WaitReady(patiently(t)))
 	// The same rule in a new group shows when evaluation has caught up.
 	m.must("POST", "/prometheus/config/v1/rules/n", "{name: control, interval: 1s, rules: [{alert: Control, expr: heat_value > 20}]}")
@@ -322,7 +322,7 @@ func TestRecoverOnANodeThatHasOnlyACopyOfTheCatalog(t *testing.T) {
 	(&feed{tenant: "a"}).write(t, heir.URL)
 	time.Sleep(2 * time.Second)
 	c.Kill()
-	recoverWithout(t, without(c.Nodes, heir), []*localcluster.Node{heir})
+	recoverAndStart(t, without(c.Nodes, heir), []*localcluster.Node{heir})
 
 	var last answer
 	for deadline := time.Now().Add(45 * time.Second); last.status != http.StatusOK && time.Now().Before(deadline); time.Sleep(time.Second) {
@@ -388,7 +388,7 @@ func recoverAfterOutdatedReports(t *testing.T, tenants ...string) {
 		shell{node: first}.run(t, command+first.Data, 0, "Done")
 		shell{node: changed}.run(t, command+changed.Data, 1, "make all reports again")
 	}
-	recoverWithout(t, lost, nodes[:2])
+	recoverAndStart(t, lost, nodes[:2])
 	eventually(t, func(t *assert.CollectT) {
 		require.Len(t, decode[[]nodeStatus](t, call("GET", first.URL+"/admin/nodes", "")), 2)
 	})
@@ -420,6 +420,7 @@ func TestAPartitionOfThreeReplicasCanBeReset(t *testing.T) {
 	}
 	require.NoError(t, c.WaitReady(patiently(t)))
 	settle(t, 3, c.Nodes...)
+	acceptLoss(t, c.Nodes)
 	f := &feed{tenant: "a"}
 	f.write(t, c.Nodes[0].URL)
 	f.check(t, c.Nodes...)
@@ -428,8 +429,15 @@ func TestAPartitionOfThreeReplicasCanBeReset(t *testing.T) {
 	}
 }
 
-// recoverWithout follows docs/backup.md: it runs recover on each survivor, all of which are stopped, and starts them.
+// recoverWithout follows docs/backup.md to its end, so that answers are no longer marked for the recovery.
 func recoverWithout(t *testing.T, lost, left []*localcluster.Node) {
+	t.Helper()
+	recoverAndStart(t, lost, left)
+	acceptLoss(t, left)
+}
+
+// recoverAndStart runs recover on each survivor, all of which are stopped, and starts them.
+func recoverAndStart(t *testing.T, lost, left []*localcluster.Node) {
 	t.Helper()
 	var ids []string
 	for _, n := range lost {
@@ -476,9 +484,10 @@ func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing
 	time.Sleep(2 * time.Second)
 	require.Equal(t, 10*rounds, pointsIn(t, c.Nodes[0], "a", "m[1h]"))
 	c.Kill()
-	recoverWithout(t, c.Nodes[:2], c.Nodes[2:])
+	recoverAndStart(t, c.Nodes[:2], c.Nodes[2:])
 	writeHosts(t, behind, "a", "later", 1, time.Now())
 	time.Sleep(30 * time.Second)
+	acceptLoss(t, c.Nodes[2:])
 	require.Equal(t, 10*rounds, pointsIn(t, behind, "a", "m[1h]"), "before any restore")
 
 	restore := func(into *localcluster.Node) error {
@@ -488,6 +497,7 @@ func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing
 	}
 	assert.NoError(t, restore(start(t, 1).Nodes[0]), "the bucket has every point, so it must be possible to restore them")
 	_ = restore(behind) // What counts is the answer afterwards.
+	acceptLoss(t, c.Nodes[2:])
 	var points int
 	complete := comesTrue(30*time.Second, func() (complete bool) {
 		points, complete, _ = countOnce(behind, "a", "m[1h]")

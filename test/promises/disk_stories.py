@@ -96,6 +96,7 @@ def recover_behind(run):
             n.stop(signal.SIGTERM)
         c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
+        c.accept_loss()
     time.sleep(20)
     look(new, left)
 
@@ -124,6 +125,7 @@ def recover_stale(run):
         [n.stop() for n in (*lost, current)]
         c.recover([ids[x] for x in lost])
         [n.start() for n in c.nodes]
+        c.accept_loss()
         c.settle(60)
         time.sleep(30)
         for n in c.nodes:
@@ -157,6 +159,7 @@ def recover_choice(run):
             [n.stop() for n in (*lost, current)]
             c.recover([ids[x] for x in lost])
             [n.start() for n in c.nodes]
+            c.accept_loss()
             time.sleep(25)
             for n in c.nodes:
                 run.claim("D18 G4", n.call("GET", RULES + "items/after", tenant=shop.name).ok, "a rule that a survivor had is kept")
@@ -183,6 +186,7 @@ def recover_reset(run):
             [n.stop(signal.SIGTERM) for n in c.nodes]
             c.recover([ids[lost]], *["--reset", ",".join(gone)] * bool(gone))
             [n.start() for n in c.nodes]
+            c.accept_loss()
         if gone:
             run.claim("D18", c.command(left, "restore", f"{run.dir}/backup{replicas}").returncode == 0, "a restore fills in what was reset")
         fill(shop, lost, "after")

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -150,25 +151,36 @@ func (r *response) whyIncomplete() string {
 }
 
 func incomplete(c *query.Coverage) string {
-	const named = 32
 	if len(c.Missing) == 0 {
 		return "incomplete: the catalog cannot be reached to learn which partitions this tenant has; points may be missing or out of date"
 	}
-	list := strings.Trim(strings.ReplaceAll(fmt.Sprint(c.Missing[:min(len(c.Missing), named)]), " ", ", "), "[]")
-	if len(c.Missing) > named {
-		list += fmt.Sprintf(" and %d more", len(c.Missing)-named)
+	// A failure comes before a recovery, since it is news.
+	failed := slices.DeleteFunc(slices.Clone(c.Missing), func(p model.Partition) bool { return slices.Contains(c.Recovered, p) })
+	if len(failed) == 0 {
+		return fmt.Sprintf("incomplete: a recovery at %s may have lost points of the partitions %s; once all that can be has been restored, "+
+			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.LostSpan.To).UTC().Format(time.RFC3339), listOf(c.Missing), c.LostSpan.To/1000)
 	}
+	list := listOf(failed)
 	lack := "no working majority of replicas"
 	const unreadable = "no replica that can be read (a file is damaged, the bucket is not answering, or all are far behind)"
-	if len(c.Unreadable) == len(c.Missing) {
+	if len(c.Unreadable) == len(failed) {
 		lack = unreadable
 	} else if len(c.Unreadable) > 0 {
 		lack += ", or " + unreadable
 	}
-	if len(c.Missing) == 1 {
+	if len(failed) == 1 {
 		return "incomplete: partition " + list + " has " + lack + "; its points may be missing or out of date"
 	}
 	return "incomplete: partitions " + list + " have " + lack + "; their points may be missing or out of date"
+}
+
+func listOf(partitions []model.Partition) string {
+	const named = 32
+	list := strings.Trim(strings.ReplaceAll(fmt.Sprint(partitions[:min(len(partitions), named)]), " ", ", "), "[]")
+	if len(partitions) > named {
+		list += fmt.Sprintf(" and %d more", len(partitions)-named)
+	}
+	return list
 }
 
 func (a api) buildInfo(q *request) (*response, error) {

@@ -305,6 +305,52 @@ func (x *SaveEntry) GetReplaces() uint64 {
 	return 0
 }
 
+// A RecoveryEntry records that the log goes on from one replica, or from nothing. It is written from cluster version 5 on.
+type RecoveryEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When the operator ran the recovery.
+	At            int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryEntry) Reset() {
+	*x = RecoveryEntry{}
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryEntry) ProtoMessage() {}
+
+func (x *RecoveryEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryEntry.ProtoReflect.Descriptor instead.
+func (*RecoveryEntry) Descriptor() ([]byte, []int) {
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RecoveryEntry) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
 type Fence struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +364,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +376,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[5]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +389,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetTenant() string {
@@ -378,7 +424,7 @@ type Leap struct {
 
 func (x *Leap) Reset() {
 	*x = Leap{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +436,7 @@ func (x *Leap) String() string {
 func (*Leap) ProtoMessage() {}
 
 func (x *Leap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[6]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +449,7 @@ func (x *Leap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leap.ProtoReflect.Descriptor instead.
 func (*Leap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Leap) GetFrom() int64 {
@@ -439,14 +485,17 @@ type Snapshot struct {
 	// The marks of the latest saves, the oldest first.
 	SaveMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
 	// Oldest first. They are written from cluster version 4 on.
-	Leaps         []*Leap `protobuf:"bytes,20,rep,name=leaps,proto3" json:"leaps,omitempty"`
+	Leaps []*Leap `protobuf:"bytes,20,rep,name=leaps,proto3" json:"leaps,omitempty"`
+	// The span in which a recovery may have lost points. Both are 0 if there was none.
+	LostFrom      int64 `protobuf:"varint,21,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
+	LostTo        int64 `protobuf:"varint,22,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -458,7 +507,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[7]
+	mi := &file_internal_partition_partitionpb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -471,7 +520,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_partitionpb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetFences() []*Fence {
@@ -558,6 +607,20 @@ func (x *Snapshot) GetLeaps() []*Leap {
 	return nil
 }
 
+func (x *Snapshot) GetLostFrom() int64 {
+	if x != nil {
+		return x.LostFrom
+	}
+	return 0
+}
+
+func (x *Snapshot) GetLostTo() int64 {
+	if x != nil {
+		return x.LostTo
+	}
+	return 0
+}
+
 var File_internal_partition_partitionpb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
@@ -581,7 +644,9 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\x06R\breplaces\"R\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\"\x1f\n" +
+	"\rRecoveryEntry\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -589,7 +654,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xae\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe4\x03\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -606,7 +671,9 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\texemplars\x18\t \x01(\fR\texemplars\x12\x1d\n" +
 	"\n" +
 	"save_marks\x18\r \x03(\x06R\tsaveMarks\x12.\n" +
-	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leapsB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leaps\x12\x1b\n" +
+	"\tlost_from\x18\x15 \x01(\x03R\blostFrom\x12\x17\n" +
+	"\alost_to\x18\x16 \x01(\x03R\x06lostToB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once
@@ -620,21 +687,22 @@ func file_internal_partition_partitionpb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_partition_partitionpb_partition_proto_rawDescData
 }
 
-var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_partition_partitionpb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_partition_partitionpb_partition_proto_goTypes = []any{
 	(*FenceEntry)(nil),        // 0: tidemark.partition.FenceEntry
 	(*ForgetEntry)(nil),       // 1: tidemark.partition.ForgetEntry
 	(*CutEntry)(nil),          // 2: tidemark.partition.CutEntry
 	(*DeleteTenantEntry)(nil), // 3: tidemark.partition.DeleteTenantEntry
 	(*SaveEntry)(nil),         // 4: tidemark.partition.SaveEntry
-	(*Fence)(nil),             // 5: tidemark.partition.Fence
-	(*Leap)(nil),              // 6: tidemark.partition.Leap
-	(*Snapshot)(nil),          // 7: tidemark.partition.Snapshot
+	(*RecoveryEntry)(nil),     // 5: tidemark.partition.RecoveryEntry
+	(*Fence)(nil),             // 6: tidemark.partition.Fence
+	(*Leap)(nil),              // 7: tidemark.partition.Leap
+	(*Snapshot)(nil),          // 8: tidemark.partition.Snapshot
 }
 var file_internal_partition_partitionpb_partition_proto_depIdxs = []int32{
-	5, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
+	6, // 0: tidemark.partition.Snapshot.fences:type_name -> tidemark.partition.Fence
 	3, // 1: tidemark.partition.Snapshot.deleted_tenants:type_name -> tidemark.partition.DeleteTenantEntry
-	6, // 2: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
+	7, // 2: tidemark.partition.Snapshot.leaps:type_name -> tidemark.partition.Leap
 	3, // [3:3] is the sub-list for method output_type
 	3, // [3:3] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
@@ -653,7 +721,7 @@ func file_internal_partition_partitionpb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_partitionpb_partition_proto_rawDesc), len(file_internal_partition_partitionpb_partition_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

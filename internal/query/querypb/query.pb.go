@@ -344,7 +344,9 @@ type ScanReply struct {
 	// Whether some of the series were written by a pair of senders.
 	Pairs bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	// Whether the halves of some pair had different values for one time.
-	Disputed      bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
+	// The partitions of which a recovery may have lost points that the tasks select. No log records one before cluster version 5.
+	Recoveries    []*Recovery `protobuf:"bytes,51,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,6 +521,74 @@ func (x *ScanReply) GetDisputed() bool {
 	return false
 }
 
+func (x *ScanReply) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// A Recovery is the span in which a partition may have acknowledged points that it no longer has.
+type Recovery struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_query_querypb_query_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_query_querypb_query_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_query_querypb_query_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Recovery) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *Recovery) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Recovery) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 var File_internal_query_querypb_query_proto protoreflect.FileDescriptor
 
 const file_internal_query_querypb_query_proto_rawDesc = "" +
@@ -562,7 +632,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"generation\x18) \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\tsure_time\x18< \x01(\x03R\bsureTimeB\r\n" +
-	"\v_generation\"\xab\x04\n" +
+	"\v_generation\"\xe5\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +
 	"\adamaged\x18\x02 \x03(\rR\adamaged\x12\x12\n" +
@@ -584,7 +654,14 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\adeleted\x18( \x01(\bR\adeleted\x12\x14\n" +
 	"\x05moved\x18\x1e \x01(\x03R\x05moved\x12\x14\n" +
 	"\x05pairs\x18\x1f \x01(\bR\x05pairs\x12\x1a\n" +
-	"\bdisputed\x18  \x01(\bR\bdisputedB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\bdisputed\x18  \x01(\bR\bdisputed\x128\n" +
+	"\n" +
+	"recoveries\x183 \x03(\v2\x18.tidemark.query.RecoveryR\n" +
+	"recoveries\"L\n" +
+	"\bRecovery\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x03R\x02toB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once
@@ -598,18 +675,20 @@ func file_internal_query_querypb_query_proto_rawDescGZIP() []byte {
 	return file_internal_query_querypb_query_proto_rawDescData
 }
 
-var file_internal_query_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_query_querypb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_query_querypb_query_proto_goTypes = []any{
 	(*ProbeRequest)(nil), // 0: tidemark.query.ProbeRequest
 	(*ScanRequest)(nil),  // 1: tidemark.query.ScanRequest
 	(*ScanReply)(nil),    // 2: tidemark.query.ScanReply
+	(*Recovery)(nil),     // 3: tidemark.query.Recovery
 }
 var file_internal_query_querypb_query_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	3, // 0: tidemark.query.ScanReply.recoveries:type_name -> tidemark.query.Recovery
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_query_querypb_query_proto_init() }
@@ -624,7 +703,7 @@ func file_internal_query_querypb_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_query_querypb_query_proto_rawDesc), len(file_internal_query_querypb_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

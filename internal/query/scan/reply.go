@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
@@ -24,6 +25,8 @@ type Reply struct {
 	Damaged []model.Partition
 	// Lost are those of the damaged whose bytes are not merely out of reach.
 	Lost []model.Partition
+	// Recoveries are those of the partitions read that may have lost points which the tasks select.
+	Recoveries []Recovery
 	// Watermark is the least of those partitions', taken before reading.
 	Watermark int64
 	// Changes is also taken before reading, if the request asks for it.
@@ -37,6 +40,15 @@ type Reply struct {
 	// Results has one for each task.
 	Results [][]byte
 }
+
+// A Recovery is a partition that has been recovered by force, and its Replica.LostSpan.
+type Recovery struct {
+	Partition model.Partition
+	watermark.Span
+}
+
+// FurthestAhead is how far the timestamp of a point can be beyond the time at which it is acknowledged.
+const FurthestAhead = 10 * time.Minute
 
 // Work is what a request cost.
 type Work struct {
@@ -62,6 +74,9 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 		Refused: convert[uint32](p.Refused), Damaged: convert[uint32](p.Damaged), Lost: convert[uint32](p.Lost), Watermark: p.Watermark, Resharded: p.Resharded,
 		ChangesFrom: p.Changes.From, ChangesUntil: p.Changes.Until, Downsampled: p.Work.Downsampled, Moved: p.Work.Moved, Pairs: p.Work.Pairs, Disputed: p.Work.Disputed,
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
+	}
+	for _, r := range p.Recoveries {
+		m.Recoveries = append(m.Recoveries, &querypb.Recovery{Partition: uint32(r.Partition), From: r.From, To: r.To})
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
@@ -111,6 +126,9 @@ func DecodeReply(body []byte) (*Reply, error) {
 			Downsampled: m.Downsampled, Moved: m.Moved, Pairs: m.Pairs, Disputed: m.Disputed,
 			Series: m.Series, Points: m.Points, Behind: time.Duration(m.Behind), Queued: time.Duration(m.Queued), Busy: time.Duration(m.Busy),
 		},
+	}
+	for _, r := range m.Recoveries {
+		p.Recoveries = append(p.Recoveries, Recovery{model.Partition(r.Partition), watermark.Span{From: r.From, To: r.To}})
 	}
 	switch {
 	case m.Limit != "":

@@ -1,0 +1,54 @@
+package query_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
+	recovered := time.Now().Add(-48 * time.Hour)
+	for name, c := range map[string]struct {
+		at      time.Time
+		adjust  func(*tenant.Settings)
+		options query.Options
+		marked  bool
+		told    bool
+	}{
+		"in the span":                        {at: recovered, marked: true, told: true},
+		"before it, as a backfill is":        {at: recovered.Add(-24 * time.Hour), marked: true, told: true},
+		"as far ahead as a point can be":     {at: recovered.Add(14 * time.Minute), marked: true, told: true},
+		"beyond that and the lookback":       {at: recovered.Add(16 * time.Minute)},
+		"for a rule":                         {at: recovered, options: query.Options{Background: true}, told: true},
+		"once the loss is accepted":          {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() }, told: true},
+		"if only an earlier one was":         {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() - 1 }, marked: true, told: true},
+		"once the points would have expired": {at: recovered, adjust: func(s *tenant.Settings) { s.RetentionDays = 1 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 2})
+			cluster.AddTenant("t", func(s *tenant.Settings) {
+				s.RetentionDays = 15
+				if c.adjust != nil {
+					c.adjust(s)
+				}
+			})
+			cluster.Recover(1, watermark.Span{From: recovered.UnixMilli() - 60_000, To: recovered.UnixMilli()})
+			up, err := query.Prepare("up")
+			require.NoError(t, err)
+			a, err := cluster.Nodes[0].Evaluate(t.Context(), "t", up, c.at, c.options)
+			require.NoError(t, err)
+			require.Equal(t, !c.marked, a.Complete)
+			if c.marked {
+				require.Equal(t, []model.Partition{1}, a.Missing)
+			}
+			require.Equal(t, c.told, a.LostSpan == watermark.Span{From: recovered.UnixMilli() - 75_000, To: recovered.UnixMilli()})
+		})
+	}
+}
