@@ -30,5 +30,5 @@ Nothing.
 ## How it was attacked
 
 A second reader undid the fix, saw its test fail, and found three more bugs, which are fixed. Replicas were still listed too early if the status poll was slow ([L50](bug-l50-a-slow-poll-lists-the-goal.md)), and while a single node grew ([L51](bug-l51-newcomers-are-listed-during-a-joint-change.md)). And the fix could keep one of five from being listed at all ([L52](bug-l52-a-stuck-voter-hides-a-replacement.md)).
-With those fixes the test in `test/cluster` passed four times of four, two at a time on three cores that other tests kept busy.
+With those fixes the test in `test/cluster` passed four times of four, two at a time on three cores that other tests kept busy. It passed four more with all four clusters on one core.
 By reading, a leader that has been cut off for over a second and a half lists the new voter again, since it hears nobody who is unaware. It has stepped down by then, so the partition is listed without a leader.
