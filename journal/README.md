@@ -421,7 +421,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.
 - [D30](bug-d30-damaged-block-stops-a-rescue.md): a damaged block kept a lost one from ever being given up.
 - [D31](bug-d31-a-paused-replica-silences-the-others.md): one paused replica took the others' say about a block away.
-- [D32](bug-d32-a-restart-loses-a-disputed-copy.md) **(open)**: a restart loses the only copy of a block that another replica's bucket lacks.
+- [D32](bug-d32-a-restart-loses-a-disputed-copy.md): a restart lost the only copy of a block that another replica's bucket lacked.
+- [D33](bug-d33-a-dispute-ended-with-a-silence.md): the disputed copies of blocks were dropped as soon as the replica that lacked them fell silent.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

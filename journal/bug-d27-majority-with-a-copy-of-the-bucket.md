@@ -14,13 +14,13 @@ Nothing in a bucket shows that it is a copy, so the replicas went by their major
 
 ## What was fixed
 
-Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too: its builder has it, and so has every replica that adopted it while it was recent. The exception is a builder that restarts before its next snapshot, which is [D32](bug-d32-a-restart-loses-a-disputed-copy.md).
+Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too. Since the fix of [D32](bug-d32-a-restart-loses-a-disputed-copy.md), every replica that adopts it has a copy. Since that of [D33](bug-d33-a-dispute-ended-with-a-silence.md), the copies also stay if the third falls silent after it has objected.
 
 Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others.
 
 ## What is left, and why
 
-A replica that does not answer has no say, and a single replica has nobody to ask. A third replica that is refilled from one which never had a copy of an old block still cannot read that, though the builder has it.
+A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened. A single replica has nobody to ask.
 
 Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both, and the same as if nobody had touched the bucket. The safe side would be to keep every block until every replica has seen it. Then any node that is down would fill the others' disks, and a single replica would gain nothing.
 

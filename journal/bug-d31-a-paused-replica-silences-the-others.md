@@ -26,4 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw the test fail. They then silenced the replica that lacks the block, and not one that has it. Every copy was dropped, which is [D33](bug-d33-a-dispute-ended-with-a-silence.md).
+
+By reading, a replica whose bucket takes over two seconds for every answer never has a say. That is part of what is left of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). Nothing was run on real processes.

@@ -1,21 +1,31 @@
-# D32: a restart loses the only copy of a block that another replica's bucket lacks
+# D32: a restart lost the only copy of a block that another replica's bucket lacked
 
-**This bug is open.** We found it by attacking the fix of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md).
+## How it showed
 
-## How it shows
+We found it by attacking the fix of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). Two replicas of three had been given a copy of the bucket, and one of them sealed old points. It kept its copy of the block, since the third lacked that. It restarted before its next snapshot, adopted the list again, and dropped the files that the block was made of. A replica that was refilled from it could not read those points.
 
-Two replicas of three have been given a copy of the bucket, and one of them seals old points. It keeps its copy of the block, since the third lacks that. It restarts before its next snapshot, adopts the list again, and drops the files that the block was made of. A replica that is refilled from it cannot read those points.
-
-The read fails, so no answer is short without saying so. The points are lost if the copy of the bucket is deleted before its new objects have been copied into the original.
+The read failed, so no answer was short without saying so. The points were lost if the copy of the bucket was deleted before its new objects had been copied into the original.
 
 ## The cause
 
-A new block outlasts a restart only once a snapshot has it. A replica asks the others before it drops a copy, but not before it adopts an old block of which it has none.
+A new block outlasts a restart only once a snapshot has it. A replica asked the others before it dropped a copy, but not before it adopted an old block of which it had none.
 
-## What could be done
+## The fix
 
-A replica could download such a block before it adopts the list, if another says that its bucket lacks it. That would also serve the followers that never had a copy. We have not tried it: it changes how every list is adopted, and there was no time left to test that.
+It now asks then too. If another replica's bucket lacks such a block, it downloads that before it adopts the list, and keeps its own files if it cannot. So the followers have a copy as well, and it no longer matters which of them the third is refilled from.
 
-## The test
+## The tests
 
-`TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` in `shard` is marked as expected to fail. We did not run it on real processes.
+`TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` in `shard` is the first case, and `TestAFollowerFetchesADisputedBlockBeforeItDropsItsFiles` is the follower's. Both fail without the fix. `TestAFollowerFetchesNoOldBlockThatNobodyDisputes` checks that a replica which is merely down causes no download. We did not run it on real processes.
+
+## What it cost
+
+One more call to each other replica for each old block that a follower adopts. A replica that is paused holds up such an adoption by two seconds. While one node has another bucket, all the others download every new block of its partitions, where only the builder used to keep the old ones.
+
+## What failed first
+
+The marked test still failed with the fix, for a reason of its own. It reopened the replica on a copy of its disk, and left the block cache on the old one, so the downloaded block could not be moved into the snapshot. [The test was changed](changed-fault-tests.md#a-builder-that-restarts-on-its-own-disk).
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1089,3 +1089,10 @@ The marked `TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake` asked a 
 `TestANodeThatTheBalancerCannotReachHoldsItsTenants` shares its body with a new test, and so sends one more write each round to a node that is not cut off. No limit, timing or seed changed.
 
 No second reader has checked this yet.
+
+## A builder that restarts on its own disk
+
+`TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` reopened the replica on a copy of its disk, and left its block cache on the old one. No node has its folders on two file systems, and with the fix of [D32](bug-d32-a-restart-loses-a-disputed-copy.md) the snapshot failed for that reason alone.
+The test now reopens the replica on the same disk, from the same snapshot, and asserts that the block is then gone. Its other demands are the same, and without the fix it fails as it did before.
+
+No second reader has checked this yet.

@@ -144,6 +144,8 @@ type Partition struct {
 	store   *Store
 	id      model.Partition
 	rescuer atomic.Pointer[Rescuer]
+	// objectors has, as its keys, the nodes that have said that their buckets lack a block.
+	objectors sync.Map
 
 	mu     sync.Mutex
 	blocks map[string]*Block

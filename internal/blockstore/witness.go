@@ -21,9 +21,8 @@ const methodWitness rpc.Method = "blocks.witness"
 // ConfirmWitnessed returns nil once half of the other replicas, and at least one, have seen the block in their buckets, or if the
 // partition has no other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
 func (b *Block) ConfirmWitnessed(ctx context.Context) error {
-	s := b.store
-	others := s.otherReplicas(b.partition.id)
-	if len(others) == 0 || s.cfg.ClusterVersion() < release.WitnessedBlocks {
+	others := b.partition.witnesses()
+	if len(others) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -47,37 +46,66 @@ var ErrDisputed = errors.New("another replica's bucket lacks a block, so this on
 // disputeTimeout is how long a replica that is paused may hold up the others' work on blocks.
 const disputeTimeout = 2 * time.Second
 
-// DropUndisputed drops the local copies of blocks that this node has seen in its bucket. It stops at one that another
-// replica has looked for in vain, since it may be the majority that has a copy of the bucket. One that does not answer has no say.
-func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) error {
-	var others []rpc.NodeID
-	if p.store.cfg.ClusterVersion() >= release.WitnessedBlocks {
-		others = p.store.otherReplicas(p.id)
+// FetchDisputed makes local copies of some blocks, from the first on that is disputed. Those are the copies that DropUndisputed would keep.
+func (p *Partition) FetchDisputed(ctx context.Context, blocks []*Block) (err error) {
+	others := p.witnesses()
+	for ; len(blocks) > 0; blocks = blocks[1:] {
+		if others, err = blocks[0].lookForDispute(ctx, others); errors.Is(err, ErrDisputed) {
+			break
+		} else if err != nil {
+			return err
+		}
 	}
 	for _, b := range blocks {
-		if err := b.ConfirmUpload(ctx); err != nil {
+		if err := b.Download(ctx); err != nil {
 			return err
 		}
-		inTime, err := b.lookForDispute(ctx, others)
-		if err != nil {
-			return err
-		}
-		others = inTime // One that is paused is waited for only once.
-		b.DropLocal()
 	}
 	return nil
 }
 
-// lookForDispute fails if one of some nodes lacks the block. Otherwise it returns those whose calls did not time out.
+// DropUndisputed drops the local copies of blocks that this node has seen in its bucket. It stops at one that another
+// replica has looked for in vain, since it may be the majority that has a copy of the bucket. It must be given all the
+// copies that could go: a replica that has objected keeps its say until it has seen them all.
+func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) (err error) {
+	others := p.witnesses()
+	for _, b := range blocks {
+		if err := b.ConfirmUpload(ctx); err != nil {
+			return err
+		}
+		if others, err = b.lookForDispute(ctx, others); err != nil {
+			return err
+		}
+		b.DropLocal()
+	}
+	p.objectors.Clear()
+	return nil
+}
+
+// witnesses are the other replicas, once they can be asked about blocks.
+func (p *Partition) witnesses() []rpc.NodeID {
+	if p.store.cfg.ClusterVersion() < release.WitnessedBlocks {
+		return nil
+	}
+	return p.store.otherReplicas(p.id)
+}
+
+// lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. Any other that does not
+// answer has no say. It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
 func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
+	objectors := &b.partition.objectors
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
 	for id, err := range b.askWitnesses(asking, others) {
 		// Only an error's text comes from another node.
 		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
+			objectors.Store(id, true)
 			return nil, fmt.Errorf("%w: %v", ErrDisputed, err)
 		}
-		if asking.Err() == nil {
+		if _, objected := objectors.Load(id); objected && err != nil {
+			return nil, fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
+		}
+		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)
 		}
 	}

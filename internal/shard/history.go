@@ -147,15 +147,8 @@ func (sh *Shard) adopt(ctx context.Context) error {
 	if err := sh.confirmUploads(ctx, next, served); err != nil {
 		return err
 	}
-	for _, b := range next.blocks {
-		if !sh.mustKeep(logged, b.Meta) {
-			continue
-		}
-		// A block of which this replica already has nothing, and which may be lost, must not keep it from all later lists.
-		lacked := (served.InBucket && served.Names(b.Name)) || sh.rescued.excuses(logged, b.Name)
-		if err := b.bytes.Download(ctx); err != nil && (!lacked || logged.Version == served.Version) {
-			return err
-		}
+	if err := sh.fetchBlocks(ctx, next, served); err != nil {
+		return err
 	}
 	sh.adopting = &history{}
 	sh.mu.Lock()
@@ -170,6 +163,24 @@ func (sh *Shard) adopt(ctx context.Context) error {
 		}
 	}
 	return sh.blocks.DropUndisputed(ctx, spare)
+}
+
+// fetchBlocks downloads the blocks of h that the replica must keep. So it does an old one that is new in h, if another
+// replica's bucket lacks it: the files or blocks that it was made of are about to go, and its builder may have lost its copy.
+func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
+	var old []*blockstore.Block
+	for _, b := range h.blocks {
+		// A block of which this replica already has nothing, and which may be lost, must not keep it from all later lists.
+		lacked := (earlier.InBucket && earlier.Names(b.Name)) || sh.rescued.excuses(h.List, b.Name)
+		if sh.mustKeep(h.List, b.Meta) {
+			if err := b.bytes.Download(ctx); err != nil && (!lacked || h.Version == earlier.Version) {
+				return err
+			}
+		} else if !lacked && !b.bytes.IsLocal() {
+			old = append(old, b.bytes)
+		}
+	}
+	return sh.blocks.FetchDisputed(ctx, old)
 }
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's

@@ -407,14 +407,10 @@ func TestAReplicaThatDoesNotAnswerTakesNoOthersSayAway(t *testing.T) {
 }
 
 func TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock(t *testing.T) {
-	if knownbug.Open(t, "D32", "the refilled replica lacks the point") {
-		return
-	}
 	r := replicasWithACopy(t, 3, 2)
 	endPeriod(1, start-24*hour, r...)
 	r[0].Append("b", Origin{At: start}, []model.Series{point("b", start, 1, "__name__", "m")})
 	state, _ := snapshotNow(t, r[0].Shard)
-	disk := r[0].disk.Crash(nil)
 	var lists [][]byte
 	_, err := r[0].Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
 		lists = append(lists, list)
@@ -422,10 +418,64 @@ func TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock(t *testing.T) 
 	})
 	require.NoError(t, err)
 	r[0].Close()
-	r[0].Shard, r[0].disk = r[0].reopen(disk, state), disk
+	r[0].Shard = r[0].reopen(r[0].disk, state)
+	require.Empty(t, r[0].served.Blocks)
 	for _, list := range lists {
 		require.True(t, r[0].Publish(decodeList(t, list)))
 	}
 	_ = r[0].Adopt(t.Context()) // It may refuse the list, or keep a copy and say so.
 	refillLast(t, r)
+}
+
+// The follower never had a copy, and the third replica may be refilled from it as well as from the builder.
+func TestAFollowerFetchesADisputedBlockBeforeItDropsItsFiles(t *testing.T) {
+	r := replicasWithACopy(t, 3, 2)
+	sealADayAgo(t, r)
+	require.ErrorIs(t, r[1].Adopt(t.Context()), blockstore.ErrDisputed)
+	require.Equal(t, r[0].served.Version, r[1].served.Version)
+	refillLast(t, r[1:])
+}
+
+func TestAFollowerFetchesNoOldBlockThatNobodyDisputes(t *testing.T) {
+	shared := emptyBucket()
+	its := &buckettest.Faulty{Bucket: shared}
+	r := replicasOn(t, shared, shared, its)
+	its.Set(buckettest.Fault{Down: true})
+	sealADayAgo(t, r)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	require.False(t, r[1].served.blocks[0].bytes.IsLocal())
+}
+
+// The third replica is silent while its disk is replaced, which is just when the others' copies are needed.
+func TestAReplicaThatHasDisputedABlockKeepsItsSayWhileItIsSilent(t *testing.T) {
+	for name, fault := range map[string]buckettest.Fault{"down": {Down: true}, "paused": {Delay: time.Hour}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+				r := replicasOn(t, copied, copied, its)
+				sealADayAgo(t, r)
+				its.Set(fault)
+				err := r[0].Adopt(t.Context())
+				its.Set(buckettest.Fault{})
+				refillLast(t, r)
+				require.ErrorIs(t, err, blockstore.ErrDisputed)
+			})
+		})
+	}
+}
+
+// Its flag has been corrected, and later it fails as any node may.
+func TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent(t *testing.T) {
+	shared, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+	r := replicasOn(t, shared, shared, its)
+	sealADayAgo(t, r)
+	require.ErrorIs(t, r[0].Adopt(t.Context()), blockstore.ErrDisputed)
+	its.Bucket = shared
+	require.NoError(t, r[0].Adopt(t.Context()))
+
+	its.Set(buckettest.Fault{Down: true})
+	endPeriod(2, longAgo, r...)
+	_, err := lead(t, r...)
+	require.NoError(t, err)
+	require.NoError(t, r[0].Adopt(t.Context()))
 }
