@@ -56,6 +56,8 @@ type cluster struct {
 	clock   steppedClock
 	machine watchedMachine
 
+	exemplars discardExemplars
+
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
 	stalled  [partitions]bool
@@ -105,7 +107,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 			c.leaders[p] = c.Replicas(model.Partition(p))[0]
 		}
 		heartbeats := heartbeat.NewSender(heartbeat.SenderConfig{Partitions: partitions, Placement: c, Network: c.nodes[0], Clock: &c.clock})
-		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, discardExemplars{})
+		c.intake = c.nodes[0].service.NewIntake(heartbeats, discardMetadata{}, &c.exemplars)
 		c.write = writeapi.Routes(c.intake)[0].Serve
 		for _, run := range append(runs, heartbeats.Run) {
 			running.Go(func() { _ = run(ctx) })
@@ -349,8 +351,12 @@ type discardMetadata struct{}
 
 func (discardMetadata) Note(_ *tenant.Tenant, all []model.Metadata) int { return len(all) }
 
-type discardExemplars struct{}
+// discardExemplars takes some time to store exemplars, which nobody looks at.
+type discardExemplars struct{ takes time.Duration }
 
-func (discardExemplars) Store(_ context.Context, _ *tenant.Tenant, all []model.Exemplar) int {
-	return len(all)
+func (d *discardExemplars) Store(ctx context.Context, _ *tenant.Tenant, all []model.Exemplar) (int, error) {
+	if !clock.Sleep(ctx, d.takes) {
+		return 0, ctx.Err()
+	}
+	return len(all), nil
 }

@@ -67,12 +67,6 @@ type Written struct {
 	Points, Histograms, Exemplars int
 }
 
-// ExemplarStore takes the exemplars that requests carry.
-type ExemplarStore interface {
-	// Store returns how many of them it has stored. It keeps nothing of its argument.
-	Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) int
-}
-
 // MetadataStore takes the metric metadata (type, help and unit) that requests carry. It must copy what it keeps.
 type MetadataStore interface {
 	// Note records metadata, and returns how many of the entries were new.
@@ -274,7 +268,8 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
 			return Written{}, err
 		}
-		return Written{Exemplars: in.storeExemplars(ctx, b, r)}, b.Invalid()
+		exemplars, err := in.storeExemplars(ctx, b, r)
+		return Written{Exemplars: exemplars}, cmp.Or(err, b.Invalid())
 	}
 	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
 		return Written{}, err
@@ -289,7 +284,11 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if err := in.confirmSettings(ctx, r, b.BreaksSettings || err != nil); err != nil {
 		return Written{}, err
 	}
-	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, in.storeExemplars(ctx, b, r)}, cmp.Or(b.Invalid(), err)
+	exemplars, refusal := in.storeExemplars(ctx, b, r)
+	if refusal != nil {
+		return Written{}, refusal
+	}
+	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, exemplars}, cmp.Or(b.Invalid(), err)
 }
 
 // checkTime returns why a request must be sent again, if the intake's time has rejected or dated any of its points and is
@@ -326,13 +325,6 @@ func (in *Intake) confirmSettings(ctx context.Context, r *request, restsOnSettin
 		return limits.Refuse(limits.Unavailable, time.Second, "the settings of tenant %s have just changed; send the request again", r.Tenant)
 	}
 	return nil
-}
-
-func (in *Intake) storeExemplars(ctx context.Context, b *decode.Builder, r *request) (stored int) {
-	if len(b.Exemplars) == 0 {
-		return 0
-	}
-	return in.exemplars.Store(ctx, r.tenant, b.Exemplars)
 }
 
 // refuseUnread returns the refusal of a request whose body is not worth reading, or nil.

@@ -135,9 +135,7 @@ func (l *clientConn) confirm(question frame) {
 	asked, found := l.pending[question.call]
 	l.mu.Unlock()
 	if found {
-		if review, ok := asked.ctx.Value(whenAskedKey{}).(func()); ok {
-			review()
-		}
+		_ = Review(asked.ctx) // The context is looked at under the lock.
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -114,6 +114,15 @@ func WhenAsked(ctx context.Context, review func()) context.Context {
 	return context.WithValue(ctx, whenAskedKey{}, review)
 }
 
+// Review runs what WhenAsked has put into ctx, if anything, and returns the context's error. It comes before a call is sent
+// again, since the callee need not ask about one that has only just been made.
+func Review(ctx context.Context) error {
+	if review, ok := ctx.Value(whenAskedKey{}).(func()); ok {
+		review()
+	}
+	return ctx.Err()
+}
+
 // A servedCall is another node's call that is being answered.
 type servedCall struct {
 	conn    *serverConn

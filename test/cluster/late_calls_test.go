@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -217,6 +218,16 @@ func TestALateCopyOfAReleaseEndsNoLaterHold(t *testing.T) {
 // The link is cut for so short a time that no connection is given up, and the call is never sent a second time.
 func TestALateExemplarStaysDeleted(t *testing.T) {
 	t.Parallel()
+	deleteBehindLateExemplars(t, 2)
+}
+
+func TestAnExemplarIsNotSentAgainOnceItsSenderHasHungUp(t *testing.T) {
+	t.Parallel()
+	deleteBehindLateExemplars(t, lateCopySeconds)
+}
+
+// deleteBehindLateExemplars has senders hang up after a second, by when the points that need not cross the cut link are stored.
+func deleteBehindLateExemplars(t *testing.T, cutSeconds int) {
 	c := start(t, 3)
 	time.Sleep(6 * time.Second)
 	m := team{t, c.Nodes[0].URL, "a"}
@@ -231,18 +242,21 @@ func TestALateExemplarStaysDeleted(t *testing.T) {
 	const hosts = 16
 	at := time.Now().UnixMilli()
 	require.Equal(t, 2, post(follower.URL, remoteWrite(loadOfTargets(0, hosts, at-1000)...), "X-Scope-OrgID", "a").status/100)
-	healed := holdUpLink(t, follower, leader, 2)
-	acknowledged := make(chan int, hosts)
-	for host, series := range loadOfTargets(0, hosts, at) {
+	healed := holdUpLink(t, follower, leader, cutSeconds)
+	var senders sync.WaitGroup
+	for _, series := range loadOfTargets(0, hosts, at) {
 		series.Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "secret"}}, Value: 1, Timestamp: at}}
-		go func() {
-			if post(follower.URL, remoteWrite(series), "X-Scope-OrgID", "a").status/100 == 2 {
-				acknowledged <- host
+		req, err := http.NewRequest("POST", follower.URL+"/api/v1/write", strings.NewReader(remoteWrite(series)))
+		require.NoError(t, err)
+		req.Header = http.Header{"X-Scope-Orgid": {"a"}, "Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}
+		senders.Go(func() {
+			if resp, err := (&http.Client{Timeout: time.Second}).Do(req); err == nil {
+				_ = resp.Body.Close()
 			}
-		}()
+		})
 	}
-	// The first is of a series in a partition that another node leads, so only its exemplar crosses the cut link.
-	selector := fmt.Sprintf("load{instance=%%22%d%%22}", <-acknowledged)
+	senders.Wait()
+	const selector = "load"
 	require.Equal(t, http.StatusNoContent, m.call("POST", "/api/v1/admin/tsdb/delete_series?match[]="+selector, "").status)
 	t.Logf("deleted %v before the link heals", time.Until(healed))
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/exemplars/exemplarspb"
@@ -18,10 +19,10 @@ const (
 	methodStore  rpc.Method = "exemplars.store"
 	methodLookup rpc.Method = "exemplars.lookup"
 
-	// maxEntryBytes bounds the exemplars that are kept of one request, and so the time that applying them takes.
-	maxEntryBytes = 1 << 20
-	// storeTimeout is short, because the request's points are stored by then, and its sender is waiting to hear so.
-	storeTimeout  = time.Second
+	// fullEntryBytes is where an entry ends and the next begins, which bounds the time that applying one takes.
+	fullEntryBytes = 1 << 20
+	// syncTimeout is short, because a sender is waiting, and nothing is lost if the catalog does not answer.
+	syncTimeout   = 250 * time.Millisecond
 	lookupTimeout = 2 * time.Second
 )
 
@@ -51,30 +52,31 @@ func NewService(cfg Config) *Service {
 	return s
 }
 
-// Store stores the last of some exemplars, as many as fit. It returns how many of them a majority is known to have.
-func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (stored int) {
+// Store stores the last of some exemplars, as many as the tenant keeps, and returns their number once a majority has them.
+// It tries until ctx ends. After an error any of them may have been stored.
+func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (stored int, _ error) {
 	first := len(all)
-	for room := min(t.Settings.ExemplarBytes, maxEntryBytes); first > 0; first-- {
-		room -= overhead + len(all[first-1].Series) + len(all[first-1].Labels)
-		if room < 0 {
+	for room := t.Settings.ExemplarBytes; first > 0; first-- {
+		if room -= sizeOf(all[first-1]); room < 0 {
 			break
 		}
 	}
-	if first == len(all) {
-		return 0
+	for rest := all[first:]; len(rest) > 0; {
+		entry := &exemplarspb.Entry{Tenant: []byte(t.ID), MaxBytes: int64(t.Settings.ExemplarBytes)}
+		for bytes := 0; len(rest) > 0 && bytes < fullEntryBytes; rest = rest[1:] {
+			e := rest[0]
+			bytes += sizeOf(e)
+			entry.Exemplars = append(entry.Exemplars, &exemplarspb.Exemplar{Series: e.Series, Labels: e.Labels, Time: e.T, Value: math.Float64bits(e.V)})
+		}
+		request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry)}
+		if err := s.cfg.Client.Call(ctx, t, rpc.Write, methodStore, request, new(emptypb.Empty)); err != nil {
+			return 0, err
+		}
 	}
-	entry := &exemplarspb.Entry{Tenant: []byte(t.ID), MaxBytes: int64(t.Settings.ExemplarBytes)}
-	for _, e := range all[first:] {
-		entry.Exemplars = append(entry.Exemplars, &exemplarspb.Exemplar{Series: e.Series, Labels: e.Labels, Time: e.T, Value: math.Float64bits(e.V)})
-	}
-	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-	defer cancel()
-	request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry)}
-	if _, err := s.cfg.Client.Ask(ctx, t, rpc.Write, methodStore, request); err != nil {
-		return 0
-	}
-	return len(entry.Exemplars)
+	return len(all) - first, nil
 }
+
+func sizeOf(e model.Exemplar) int { return overhead + len(e.Series) + len(e.Labels) }
 
 func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequest) ([]byte, error) {
 	r, err := s.cfg.Local.Replica(model.Partition(request.Partition))
@@ -99,7 +101,7 @@ func (s *Service) limit(ctx context.Context, r Replica, id string, sent int64) i
 		return sent
 	}
 	if held, _ := r.Exemplars().Bytes(id); held > known() {
-		ctx, cancel := context.WithTimeout(ctx, storeTimeout/4)
+		ctx, cancel := context.WithTimeout(ctx, syncTimeout)
 		defer cancel()
 		if s.cfg.Client.Catalog.Sync(ctx) != nil {
 			return held

@@ -5,8 +5,7 @@
 // apart from the points, so that writes without any pay nothing for them.
 //
 // Invariants:
-//   - An exemplar is reported as written only once a majority of replicas has it.
-//   - No point is refused because an exemplar could not be stored.
+//   - A request is acknowledged only once a majority of replicas has those of its exemplars that the tenant keeps.
 //   - A Store depends only on its entries. An exemplar that it has already is not added again.
 //   - A tenant's exemplars take at most its exemplar_bytes, and its share of what a node has for all.
 //     Those that came first make room.

@@ -83,6 +83,9 @@ func (c Client) send(ctx context.Context, p model.Partition, class rpc.Class, m 
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
 	answer, ok := scatter.First(ctx, c.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
+		if err := rpc.Review(ctx); err != nil {
+			return nil, err
+		}
 		return c.Network.Call(ctx, node, class, m, body)
 	})
 	if !ok {

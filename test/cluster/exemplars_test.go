@@ -1,0 +1,61 @@
+//go:build slow
+
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// onlyExemplars is a request without points, as Prometheus may send one. Each exemplar counts for a little over 1 KiB.
+func onlyExemplars(count int) string {
+	s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "traced"}}}
+	for i := range count {
+		id := prompb.Label{Name: "trace_id", Value: fmt.Sprintf("kept%0900d", i)}
+		s.Exemplars = append(s.Exemplars, prompb.Exemplar{Labels: []prompb.Label{id}, Timestamp: time.Now().UnixMilli()})
+	}
+	return remoteWrite(s)
+}
+
+// The sender repeats its request until it is acknowledged, and then never again.
+func TestAnExemplarThatIsSentWhileItsPartitionIsDownIsNotLost(t *testing.T) {
+	t.Parallel()
+	leader, follower, other := startOnePartition(t)
+	m, body := team{t, follower.URL, "a"}, onlyExemplars(1)
+	m.must("PUT", "/admin/tenants/a", "{}")
+	leader.Kill()
+	other.Kill()
+	first := post(follower.URL, body, "X-Scope-OrgID", "a")
+	assert.Equal(t, http.StatusServiceUnavailable, first.status, first.body)
+	require.NoError(t, leader.Start())
+	require.NoError(t, other.Start())
+	if first.status/100 != 2 {
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusNoContent, post(follower.URL, body, "X-Scope-OrgID", "a").status)
+		})
+	}
+	var stored answer
+	eventually(t, func(t *assert.CollectT) {
+		stored = m.call("GET", "/api/v1/query_exemplars?query=traced", "")
+		require.Equal(t, http.StatusOK, stored.status)
+		require.NotContains(t, stored.body, "warnings")
+	})
+	require.Equal(t, 1, strings.Count(stored.body, "kept"), "exemplars that are stored")
+}
+
+func TestAllTheExemplarsOfALargeRequestAreKeptIfTheTenantHasRoom(t *testing.T) {
+	t.Parallel()
+	const count = 2500
+	m, body := team{t, start(t, 1).Nodes[0].URL, "a"}, onlyExemplars(count)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, post(m.url, body, "X-Scope-OrgID", "a").status)
+	})
+	require.Equal(t, count, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=traced", "").body, "kept"))
+}
