@@ -321,3 +321,30 @@ func TestSeriesThatEndedLongAgoTakeLittleOfAPairQuerysMemory(t *testing.T) {
 	p.send("n", "h", "b", risingCounter, scrapeTimes(15, 4, 2700)...)
 	assert.InDeltaSlice(t, []float64{1}, p.at(`sum(rate(n[5m]))`, 2700), 1e-6)
 }
+
+// A burst's series are too many to linger in memory, so the search for halves finds them on disk.
+func TestABurstThatHasLeftMemoryTakesNoneOfALaterPairQuerys(t *testing.T) {
+	p := pairedNode{Cluster: querytest.New(t, querytest.Config{Nodes: 1, Partitions: 4, Memory: 1 << 20}), t: t}
+	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
+	for host := range 3000 {
+		p.send("n", fmt.Sprintf("%0200d", host), "a", risingCounter, 0)
+	}
+	p.Forget(afterEpoch(2400))
+	p.Snapshot()
+	p.send("n", "h", "a", risingCounter, scrapeTimes(15, 0, 2700)...)
+	p.send("n", "h", "b", risingCounter, scrapeTimes(15, 4, 2700)...)
+	assert.InDeltaSlice(t, []float64{1}, p.at(`sum(rate(n[5m]))`, 2700), 1e-6)
+}
+
+// The slow half's last scrape is found only by the wider search, and only on disk.
+func TestAHalfThatHasLeftMemoryStillExcusesItsPartner(t *testing.T) {
+	p := newPairedNode(t)
+	one, zero := func(float64) float64 { return 1 }, func(float64) float64 { return 0 }
+	p.send("up", "h", p.other, one, 0, 1800, 3600)
+	p.Advance(afterEpoch(4 * 3600))
+	p.Forget(afterEpoch(4 * 3600))
+	p.Snapshot()
+	p.send("up", "h", p.preferred, one, 1500, 3300)
+	p.send("up", "h", p.preferred, zero, 5100)
+	assert.Empty(t, p.at(`up == 0`, 5110))
+}

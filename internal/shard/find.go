@@ -42,6 +42,8 @@ type Selection struct {
 	Reserve func(bytes int) error
 
 	withoutBlocks bool
+	// wantsEvicted, if set, says whether Select has any use for a series that has left memory.
+	wantsEvicted func(model.SeriesID) bool
 }
 
 func (sel *Selection) reserve(bytes int) error {

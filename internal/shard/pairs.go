@@ -35,10 +35,31 @@ func (f *finder) hasHalves() bool {
 	return slices.ContainsFunc(f.incarnations, func(l incarnation) bool { return l.id.IsHalf() })
 }
 
+// pairFilter returns a test that is true of the series that have been found and their partners, and of hardly any other.
+// It outlasts the finder.
+func (f *finder) pairFilter() (func(model.SeriesID) bool, error) {
+	if err := f.sel.reserve(8 * len(f.series)); err != nil {
+		return nil, err
+	}
+	hashes := make([]uint64, len(f.series))
+	for i, latest := range f.series {
+		hashes[i] = f.incarnations[latest].id.Pair().Hash()
+	}
+	// Most queries find nothing on disk, and never need the order.
+	order := sync.OnceFunc(func() { slices.Sort(hashes) })
+	return func(id model.SeriesID) bool {
+		order()
+		_, found := slices.BinarySearch(hashes, id.Pair().Hash())
+		return found
+	}, nil
+}
+
 // selectPairs is Select for a selection that has halves. A half that has no points in the span can still decide which
-// of its partner's are shown, so it searches a wider one.
-func (s *Store) selectPairs(ctx context.Context, sel Selection) (*Set, error) {
+// of its partner's are shown, so it searches a wider one. On disk it takes only the pairs that have lived in the span, or it
+// would copy the labels of a whole burst of series that has long ended.
+func (s *Store) selectPairs(ctx context.Context, sel Selection, hasLived func(model.SeriesID) bool) (*Set, error) {
 	wide := sel
+	wide.wantsEvicted = hasLived
 	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.History)
 	wide.MaxSeries = 0
 	f, err := s.findSeries(ctx, wide)

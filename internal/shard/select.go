@@ -57,8 +57,12 @@ func (s *Store) Select(ctx context.Context, sel Selection) (*Set, error) {
 		return nil, err
 	}
 	if f.hasHalves() {
+		isOfThosePairs, err := f.pairFilter()
 		s.release(f)
-		return s.selectPairs(ctx, sel)
+		if err != nil {
+			return nil, err
+		}
+		return s.selectPairs(ctx, sel, isOfThosePairs)
 	}
 	return &Set{store: s, f: f}, nil
 }
@@ -137,6 +141,9 @@ func (f *finder) collect(ctx context.Context, part int) error {
 
 // addFromDisk adds an incarnation that has left memory. It shares the labels of another of its series, if one has been found.
 func (f *finder) addFromDisk(s diskindex.Series, part int) error {
+	if f.sel.wantsEvicted != nil && !f.sel.wantsEvicted(s.ID) {
+		return nil
+	}
 	l := incarnation{id: s.ID, key: s.Key, lifetime: s.Lifetime, part: int32(part), earlier: -1}
 	if other, ok := f.latestByID[s.ID]; ok {
 		l.at = f.incarnations[other].at

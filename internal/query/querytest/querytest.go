@@ -219,6 +219,11 @@ func (c *Cluster) WriteFrom(from shard.Origin, id string, batch ...model.Series)
 // Advance sets the clocks of all partitions, which otherwise stay at 0.
 func (c *Cluster) Advance(now int64) { c.commitEverywhere(func(sh *shard.Shard) { sh.Advance(now) }) }
 
+// Forget marks as idle the series that were last written before a time, so that a Snapshot may take them out of memory.
+func (c *Cluster) Forget(before int64) {
+	c.commitEverywhere(func(sh *shard.Shard) { sh.Forget(before) })
+}
+
 // Snapshot has every replica write its new points to a file.
 func (c *Cluster) Snapshot() {
 	for _, n := range c.Nodes {

@@ -217,17 +217,29 @@ func (m *Merger) isExcused(n int, t, interval int64) bool {
 			return true
 		}
 		own, known := m.intervalAround(up, countUntil(up, t)-1, t)
-		return known && own > interval && reaches(up, t, own*5/4) && reaches(up, t, m.shortestOfLate(up, t)*5/4)
+		return known && own > interval && reaches(up, t, own*5/4) && reaches(up, t, m.shortestOfLate(up, t, own, interval)*5/4)
 	})
 }
 
 // shortestOfLate is the shortest time between a half's last few points until t. It tells one that is slow from one that
-// has missed scrapes.
-func (m *Merger) shortestOfLate(points []Point, t int64) int64 {
+// has missed scrapes. A gap that fits neither what seems to be its interval, nor its partner's, only shows a change of rhythm.
+func (m *Merger) shortestOfLate(points []Point, t, seeming, partners int64) int64 {
 	const few = 5
 	m.far = append(m.far, t)
 	points, _ = within(points[:countUntil(points, t)], t, Far)
-	return shortestGap(points[max(len(points)-few, 0):])
+	shortest := seeming
+	for i := max(len(points)-few, 0) + 1; i < len(points); i++ {
+		if gap := points[i].T - points[i-1].T; isMultiple(seeming, gap) || isMultiple(gap, partners) {
+			shortest = min(shortest, gap)
+		}
+	}
+	return shortest
+}
+
+// isMultiple reports whether a time is a whole number of intervals, to within a 20th of one.
+func isMultiple(time, interval int64) bool {
+	over := time % interval
+	return min(over, interval-over) <= interval/20
 }
 
 // hasSuccessAt reports whether some half reached the target at exactly the time t.

@@ -147,3 +147,14 @@ func TestAHalfThatScrapesEveryTenMinutesExcusesTheFailuresOfAFastOne(t *testing.
 	slow := scrapesOfUp(1, 4*second, 600*second, strings.Repeat("1", 60))
 	require.Zero(t, secondsDown(fast, slow)+secondsDown(slow, fast), "seconds for which up is 0")
 }
+
+// A server that restarts under another name scrapes at other moments, so one of its gaps is short.
+func TestOneShortGapDoesNotEndASlowHalfsExcuseForLong(t *testing.T) {
+	for _, interval := range []int64{60 * second, 120 * second, 300 * second} {
+		fast := scrapesOfUp(0, 0, 15*second, strings.Repeat("1", 100)+strings.Repeat("0", 300)+"1")
+		slow := scrapesOfUp(1, 4*second, interval, strings.Repeat("1", int(3000*second/interval)))
+		restart := slow.Points[len(slow.Points)-1].T + interval*31/100
+		slow.Points = append(slow.Points, scrapesOfUp(1, restart, interval, strings.Repeat("1", 100)).Points...)
+		require.Less(t, secondsDown(fast, slow), int(2*interval/second), "every %d ms", interval)
+	}
+}
