@@ -192,7 +192,7 @@ func (m *Merger) withoutFailures(halves []Series) []Series {
 					}
 					continue
 				}
-				if (!known && m.isSlowlyExcused(n, p.T)) || (known && m.isExcusedByASlowHalf(n, p.T, interval)) {
+				if !known && m.isSlowlyExcused(n, p.T) {
 					m.hide(p)
 				}
 			}

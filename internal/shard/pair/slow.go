@@ -93,22 +93,6 @@ func (m *Merger) isSlowlyExcused(n int, t int64) bool {
 	})
 }
 
-// isExcusedByASlowHalf is isExcused for another half whose interval is too long to be seen within Far. It must not be
-// overdue by the shortest of its gaps within History.
-func (m *Merger) isExcusedByASlowHalf(n int, t, interval int64) bool {
-	m.far = append(m.far, t)
-	m.needHistory(t)
-	return slices.ContainsFunc(m.spells.before(t), func(o int) bool {
-		up := m.stored[o].Points
-		past, _ := within(up[:countUntil(up, t)], t, History)
-		own := int64(History)
-		for i := 1; i < len(past); i++ {
-			own = min(own, past[i].T-past[i-1].T)
-		}
-		return o != n && own > max(interval*5/4, Far/3) && reaches(up[:countUntil(up, t+Reach)], t, min(own*5/4, History))
-	})
-}
-
 // confirmsAFailure reports whether the failure of a half at t is the one that ends its excuse for the preferred half's
 // last, and comes long after that. A query looks back only some minutes, so a rule might else see neither.
 func (m *Merger) confirmsAFailure(t int64, preferred, own []Point) bool {
