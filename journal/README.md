@@ -423,6 +423,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D31](bug-d31-a-paused-replica-silences-the-others.md): one paused replica took the others' say about a block away.
 - [D32](bug-d32-a-restart-loses-a-disputed-copy.md): a restart lost the only copy of a block that another replica's bucket lacked.
 - [D33](bug-d33-a-dispute-ended-with-a-silence.md): the disputed copies of blocks were dropped as soon as the replica that lacked them fell silent.
+- [D34](bug-d34-acknowledged-exemplars-were-dropped.md): an acknowledged request lost the exemplars that were not stored within a second.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.
@@ -551,6 +552,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q26](bug-q26-halves-with-different-intervals.md) **(partly open)**: halves with different intervals paged when only the faster one lost the target.
 - [Q27](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md): a half that had missed scrapes was taken for a slower one, which delayed pages.
 - [Q28](bug-q28-ended-series-took-a-pair-querys-memory.md): series that had ended up to an hour before made a query of pairs exceed its memory.
+- [Q29](bug-q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md): one short gap of a slow half made a false page last for several of its scrapes.
+- [Q30](bug-q30-a-burst-on-disk-refused-a-query-of-pairs.md): a burst of series that had left memory still made a query of pairs exceed its memory.
 - [S15](bug-s15-estimate-does-not-say-so.md): an estimate did not say so to anyone who read it.
 - [U2](bug-u2-save-overwrites-another-tenant.md): picking another tenant during a Save overwrote that tenant's rules or pager.
 - [U3](bug-u3-rules-listed-as-invalid-yaml.md): one valid rule made the tenant's list of rules invalid YAML.

@@ -30,7 +30,28 @@ The test also had an interval of ten minutes beside one of 15 s, which the fix d
 
 That pair still pages, as `TestAHalfThatScrapesEveryTenMinutesExcusesTheFailuresOfAFastOne` in `internal/shard/pair` shows: a rule cannot always see two of those scrapes within a quarter of an hour. The halves [must still have the same interval](../docs/sending.md#pairs-of-prometheus-servers), and this fix only forgives a difference up to about seven minutes.
 
-No fix has been built. The merge could look 62 minutes back for the other half's interval, as it does for [Q24](bug-q24-a-slow-half-starts-with-a-failure.md). It would have to tell a slow half from one that came back twice and died, which would else hide a real outage for as long.
+Within that limit, a pair still pages for some scrapes after the slower half has changed its interval or its rhythm, as [Q29](bug-q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md) measures.
+
+## A fix that was built, and was worse
+
+We let the merge look 62 minutes back for the other half's interval, as it does for [Q24](bug-q24-a-slow-half-starts-with-a-failure.md), and hide the fast half's failures until the slow one was overdue. That is commit `Q26HASH`. The marked test passed, and so did all the others of `internal/shard/pair`.
+
+We then played 40 outages at random moments for each row, beside a half that scrapes every 15 s. Each was played once for the fast half alone, and once for the target itself. A rule read the series every 10 s, with the points sent by then. The numbers are without the attempt and with it.
+
+| The slow half's interval | Outage | False pages of `up == 0` | False pages of `absent(up)` | Real outages for which `up` was never 0 |
+|---|---|---|---|---|
+| 10 minutes | 7 minutes | 40, 0 | 10, 24 | 0, 12 |
+| 10 minutes | 25 minutes | 40, 0 | 40, 40 | 0, 0 |
+| 30 minutes | 7 minutes | 40, 0 | 0, 34 | 0, 31 |
+| 30 minutes | 25 minutes | 40, 0 | 0, 40 | 0, 7 |
+| An hour | 7 minutes | 40, 0 | 0, 37 | 0, 36 |
+| An hour | 25 minutes | 40, 0 | 0, 40 | 0, 21 |
+
+So it traded one false page for another, since a rule looks back only five minutes and the hidden failures leave nothing there. It also lost real pages. It did so even for a pair with one interval: a half that was up for a single scrape hid a real outage of half an hour. Leaving the failures out before the merge, and not hiding them after it, gave the same numbers. We took it back.
+
+No merge can be right in both cases. If the fast half fails between two good scrapes of the slow one, the stored points are the same whether the target was down or only that half had lost it. To page is false in one history, and not to page misses an outage in the other. With one interval that doubt lasts for one scrape, which the operator has chosen. Here it lasts for up to an hour, and we show what the only half that looked has seen.
+
+One narrower thing is left to try. Once the slow half has reached the target during the fast one's run of failures, the rest of that run could be excused. That would shorten a false page and not prevent it, and `absent(up)` would fire in its place.
 
 ## How it was attacked
 

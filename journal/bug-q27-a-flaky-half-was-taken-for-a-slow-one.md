@@ -28,4 +28,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw the test fail. They then gave the slower half one short gap, as after a restart, and the fix made the false page two to five times as long. That is [Q29](bug-q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md).
+
+They also measured the first cost above. When one half went from 15 s to a minute while the other had lost the target, `up` was 0 for 230 s, and for 110 s without the fix. Going to five minutes, it was 1,160 s and 860 s. That stays: until then, the points are those of a half that misses scrapes.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw the test fail. They then tried the case that had not been measured, and the query was still refused. It is the usual case after a burst, and is [Q30](bug-q30-a-burst-on-disk-refused-a-query-of-pairs.md).

@@ -14,7 +14,7 @@ The ids are those of that list, and not of the bugs that share them. X30 is abou
 | X23 | | All of it | |
 | X24, X28 | | With too few cores for the ordinary load | Deletions, bursts and starts |
 | X26 | | | 413 from a small node, and 401 for an expired token |
-| X27 | | | Exemplars, descriptions and rules' series |
+| X27 | Valid exemplars | | Invalid exemplars, descriptions and rules' series |
 | X29 | | The wait itself | Its length |
 
 ## X14: rules are evaluated early while a tenant is held
@@ -78,10 +78,10 @@ All three stay, and none acknowledges a point that it drops.
 
 ## X27: what an acknowledged request can lose
 
-All three stay, and none is a point that a sender wrote.
+None of these is a point that a sender wrote.
 
-- **An exemplar** is left out if it is invalid, too large, or not stored within a second. The last is a loss under overload. **A fix is left to try:** answer 503 then. A tenant's points would then wait on its first partition, and on data of which only the newest 4 MiB are kept anyway.
-- **A description** is not waited for, and comes again with its sender's next repeat, as `TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain` shows. The brief says to carry on without what can be had again. Waiting for it is possible, at the same price.
+- **An exemplar** that was not stored within a second, or had over 1 MiB of others after it, used to be left out. That was a loss of acknowledged data, and is fixed as [D34](bug-d34-acknowledged-exemplars-were-dropped.md). One that is invalid or over 1 KiB is still left out, as is a 257th of one point in OTLP. That is neither overload nor a tenant's limit, and no retry would store it.
+- **A description** is not waited for, and comes again with its sender's next repeat, as `TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain` shows. The brief says to carry on without what can be had again. Waiting for it is possible, at the price that D34 has paid.
 - **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert. They can miss a true one, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
 
 ## X29: queries wait for a second replica that stalls
