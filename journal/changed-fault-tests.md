@@ -1096,3 +1096,10 @@ No second reader has checked this yet.
 The test now reopens the replica on the same disk, from the same snapshot, and asserts that the block is then gone. Its other demands are the same, and without the fix it fails as it did before.
 
 No second reader has checked this yet.
+
+## A late exemplar whose sender has hung up
+
+`TestALateExemplarStaysDeleted` waited for the 204 that came after a second without the exemplar, and then deleted the series. Since [D34](bug-d34-acknowledged-exemplars-were-dropped.md) the answer comes only once the link has healed, so the test would have passed without any late call.
+Its senders now hang up after that second. The cut is the same 2 s, and the deletion came 0.95 s before it healed. It deletes all sixteen series, and not one, and demands that none has an exemplar. It fails with a program in which exemplars do not follow the order of deletions, which was the cause of [Z8](bug-z8-late-exemplar.md).
+
+No second reader has checked this yet.
