@@ -386,7 +386,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
 - [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) (open): a breach never pages if it ends while the alert's range covers a hole.
-- [W44](bug-w44-a-gap-is-forgotten.md) (open): a gap is forgotten when its rule moves, and its readers page for the hole.
+- [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
+- [W45](bug-w45-a-second-gap-replaces-the-first.md) (open): a second gap replaces the first, and a reader with an offset of days pages for that.
 
 ### Storage, backups and imports
 

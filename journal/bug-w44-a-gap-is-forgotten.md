@@ -1,23 +1,41 @@
-# W44: a gap is forgotten when its rule moves, and its readers page for the hole
+# W44: a gap was forgotten when its rule moved, and its readers paged for the hole
 
-**This bug is open.**
-
-## How it shows
+## How it showed
 
 We found it while fixing [W39](bug-w39-a-long-range-sees-an-old-hole.md), and it is older than that fix. A recording rule was set aside for ten minutes, and five minutes later was moved to another group. An alert that counted its points over two hours paged for the hole at once.
 
 ## The cause
 
-A gap is part of one rule's state in one group, and goes with it. Renaming the group, or changing the rule's labels, also makes a new rule.
+A gap was part of one rule's state in one group, and went with it. Renaming the group, or changing the rule's labels, also makes a new rule.
 
-A rule has room for only one gap, too. A second hole that comes over a day after the first replaces it, so a reader with an offset of over a day then judges the first. And where recorders feed each other, a gap is passed on for a bounded time, which a chain of long ranges can outlast. We know these two from the code, and have not run them.
+## The fix
 
-## The test
+The hole is in the metric, so its gap now goes to the tenant, in two steps that leave no moment between them.
 
-`TestAHoleIsRememberedWhenItsRecorderMoves`, in `internal/ruler`.
+While the catalog has a superseded revision with the rule, its readers still depend on the old group. That group's Define now keeps the dropped rule's gap, so they go on finding it there.
+The change that finishes the revision carries the gap into the tenant's record in the catalog, with the metric's name. Every window and early pass reads those too, also in a group that is made later.
 
-## Why it is open
+## The tests
 
-No fix has been built yet. To let the new rule take over the gap is not enough: nothing orders its first window before the old rule's end, and to make the old group wait for that could deadlock with a successor that reads it.
+`TestAHoleIsRememberedWhenItsRecorderMoves` in `ruler` is the first case. It also renames the group, changes the labels, moves the rule back, edits twice while the catalog finishes nothing, and makes the reader afterwards.
+Each has restarts from snapshots and an early pass, and demands that an alert on the newest points pages meanwhile and that every rule resumes. `TestNoGapIsKeptBeforeTheUpgradeIsFinalized` has the older cluster version.
+`TestTheGapsOfAFinishedRevisionStayWithinTheirBound` is the catalog's part. None of them runs real processes.
 
-A gap should belong to the tenant and the metric. The catalog could take a dropped rule's gap in the same entry that finishes its revision, and a replaced gap before it is replaced, and keep them for the retention. The rule state would have to keep a dropped rule's gap until then, for readers whose catalog is behind. That changes the formats of both.
+## What it cost
+
+Two formats, from cluster version 5: Define's `keep_gaps`, and the catalog's `dropped_gaps`. Until the upgrade is finalized the bug is as it was.
+
+Moving a rule no longer frees its readers, so [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) lasts for their whole range. To record under another name does free them.
+
+The gaps count towards their tenant's room in the catalog, up to 256 KiB. That is about 600 with names of 40 characters. They do not expire, and beyond the bound the oldest are forgotten.
+We know from the code of two more ways to lose one. A catalog that `recover` revives has no superseded revisions to finish. And a node whose copy of the catalog lacks both the finishing and a further edit of the group finds the gap in neither place.
+
+## What failed first
+
+Nothing that was built. To let the new rule take over the gap was ruled out beforehand: nothing orders its first window before the old rule's end, and to make the old group wait for that could deadlock with a successor that reads it.
+
+This page also told of a second gap that replaces the first. That is still open, as [W45](bug-w45-a-second-gap-replaces-the-first.md).
+
+## How it was attacked
+
+No second reader has attacked it yet.

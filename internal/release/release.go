@@ -149,6 +149,8 @@ const (
 	ExemptRestores Version = 4
 	// PatientLosses has a partition wait a whole horizon after any loss of a node, and then for every series that stopped with it.
 	PatientLosses Version = 4
+	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.
+	DroppedGaps Version = 5
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers and rules allow for what it may have lost.

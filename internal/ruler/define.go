@@ -24,6 +24,7 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		if finishing := s.rulesInForce(); finishing != g {
 			op.Rules = append(op.Rules, finishing.Keys()...)
 		}
+		op.KeepGaps = s.gapsToKeep(state)
 		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
 			return err
 		}

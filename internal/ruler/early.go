@@ -90,7 +90,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Recovery: s.recovery(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		AwaitsSiblings: s.cfg.allows(release.LastingWaits),
+		AwaitsSiblings: s.cfg.allows(release.LastingWaits), DroppedGaps: s.droppedGaps(state, s.work.group),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
 	}

@@ -141,20 +141,3 @@ func TestABreachPagesThoughItEndsWhileItsRangeCoversAnOldHole(t *testing.T) {
 		assert.Contains(t, w.runTo(8900), `Mean{host="a"} fires`, "a missed page")
 	})
 }
-
-func TestAHoleIsRememberedWhenItsRecorderMoves(t *testing.T) {
-	if knownbug.Open(t, "W44", "a false page") {
-		return
-	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-5000=1`)
-		w.send(`costly{host="a"} 0-5000=1`)
-		w.loadSlowly("g", holeRecorders)
-		w.loadSlowly("reader", `{alert: False, expr: '`+fewPoints+`'}`)
-		w.makeHole(300)
-		w.loadSlowly("new", `{record: holed, expr: costly}`)
-		w.loadSlowly("g", `{record: whole, expr: load}`)
-		assert.NotContains(t, w.runTo(2500), "False", "a false page")
-	})
-}

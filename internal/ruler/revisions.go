@@ -131,6 +131,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 		}
 		return s.commit(ctx, rulestate.Define{
 			Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
+			KeepGaps: s.gapsToKeep(state),
 		})
 	}
 	s.revisions = s.revisions[1:]
@@ -174,15 +175,18 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 func (s *Scheduler) finishRevisions(ctx context.Context) {
 	for clock.Sleep(ctx, finishEvery) {
 		finished := map[string][]*catalog.RuleGroup{}
+		states := map[uint64]*rulestate.Group{}
 		for p, r := range *s.replicas.Load() {
 			shown := map[string]map[uint64]bool{}
 			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
 				if !source.Superseded() || !r.Status().Leading {
 					break
 				}
-				if state := r.Rules().Group(source.Created); state == nil || state.Revision <= source.Revision {
+				state := r.Rules().Group(source.Created)
+				if state == nil || state.Revision <= source.Revision {
 					continue
 				}
+				states[state.ID] = state
 				if shown[source.Tenant] == nil {
 					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant)
 				}
@@ -193,7 +197,8 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 		}
 		for tenant, sources := range finished {
 			if through := s.passedByReaders(ctx, tenant, sources); len(through) > 0 {
-				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, tenant, through); err != nil {
+				finish := catalog.FinishRevisions{Tenant: tenant, Through: through, Gaps: s.gapsToHandOver(tenant, through, states)}
+				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.
 				}
 			}

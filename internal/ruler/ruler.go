@@ -83,7 +83,8 @@ type Catalog interface {
 	RuleGroupsAt(p model.Partition) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup
-	FinishRuleRevisions(ctx context.Context, tenant string, through map[uint64]uint64) error
+	FinishRuleRevisions(ctx context.Context, finish catalog.FinishRevisions) error
+	DroppedGaps(tenant string) []catalog.DroppedGap
 	RulesVersion() uint64
 }
 

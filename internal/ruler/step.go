@@ -226,7 +226,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
 	s.work.window.SetRecovery(s.recovery())
-	s.work.window.SetDependencyGaps(s.tenantGroups.dependencyGaps(s.id))
+	s.work.window.SetDependencyGaps(append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...))
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))

@@ -48,6 +48,7 @@ type world struct {
 	mu         sync.Mutex
 	groups     []*catalog.RuleGroup
 	superseded []*catalog.RuleGroup
+	dropped    []catalog.DroppedGap
 	version    uint64
 	// finishes are counted apart from the versions, so that the groups' IDs, and with them their phases, do not depend on timing.
 	finishes uint64
@@ -289,15 +290,22 @@ func (w *world) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup {
 	return slices.DeleteFunc(w.RuleRevisions(""), func(g *catalog.RuleGroup) bool { return g.Owner != p })
 }
 
-func (w *world) FinishRuleRevisions(_ context.Context, _ string, through map[uint64]uint64) error {
+func (w *world) FinishRuleRevisions(_ context.Context, finish catalog.FinishRevisions) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.failing["catalog"] {
 		return catalog.ErrUnavailable
 	}
 	w.finishes++
-	w.superseded = slices.DeleteFunc(w.superseded, func(g *catalog.RuleGroup) bool { return g.Revision <= through[g.Created] })
+	w.superseded = slices.DeleteFunc(w.superseded, func(g *catalog.RuleGroup) bool { return g.Revision <= finish.Through[g.Created] })
+	w.dropped = slices.Concat(w.dropped, finish.Gaps)
 	return nil
+}
+
+func (w *world) DroppedGaps(string) []catalog.DroppedGap {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.dropped
 }
 
 func (w *world) Tenant(string) (*tenant.Tenant, bool)  { return w.tenant, true }

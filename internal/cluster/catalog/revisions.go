@@ -24,6 +24,8 @@ type FinishRevisions struct {
 	Tenant string `json:"tenant"`
 	// Through has, by each group's Created, the latest revision to forget.
 	Through map[uint64]uint64 `json:"through"`
+	// Gaps are those of the recording rules that go with them. They need release.DroppedGaps.
+	Gaps []DroppedGap `json:"gaps,omitempty"`
 }
 
 // Superseded reports whether the revision has been replaced or deleted.
@@ -57,8 +59,8 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 }
 
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
-func (c *Catalog) FinishRuleRevisions(ctx context.Context, tenant string, through map[uint64]uint64) error {
-	return c.Apply(ctx, Change{FinishRevisions: &FinishRevisions{Tenant: tenant, Through: through}})
+func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
+	return c.Apply(ctx, Change{FinishRevisions: &finish})
 }
 
 // supersede keeps those of a tenant's groups from before a change that the change has replaced or deleted.
@@ -86,6 +88,10 @@ func (s *state) supersede(c Change, tenant string, before []*RuleGroup) {
 
 func (s *state) finishRevisions(c FinishRevisions) {
 	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
+	// A change that finishes nothing is a repetition, or was meant for a deleted tenant of the name.
+	if slices.ContainsFunc(s.Superseded[c.Tenant], finished) {
+		s.keepGaps(c.Tenant, c.Gaps)
+	}
 	s.setSuperseded(c.Tenant, slices.DeleteFunc(slices.Clone(s.Superseded[c.Tenant]), finished))
 }
 

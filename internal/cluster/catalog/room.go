@@ -52,7 +52,7 @@ func (p *Pager) jsonBytes() int {
 }
 
 func (s *state) tenantBytes(id string) int {
-	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
+	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id]) + gapBytes(s.Tenants[id].DroppedGaps...)
 	for name, value := range s.Tenants[id].Overrides {
 		bytes += len(name) + len(value)
 	}

@@ -63,6 +63,8 @@ type TenantRecord struct {
 	Generation     uint64  `json:"generation,omitempty"`
 	StoredBytes    int64   `json:"stored_bytes,omitempty"`
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
+	// DroppedGaps are in the order in which they ended.
+	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
 }
 
 // InitialSnapshot returns the catalog of a new cluster, at version 0.

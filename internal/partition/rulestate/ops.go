@@ -33,6 +33,8 @@ type Define struct {
 	// Names has a Rule.Name beside each of the first rules. A new rule takes over the Since of one with the same name that
 	// is dropped, so that an edit of its labels leaves no window unjudged.
 	Names []uint64
+	// KeepGaps are the rules, in order, whose gap stays in the state until the next Define even if they are dropped.
+	KeepGaps []RuleKey
 }
 
 func (d Define) apply(s *State) bool {
@@ -56,8 +58,12 @@ func (d Define) apply(s *State) bool {
 		if r.Name != 0 {
 			droppedSince[r.Name] = max(droppedSince[r.Name], r.Since)
 		}
-		if len(r.Outputs) > 0 {
-			rules = append(rules, Rule{Key: r.Key, Retired: true, Outputs: r.Outputs})
+		retired := Rule{Key: r.Key, Retired: true, Outputs: r.Outputs}
+		if _, kept := slices.BinarySearch(d.KeepGaps, r.Key); kept {
+			retired.Gap = r.Gap
+		}
+		if !retired.spent() {
+			rules = append(rules, retired)
 		}
 	}
 	names := map[RuleKey]uint64{}
@@ -140,7 +146,7 @@ func (a Advance) apply(s *State) bool {
 		for i := range g.Rules {
 			s.adopt(&g, &g.Rules[i], a.Window)
 		}
-		g.Rules = slices.DeleteFunc(g.Rules, func(r Rule) bool { return r.Retired && len(r.Outputs) == 0 })
+		g.Rules = slices.DeleteFunc(g.Rules, Rule.spent)
 	}
 	s.groups[g.ID] = &g
 	return true

@@ -76,7 +76,7 @@ type Rule struct {
 	// First is the first window of a recording rule that was added to a running group at cluster version 3, and otherwise 0.
 	First int64
 	// Retired marks a rule that is no longer defined, but whose outputs have
-	// still to be marked stale.
+	// still to be marked stale, or whose gap is kept.
 	Retired bool
 	// Error is why the rule failed in the last window.
 	Error  string
@@ -88,6 +88,9 @@ type Rule struct {
 	// Gap is zero unless the rule's output has been short.
 	Gap Gap
 }
+
+// spent reports whether a rule is retired and has nothing left to keep.
+func (r Rule) spent() bool { return r.Retired && len(r.Outputs) == 0 && r.Gap == Gap{} }
 
 // A Gap spans the windows in which a rule's output lacked series, or was computed from an output that did.
 type Gap struct {

@@ -43,6 +43,8 @@ type EarlyPass struct {
 	Wait int64
 	// AwaitsSiblings says that every node understands watermark.Outlook.WithSiblings.
 	AwaitsSiblings bool
+	// DroppedGaps are those of recording rules that have left their groups.
+	DroppedGaps []ShortOutput
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
 	// OnlyAlerts keeps recording rules from writing ahead.

@@ -34,11 +34,13 @@ type ShortOutput struct {
 	gap       rulestate.Gap
 	// derived says that the rule may read others, so that what it did store may be wrong.
 	derived bool
+	// dropped says that the rule has left its group, so that the graph may not know its metric for a recorded one.
+	dropped bool
 }
 
 // onlyLacksSeries reports whether all that the rule did store is right. A gap whose cause lies before its end is not of series that the rule left out.
 func (o ShortOutput) onlyLacksSeries() bool {
-	return o.recording && !o.derived && o.gap.Cause == o.gap.To
+	return o.recording && !o.derived && !o.dropped && o.gap.Cause == o.gap.To
 }
 
 // isWorseThan chooses the gap that a rule's error names, in the same way each time.
@@ -115,7 +117,7 @@ func (s selector) sees(name string, recording bool) bool {
 	return s.seesAlerts() && s.admits(model.AlertNameLabel, name)
 }
 
-// SetDependencyGaps tells the window of the gaps in the other groups whose output it may read.
+// SetDependencyGaps tells the window of the gaps in the other groups whose output it may read, and of those that have been dropped.
 func (w *Window) SetDependencyGaps(short []ShortOutput) { w.dependencyGaps = short }
 
 // noteGap adds this window to a rule's gap. cause is the latest window in which series were left out.

@@ -299,7 +299,7 @@ func (e *replay) alert(ctx context.Context, windows []promql.Vector, from, next 
 // checkGaps fails if the rule can see a gap from one of its windows up to the last. It must follow the query, since a recorder
 // notes its gap before it writes the points that make a series look complete beyond that.
 func (e *replay) checkGaps(ctx context.Context, last int64) error {
-	if !slices.ContainsFunc(e.rule.reads, e.Graph.seesRecorded) {
+	if len(e.DroppedGaps) == 0 && !slices.ContainsFunc(e.rule.reads, e.Graph.seesRecorded) {
 		return nil
 	}
 	gaps, err := e.store.Gaps(ctx, e.rule)
@@ -313,7 +313,7 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 			own[r.Key] = gap
 		}
 	}
-	for _, o := range slices.Concat(gaps, e.Graph.ShortOutputs(e.State.ID, own)) {
+	for _, o := range slices.Concat(gaps, e.DroppedGaps, e.Graph.ShortOutputs(e.State.ID, own)) {
 		for _, s := range e.rule.reads {
 			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && (o.affects(s, first) || o.flawIn(s, first) != flawless) {
 				return fault{errGapAhead}

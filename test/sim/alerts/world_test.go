@@ -266,9 +266,10 @@ func (l *life) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
 }
 
 // This catalog keeps no superseded revisions, as one that has no room for them.
-func (l *life) RuleRevisions(id string) []*catalog.RuleGroup                         { return l.RuleGroups(id) }
-func (l *life) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup               { return l.RuleGroupsAt(p) }
-func (l *life) FinishRuleRevisions(context.Context, string, map[uint64]uint64) error { return nil }
+func (l *life) RuleRevisions(id string) []*catalog.RuleGroup                       { return l.RuleGroups(id) }
+func (l *life) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup             { return l.RuleGroupsAt(p) }
+func (l *life) FinishRuleRevisions(context.Context, catalog.FinishRevisions) error { return nil }
+func (l *life) DroppedGaps(string) []catalog.DroppedGap                            { return nil }
 
 func (w *world) describe() (text string) {
 	for _, t := range w.teams {

@@ -290,7 +290,9 @@ type Define struct {
 	Delay    int64                  `protobuf:"varint,8,opt,name=delay,proto3" json:"delay,omitempty"`
 	Rules    []uint64               `protobuf:"fixed64,9,rep,packed,name=rules,proto3" json:"rules,omitempty"`
 	// From cluster version 3: beside each rule, the hash of its name if it is an alerting rule, and otherwise 0.
-	Names         []uint64 `protobuf:"fixed64,10,rep,packed,name=names,proto3" json:"names,omitempty"`
+	Names []uint64 `protobuf:"fixed64,10,rep,packed,name=names,proto3" json:"names,omitempty"`
+	// From cluster version 5.
+	KeepGaps      []uint64 `protobuf:"fixed64,11,rep,packed,name=keep_gaps,json=keepGaps,proto3" json:"keep_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +393,13 @@ func (x *Define) GetRules() []uint64 {
 func (x *Define) GetNames() []uint64 {
 	if x != nil {
 		return x.Names
+	}
+	return nil
+}
+
+func (x *Define) GetKeepGaps() []uint64 {
+	if x != nil {
+		return x.KeepGaps
 	}
 	return nil
 }
@@ -1978,7 +1987,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stamp\x12:\n" +
 	"\bannounce\x18\n" +
 	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\xea\x01\n" +
+	"\x02op\"\x87\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -1990,7 +1999,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05delay\x18\b \x01(\x03R\x05delay\x12\x14\n" +
 	"\x05rules\x18\t \x03(\x06R\x05rules\x12\x14\n" +
 	"\x05names\x18\n" +
-	" \x03(\x06R\x05names\"\xcc\x01\n" +
+	" \x03(\x06R\x05names\x12\x1b\n" +
+	"\tkeep_gaps\x18\v \x03(\x06R\bkeepGaps\"\xcc\x01\n" +
 	"\aAdvance\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0frevisions_since\x18\x02 \x01(\x04R\x0erevisionsSince\x12\x16\n" +

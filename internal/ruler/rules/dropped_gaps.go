@@ -1,0 +1,56 @@
+package rules
+
+import (
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A DroppedGap is the gap of a recording rule that has left its group, with the fields of catalog.DroppedGap.
+type DroppedGap struct {
+	Metric                    string
+	From, To, Cause, Interval int64
+	Derived                   bool
+}
+
+// ShortOutput returns the gap as readers need it. It belongs to no group, and so to no circle of groups.
+func (d DroppedGap) ShortOutput() ShortOutput {
+	return ShortOutput{
+		name: d.Metric, recording: true, interval: time.Duration(d.Interval) * time.Millisecond,
+		gap: rulestate.Gap{From: d.From, To: d.To, Cause: d.Cause}, derived: d.Derived, dropped: true,
+	}
+}
+
+// Ceases reports whether only superseded revisions of a group have a recording rule.
+func (g *Graph) Ceases(id uint64, key rulestate.RuleKey) bool {
+	_, ceases := g.flows[id].until[key]
+	return ceases
+}
+
+// DroppedGaps names the gaps of recording rules that have left a group.
+func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap) (dropped []DroppedGap) {
+	if len(gaps) == 0 {
+		return nil
+	}
+	f := g.flows[id]
+	derived := g.readsRules(f.reads)
+	for i, name := range f.records {
+		if gap, ok := gaps[f.keys[i]]; ok {
+			dropped = append(dropped, DroppedGap{
+				Metric: name, From: gap.From, To: gap.To, Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
+			})
+		}
+	}
+	return dropped
+}
+
+// Reads reports whether a group may read a metric.
+func (g *Graph) Reads(id uint64, metric string) bool {
+	return slices.ContainsFunc(g.flows[id].reads, func(s selector) bool { return s.sees(metric, true) })
+}
+
+// HasRecorder reports whether the group has a recording rule with a key.
+func (f Flow) HasRecorder(key rulestate.RuleKey) bool {
+	return slices.Contains(f.keys[:len(f.records)], key)
+}
