@@ -34,7 +34,7 @@ Within that limit, a pair still pages for some scrapes after the slower half has
 
 ## A fix that was built, and was worse
 
-We let the merge look 62 minutes back for the other half's interval, as it does for [Q24](bug-q24-a-slow-half-starts-with-a-failure.md), and hide the fast half's failures until the slow one was overdue. That is the commit "shard/pair: try to let a half that scrapes up to an hour apart excuse a fast one". The marked test passed, and so did all the others of `internal/shard/pair`.
+We let the merge look 62 minutes back for the other half's interval, as it does for [Q24](bug-q24-a-slow-half-starts-with-a-failure.md), and hide the fast half's failures until the slow one was overdue. That is commit `3bf9b1f9`. The marked test passed, and so did all the others of `internal/shard/pair`.
 
 We then played 40 outages at random moments for each row, beside a half that scrapes every 15 s. Each was played once for the fast half alone, and once for the target itself. A rule read the series every 10 s, with the points sent by then. The numbers are without the attempt and with it.
 
