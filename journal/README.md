@@ -172,7 +172,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L8](bug-l8-intact-disks-are-discarded.md): one start without the volumes made intact disks be thrown away.
 - [L9](bug-l9-recover-keeps-the-worse-replica.md): `recover` kept the survivor with the lowest ID, and deleted the better replica.
 - [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
-- [L11](bug-l11-recover-brings-back-deletions.md) **(partly open)**: `recover` brings back deleted data, unless a survivor knows of the deletion.
+- [L11](bug-l11-recover-brings-back-deletions.md) **(partly open)**: `recover` brings back deleted data, unless a survivor or the bucket knows of the deletion.
 - [L12](bug-l12-a-node-that-began-alone.md) **(partly open)**: a node that began alone serves an empty or old disk as complete, if it has lost its whole machine.
 - [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
 - [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
@@ -221,6 +221,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L57](bug-l57-a-long-range-sees-lost-points.md) **(open)**: a range of over an hour pages for points that a recovery has lost.
 - [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.
 - [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) **(open)**: with one replica, a machine that is rolled back whole serves while the others are down.
+- [L61](bug-l61-later-deletions-push-one-out.md): later deletions pushed one out of the catalog, and a recovery brought its series back.
+- [L62](bug-l62-the-bucket-forgets-deletions.md): a recovery brought back deleted data, though the cluster had a bucket that could have remembered.
 - [L63](bug-l63-an-only-replica-ignores-the-signs.md): with one replica, a copied folder or a volume that was rolled back was served as complete.
 - [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.

@@ -1,6 +1,6 @@
 # L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one
 
-**This bug is open** where no survivor knows of the deletion.
+**This bug is open** where neither a survivor nor a bucket knows of the deletion.
 
 ## How it showed
 
@@ -34,9 +34,9 @@ By reading, repeating every tenant's deletion would be wrong: a partition that w
 ## What is left, and why
 
 `TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack` is expected to fail. One node of three is down, and the other two are then lost. In one history they had deleted some series meanwhile, and in the other they had not. The survivor's disk is the same in both, so `recover` does the same. In the second it must keep the points, which are acknowledged and have no other copy. So it keeps them in the first.
-The deletion is lost just as a write of that time is, which is what `--accept-loss` accepts. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. A bucket could remember deletions, for the clusters that have one, which has not been built.
+The deletion is lost just as a write of that time is, which is what `--accept-loss` accepts. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. A cluster's bucket now remembers deletions, by the fix of [L62](bug-l62-the-bucket-forgets-deletions.md).
 
-Nor is a deletion of series repeated once 4 MiB of later ones have pushed it out of the catalog. That has no test. Closing it would take a catalog without a bound, or refusing deletions while a node is down.
+Later deletions used to push one out of the catalog after 4 MiB, which was [L61](bug-l61-later-deletions-push-one-out.md).
 
 ## How it was attacked
 

@@ -29,7 +29,7 @@ The first idea was to record only the note that the node had when it grew. By re
 
 ## What is left
 
-A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarts first, the writes of that run are discarded, as they were before. That was found by reading.
+A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarts first, the writes of that run are discarded, as they were before. That was found by reading, and needs the open bug L12 first.
 
 ## How it was attacked
 

@@ -36,6 +36,7 @@ type recoverFlags struct {
 	lost, reports  []string
 	reset          []uint
 	accept, asJSON bool
+	withoutBucket  bool
 }
 
 func recoverCommand() *cobra.Command {
@@ -54,6 +55,7 @@ func recoverCommand() *cobra.Command {
 	f.StringSliceVar(&o.lost, "lost", nil, "the `ids` of the nodes that are gone for good")
 	f.UintSliceVar(&o.reset, "reset", nil, "the `partitions` to start again empty")
 	f.BoolVar(&o.accept, "accept-loss", false, "do it")
+	f.BoolVar(&o.withoutBucket, "without-bucket", false, "do not ask the node's bucket for the deletions that it has missed")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -97,7 +99,7 @@ func (o recoverFlags) writeReport(out io.Writer) error {
 }
 
 func (o recoverFlags) request() (server.RecoveryRequest, error) {
-	q := server.RecoveryRequest{Accept: o.accept, At: time.Now()}
+	q := server.RecoveryRequest{Accept: o.accept, At: time.Now(), WithoutBucket: o.withoutBucket}
 	if o.accept && len(o.lost)+len(o.reset) == 0 {
 		return q, misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 	}
@@ -137,7 +139,7 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintln(out,
 			"What may be gone: the points and alert state that they acknowledged without that node. That is the last")
 		fmt.Fprintln(out, "moments before the loss if it was healthy then, and everything since it failed if it was not.")
-		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor knows of them. Otherwise make them again.")
+		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor or the bucket knows of them. Otherwise make them again.")
 	}
 	if len(r.Outdated) > 0 {
 		fmt.Fprintf(out, "These had already been moved off that node, so all that they have taken since is gone: %v\n", r.Outdated)

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/url"
+	"os"
 	"strings"
 )
 
@@ -44,4 +45,14 @@ func Open(address string) (Bucket, error) {
 		return openFolder(u.Path)
 	}
 	return nil, fmt.Errorf("%q is not a bucket; give s3://BUCKET/PREFIX or file:///ABSOLUTE/PATH", address)
+}
+
+// OpenExisting is Open for a reader, who must not take a folder that is missing for an empty bucket.
+func OpenExisting(address string) (Bucket, error) {
+	if u, err := url.Parse(address); err == nil && u.Scheme == "file" {
+		if _, err := os.Stat(u.Path); err != nil {
+			return nil, err
+		}
+	}
+	return Open(address)
 }

@@ -7,7 +7,7 @@
 // Deleting a tenant is. It begins as one change of the catalog, which hides the tenant and keeps its name from being
 // used. The catalog's leader then tells the partitions for as long as it takes, and frees the name.
 //
-// The catalog also keeps each deletion until every replica has it, in case of a recovery from one that does not.
+// The catalog, and the bucket if there is one, also keep each deletion until every replica has it, in case of a recovery from one that does not.
 package deletion
 
 import (
@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
@@ -49,6 +50,8 @@ type Config struct {
 	Catalog  *catalog.Catalog
 	Network  *rpc.Network
 	Replicas *partition.Set
+	// Bucket is nil if the node has none.
+	Bucket bucket.Bucket
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
 	// Resolve tells a tenant's Alertmanagers that some pages have ended.
@@ -148,10 +151,15 @@ func (s *Service) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 		return err
 	}
 	d.ID = rand.Uint64()
-	series := d.Encode()
-	committed, err := s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: series, Generation: &t.Generation})
+	recent := catalog.RecentDeletion{ID: d.ID, Series: d.Encode(), Tenant: t.ID, Version: t.Generation}
+	// Otherwise each retry of a deletion that has no room would cost the partitions a tombstone.
+	err := s.cfg.Catalog.CheckDeletionRoom(recent, t.Settings.Partitions)
+	if err != nil {
+		return err
+	}
+	recent.Committed, err = s.send(ctx, t.ID, t.Settings.Partitions, request{Tenant: t.ID, Series: recent.Series, Generation: &t.Generation})
 	if err == nil {
-		err = s.note(ctx, catalog.RecentDeletion{ID: d.ID, Series: series, Committed: committed})
+		err = s.note(ctx, recent)
 	}
 	if err != nil {
 		return fmt.Errorf("some of the points may not be deleted yet, so send the request again: %w", err)

@@ -15,12 +15,22 @@ import (
 
 const forgetEvery = 5 * time.Second
 
-// note has the catalog keep a deletion that every partition has committed, if the cluster version allows that.
+// note has the catalog and the bucket keep a deletion that every partition has committed, if the cluster version allows that.
 func (s *Service) note(ctx context.Context, d catalog.RecentDeletion) error {
-	if s.cfg.Catalog.Versions().Current < release.RecentDeletions {
+	switch version := s.cfg.Catalog.Versions().Current; {
+	case version < release.RecentDeletions:
 		return nil
+	case version < release.LastingDeletions:
+		if d.Series != nil {
+			d.Tenant, d.Version = "", 0 // The old format has those only for the deletion of a tenant.
+		}
+		return s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &d})
 	}
-	return s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &d})
+	if err := s.cfg.Catalog.Apply(ctx, catalog.Change{KeepDeletion: &d}); err != nil {
+		return err
+	}
+	s.remember(ctx, d)
+	return nil
 }
 
 // ForgetRecent takes the deletions that every replica has out of the catalog, while this node leads that, until ctx ends.

@@ -135,6 +135,8 @@ const (
 	CheckedDrains Version = 3
 	// RecentDeletions has the catalog keep each deletion until every replica has it, and a recovery repeat it.
 	RecentDeletions Version = 3
+	// LastingDeletions has the catalog refuse a deletion for which it has no room, where it used to forget the oldest. The bucket gets a copy of each.
+	LastingDeletions Version = 5
 	// WitnessedBlocks lets a replica ask another whether it has seen a block in its bucket.
 	WitnessedBlocks Version = 4
 	// RescuedBlocks lets a leader have the other replicas save what they have of a block that it is about to give up.

@@ -34,6 +34,8 @@ type RecoveryRequest struct {
 	At time.Time
 	// Accept is false for a dry run, which changes nothing.
 	Accept bool
+	// WithoutBucket goes on without the deletions that the node's bucket remembers.
+	WithoutBucket bool
 }
 
 // Recovery says what is at stake when a cluster goes on without some nodes.
@@ -155,7 +157,7 @@ func ReportForRecovery(data string) (report recovery.Report, err error) {
 // Recover does a stopped node's part in reviving the groups that have no majority without the lost nodes.
 func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 	err = withSurvivor(data, func(s *survivor) error {
-		plan, err := s.plan(q)
+		plan, err := s.planWithBucket(q)
 		if err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@
 //   - olddisk.go follows the check that the disk is not an old one, nor a copy of a running node's.
 //   - follow.go saves the catalog, and keeps the node's replicas where the catalog wants them.
 //
-// recover.go is for a cluster that has lost a majority. displaced.go is for a node that ran alone although its
+// recover.go and recover_bucket.go are for a cluster that has lost a majority. displaced.go is for a node that ran alone although its
 // address belongs to a larger cluster.
 package server
 
@@ -314,6 +314,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	if err := n.placeReplicas(snapshot); err != nil {
 		return err
 	}
+	n.noteBucket()
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
 	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin,

@@ -137,6 +137,8 @@ type Change struct {
 	// NoteDeletion adds a recent deletion, and ForgetDeletions has the IDs of those that every replica has.
 	NoteDeletion    *RecentDeletion `json:"note_deletion,omitempty"`
 	ForgetDeletions []uint64        `json:"forget_deletions,omitempty"`
+	// KeepDeletion is a NoteDeletion that pushes no other out, and may be refused instead. It needs release.LastingDeletions.
+	KeepDeletion *RecentDeletion `json:"keep_deletion,omitempty"`
 	// DeletePager is the ID of a tenant.
 	DeletePager string `json:"delete_pager,omitempty"`
 	// Revoke is the ID of a token.
@@ -247,6 +249,8 @@ func (s *state) apply(c Change) (err error) {
 		s.finishDeletion(*c.FinishDeletion)
 	case c.NoteDeletion != nil:
 		s.noteDeletion(*c.NoteDeletion)
+	case c.KeepDeletion != nil:
+		err = s.keepDeletion(*c.KeepDeletion)
 	case c.ForgetDeletions != nil:
 		s.forgetDeletions(c.ForgetDeletions)
 	case c.Grant != nil:

@@ -27,7 +27,7 @@ type Trace struct {
 // traces has what the survivors together know of one name in each partition.
 type traces map[model.Partition]Trace
 
-// readTraces notes in a plan what all survivors' replicas have logged.
+// readTraces notes in a plan what all survivors' replicas have logged, and what the recent deletions say that others had.
 func (p planner) readTraces(plan *Plan) {
 	plan.traces, plan.intact = map[string]traces{}, map[model.Partition]bool{}
 	for g := range p.latest.Placements {
@@ -37,6 +37,16 @@ func (p planner) readTraces(plan *Plan) {
 		plan.intact[model.Partition(g)] = !chosen && len(holders) > 0 && !unread
 		for _, r := range holders {
 			plan.noteTraces(g, r.Traces[g])
+		}
+	}
+	// The replicas that logged a deletion may all be lost, and only the bucket know of it.
+	for _, r := range p.reports {
+		for _, d := range r.RecentDeletions {
+			for partition := range d.Committed {
+				if d.Series == nil {
+					plan.noteTraces(multiraft.Group(partition), map[string]Trace{d.Tenant: {DeletedAt: d.Version}})
+				}
+			}
 		}
 	}
 }

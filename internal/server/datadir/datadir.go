@@ -38,6 +38,7 @@ const (
 	originsFile    = nodeDir + "/origins"
 	wroteAloneFile = nodeDir + "/wrote-alone"
 	displacedFile  = nodeDir + "/displaced"
+	bucketFile     = nodeDir + "/bucket"
 	timeFile       = "time"
 	balancerFile   = "balancer"
 	cacheDir       = "cache"
@@ -170,6 +171,18 @@ func (d Dir) Origins() (origins recovery.Origins, err error) {
 
 // SaveOrigins sets what Origins returns.
 func (d Dir) SaveOrigins(origins recovery.Origins) error { return d.save(originsFile, origins) }
+
+// Bucket returns the --bucket with which the node last ran, or "" if it had none.
+func (d Dir) Bucket() (address string, err error) {
+	err = d.load(bucketFile, &address)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return address, err
+}
+
+// SaveBucket sets what Bucket returns.
+func (d Dir) SaveBucket(address string) error { return d.save(bucketFile, address) }
 
 // WroteAlone returns when the node last began to take writes as its cluster's only member,
 // in Unix milliseconds, or 0 if it never has.

@@ -1,0 +1,98 @@
+//go:build slow
+
+package cluster
+
+import (
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/localcluster"
+	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+)
+
+const deleteLoad = "/api/v1/admin/tsdb/delete_series?match[]=cpu.load"
+
+// writeThrough has some tenants write while one of three replicas is down, so that the other two are sure to have the points.
+func writeThrough(t *testing.T, n, down *localcluster.Node, tenants ...string) {
+	down.Kill()
+	for _, id := range tenants {
+		(&feed{tenant: id}).write(t, n.URL)
+	}
+	eventually(t, func(t *assert.CollectT) { require.Len(t, savedCatalog(t, n).Tenants, len(tenants)) })
+	require.NoError(t, down.Restart(patiently(t)))
+}
+
+// One of five nodes is down while a deletes its series, and while others then make more deletions than the catalog has room for.
+func TestRecoverRepeatsADeletionThatManyOthersHaveFollowed(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 5, Partitions: 1})
+	replicas := decode[[]partitionStatus](t, call("GET", c.Nodes[0].URL+"/admin/partitions", ""))[0].Replicas
+	holders := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *localcluster.Node) bool { return !slices.Contains(replicas, n.ID()) })
+	behind, lost, n := holders[0], holders[1:], without(c.Nodes, holders...)[0]
+	busy := []string{"b1", "b2", "b3", "b4"}
+	writeThrough(t, behind, lost[0], append([]string{"a", "c"}, busy...)...)
+	behind.Stop()
+
+	team{t: t, id: "a", url: n.URL}.must("POST", deleteLoad, "")
+	large := url.Values{"match[]": {`{host="` + strings.Repeat("x", 60_000) + `"}`}}.Encode()
+	deleteLarge := func(id string) answer {
+		return call("POST", n.URL+"/api/v1/admin/tsdb/delete_series", large, "X-Scope-OrgID", id, "Content-Type", "application/x-www-form-urlencoded")
+	}
+	// They are spread, since a partition takes only so much of one tenant until it has purged that.
+	var last answer
+	for _, id := range busy {
+		for range 20 {
+			last = deleteLarge(id)
+		}
+	}
+	assert.Equal(t, http.StatusServiceUnavailable, last.status)
+	assert.Contains(t, last.body, "start or remove the nodes that are down")
+	team{t: t, id: "c", url: n.URL}.must("POST", deleteLoad, "")
+	n.Stop() // It saves its copy of the catalog.
+	c.Kill()
+
+	recoverWithout(t, lost, without(c.Nodes, lost...))
+	require.Equal(t, feedSeries, countPoints(t, behind, "b1", "cpu.load"))
+	require.Zero(t, countPoints(t, behind, "a", "cpu.load")+countPoints(t, behind, "c", "cpu.load"), "deleted series are back")
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusNoContent, deleteLarge("b4").status) })
+}
+
+// One of three nodes is down while a deletes its series, and b is deleted. The other two are then lost, so only the bucket knows.
+func TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf(t *testing.T) {
+	t.Parallel()
+	root := filepath.Join(t.TempDir(), "bucket")
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return []string{"--bucket", "file://" + root} }})
+	behind, lost := c.Nodes[0], c.Nodes[1:]
+	writeThrough(t, behind, lost[0], "a", "b", "kept")
+	behind.Stop()
+	m := team{t: t, id: "a", url: lost[0].URL}
+	m.must("DELETE", "/admin/tenants/b", "")
+	m.must("POST", deleteLoad, "")
+	c.Kill()
+
+	require.NoError(t, os.Rename(root, root+".away"))
+	dryRun := "recover --data " + behind.Data + " --lost " + lost[0].ID() + "," + lost[1].ID()
+	shell{node: behind}.run(t, dryRun, 1, "--without-bucket")
+	shell{node: behind}.run(t, dryRun+" --without-bucket", 0, "Nothing has been changed")
+	require.NoError(t, os.Rename(root+".away", root))
+
+	recoverWithout(t, lost, c.Nodes[:1])
+	require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))
+	for _, id := range []string{"a", "b"} {
+		require.Zero(t, countPoints(t, behind, id, "cpu.load"), "deleted points of %s are back", id)
+		(&feed{tenant: id}).write(t, behind.URL)
+		require.Equal(t, feedSeries, countPoints(t, behind, id, "cpu.load"), "later points of %s", id)
+	}
+	eventually(t, func(t *assert.CollectT) {
+		left, _ := filepath.Glob(root + "/*/deletions/*")
+		require.Empty(t, left)
+	})
+}
