@@ -52,14 +52,14 @@ func TestNoAlertFiresForPointsThatARecoveryHasLost(t *testing.T) {
 		bubble.Test(t, func(t *testing.T) {
 			assert.NotContains(t, recovered(t, steadyHosts, rules).runTo(900), "Lost", rules)
 		})
-		// While one sender is turned away, the same windows are evaluated early.
+		// While the group waits for a block, the same windows are evaluated early.
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
 			w.send(steadyHosts)
 			w.runTo(50)
-			w.loadRules(rules)
+			w.loadRules(weeklyAlert + ", " + rules)
 			w.runTo(90)
-			w.fail("sender", true)
+			w.fail("block", true)
 			assert.NotContains(t, w.loseAndRecover(280).runTo(900), "Lost", rules)
 		})
 	}
