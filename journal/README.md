@@ -596,3 +596,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
+- [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.

@@ -1103,3 +1103,9 @@ No second reader has checked this yet.
 Its senders now hang up after that second. The cut is the same 2 s, and the deletion came 0.95 s before it healed. It deletes all sixteen series, and not one, and demands that none has an exemplar. It fails with a program in which exemplars do not follow the order of deletions, which was the cause of [Z8](bug-z8-late-exemplar.md).
 
 No second reader has checked this yet.
+
+## A delta just before a loss
+
+The second checker's judge demanded a 2xx for a delta that conflicts with an acknowledged one, if that one came within a second of the loss that `recover` follows. That is [P33](bug-p33-a-delta-just-before-a-loss.md). It now demands the 400 with `conflicting_deltas` there, or a 503 or no answer, as it does everywhere else. No story's timing, load or faults changed.
+
+No second reader has checked this yet.

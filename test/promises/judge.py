@@ -76,8 +76,10 @@ class Judge:
                     self.deletions[d["tenant"], s].append(d)
 
     def conflicts(self, w):
-        """The write has a delta for which another had been acknowledged before it was sent. That makes it a bad point."""
-        return any(acked and first["t1"] < w["t0"] and value != v for s, t, v in w["points"] if "__temporality__=delta" in s
+        """The write has a delta for which another had been acknowledged before it was sent. That makes it a bad point.
+        A delta that `recover` may lose still counts for a write that came before the recovery."""
+        counts = lambda first, acked: acked or done(first) and first["excused"] and w["excused"]
+        return any(counts(first, acked) and first["t1"] < w["t0"] and value != v for s, t, v in w["points"] if "__temporality__=delta" in s
                    for value, first, acked in self.points[w["tenant"]].get(s, {}).get(t, ()))
 
     def state(self, tenant, s, t, r):
