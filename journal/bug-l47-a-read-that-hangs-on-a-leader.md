@@ -14,7 +14,7 @@ Once the offer has come, the snapshot is written, and 30 s without a chunk mean 
 
 It asks that voter for a snapshot at least as new as the one that it gave up. That is what makes it safe for a replica without a log, which otherwise takes its first snapshot only from the leader: the leader's offer came after all that the replica could once have acknowledged. No message is new.
 
-The replica waits twice as long after each source that it leaves. So a source that is only slow still gets done. A source with two reads of a group that have outlasted their transfers refuses more until one returns.
+The replica waits twice as long after each source that it leaves. So a source that is only slow still gets done. A source with two reads of a group that have outlasted their transfers begins no more until one returns.
 
 ## The tests
 
@@ -33,4 +33,4 @@ A snapshot that hangs while it is written is not helped, which is [L54](bug-l54-
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw two of its tests fail. By reading, a snapshot as new as the leader's offer is safe for a replica without a log. The limit of two hung reads kept a third replica from being filled at all, which is [L65](bug-l65-two-hung-reads-stop-all-offers.md) and is fixed.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -152,5 +153,29 @@ func TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader(t *testin
 		c.setTargetVoters(0, c.leader(0).id, c.leader(0).id%3+1, 4)
 		time.Sleep(10 * time.Minute)
 		c.eventually("the new replica votes", func() bool { return slices.Contains(c.status(4, 0).Voters, 4) })
+	})
+}
+
+// Each of the first two leaves a hung read behind, which is as many as the leader puts up with.
+func TestReplicasAreStillFilledByFollowersOnceTwoReadsHangOnTheLeader(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(2, 1, 2)
+		for id := rpc.NodeID(3); id <= 5; id++ {
+			c.start(id, vfstest.NewMemory())
+		}
+		c.setTargetVoters(1, 1, 2, 3, 4, 5) // So each hears from all.
+		voters := []rpc.NodeID{1, 2}
+		c.setTargetVoters(0, voters...)
+		leader := c.withSavedEntry()
+		c.hangsFor = time.Hour
+		c.hangsOn.Store(leader.disk)
+		for id := rpc.NodeID(3); id <= 5; id++ {
+			voters = append(voters, id)
+			c.setTargetVoters(0, voters...)
+			c.eventually("replica "+id.String()+" votes", func() bool { return slices.Contains(c.status(id, 0).Voters, id) })
+			require.Equal(t, []string{"a"}, c.read(0, id))
+		}
+		require.EqualValues(t, 2, c.hungReads.Load())
+		require.Same(t, leader, c.leader(0))
 	})
 }

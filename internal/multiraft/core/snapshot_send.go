@@ -16,8 +16,8 @@ const (
 	maxSenders = 4 * maxReceivers
 	// senderIdleTicks is how long a transfer is kept after the receiver's last message.
 	senderIdleTicks ticks = 300
-	// maxStrayReads is how many reads may have outlasted their transfers before a replica serves no more. Each keeps a
-	// worker, and the WAL is trimmed by the same few.
+	// maxStrayReads is how many reads may have outlasted their transfers before a replica begins no more. Each keeps a
+	// worker, and the WAL is trimmed by the same few. It still makes offers, without which no other voter can stand in.
 	maxStrayReads = 2
 )
 
@@ -69,7 +69,7 @@ func (n *Node) serveSnapshot(to rpc.NodeID, r *replica, msg *corepb.Transfer) {
 
 func (r *replica) canServeSnapshot(msg *corepb.Transfer) bool {
 	r.drainReady()
-	if !r.active() || !r.diskVerified || r.machine.state != machineOpen || len(r.n.senders) >= maxSenders || r.strayReads >= maxStrayReads {
+	if !r.active() || !r.diskVerified || r.machine.state != machineOpen || len(r.n.senders) >= maxSenders {
 		return false
 	}
 	if msg.Kind == corepb.Transfer_REQUEST_INITIAL {
@@ -132,6 +132,9 @@ func (s *snapshotSender) read(file uint64, offset int64) {
 	if len(s.ahead) > 0 && s.aheadFile == file && s.aheadOffset == offset {
 		s.sendChunk(file, offset, s.ahead)
 		return
+	}
+	if s.r.strayReads >= maxStrayReads {
+		return // The receiver asks again, or turns to another voter.
 	}
 	var (
 		folder     = s.r.folder
