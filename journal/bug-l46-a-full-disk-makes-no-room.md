@@ -27,4 +27,4 @@ Nothing. A disk that has no room even for a new identity and the first record of
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test fail. By reading, an offer still proves the same before a copy is deleted, also one from a voter that stands in. The case on real processes was not run again.

@@ -27,4 +27,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test fail. The interface promises the nodes that hold a voting replica. The goal was a wrong answer to that, and the empty list comes with no leader, a watermark of 0 and `moving_to`, so it was kept.
+Every reader of the list was then read. The UI and the commands take an empty one. `tidemark-lab verify` goes on waiting for three replicas, as it should, and indexes the list only in a scenario without moves. A backup did not cope, and the nodes that a partition is leaving were named nowhere. That is [L66](bug-l66-a-backup-finds-no-replica.md), which is fixed.

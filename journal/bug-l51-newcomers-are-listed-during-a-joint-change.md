@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid each half of the fix, and saw its test fail both times. By reading, a backup during the joint membership asked only the founder, and since [L66](bug-l66-a-backup-finds-no-replica.md) it asks the newcomers too.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and saw its test fail. By reading, the followers that are counted know the new members and are a majority of them, so they need neither the leader nor the stuck voter. Nothing was found.

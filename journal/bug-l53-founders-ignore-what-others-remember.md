@@ -24,7 +24,7 @@ A seed that is no founder itself is still not asked for its peers file. That mat
 
 ## The tests
 
-`TestAFounderWithAPeersFileWaitsForTheLaterMembersThatItsBucketNames` is in `internal/server`. `TestALoneFounderWaitsForALaterMemberThatIsAlsoItsSeed` and `TestFoundersWaitWhileOneOfTheirSeedsWaitsForAForgottenMember` are in `internal/cluster/bootstrap`. Each was seen to fail without the fix, and passes. The cases were not run on real processes.
+`TestAFounderWithAPeersFileWaitsForTheLaterMembersThatItsBucketNames` is in `internal/server`. `TestALoneFounderWaitsForALaterMemberThatIsAlsoItsSeed` and `TestFoundersWaitWhileOneOfTheirSeedsWaitsForAForgottenMember` are in `internal/cluster/bootstrap`. Each was seen to fail without the fix, and passes. Only the third was run on real processes, by the second reader.
 
 ## What it cost
 
@@ -36,4 +36,17 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid each of the three parts, and saw its test fail. The rest was run on real processes, without a bucket.
+
+- Case 3 made a second cluster in 2 s before the fix. With it the founders still waited after 13 s and named the node, and they were ready 3 s after its file was deleted.
+- Three nodes were started, killed and restarted, and then killed, emptied and started again, three times with each build in turn on a busy machine. They were ready as follows.
+
+  | | Before | With the fix |
+  |---|---|---|
+  | First start | 1.9 to 2.6 s | 1.9 to 2.1 s |
+  | Restart | 0.9 to 1.0 s | 0.8 to 0.9 s |
+  | All emptied | 2.0 to 2.1 s | 2.1 to 3.0 s |
+
+- The same three steps worked with one and with two nodes of 0.1.0. That release ignores the new field, so two of its founders still went ahead in case 3.
+
+By reading, founders cannot wait for each other in a circle, since a node says that it waits only for its own forgotten members.

@@ -52,9 +52,28 @@ func clusterOf(s catalog.Snapshot) string {
 	return blockstore.ClusterFolder(s.InitialCluster.Cluster.ID)
 }
 
+// A placement is what /admin/partitions says of where a partition is.
+type placement struct {
+	Replicas   []string `json:"replicas"`
+	MovingFrom []string `json:"moving_from"`
+	MovingTo   []string `json:"moving_to"`
+}
+
+// holders returns the URLs of the nodes that may hold a partition. The listed replicas come first, in an order that spreads
+// the partitions over them. During a move that list may be empty, or soon out of date.
+func (placed placement) holders(p int, urls map[string]string) (holders []string) {
+	first := p % max(len(placed.Replicas), 1)
+	for _, id := range slices.Concat(placed.Replicas[first:], placed.Replicas[:first], placed.MovingFrom, placed.MovingTo) {
+		if url := urls[id]; url != "" && !slices.Contains(holders, url) {
+			holders = append(holders, url)
+		}
+	}
+	return holders
+}
+
 // copyPartitions needs the manifest's catalog, which says what cluster the archives must be of.
 func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, progress Progress, copyOne copier) error {
-	var partitions []struct{ Replicas []string }
+	var partitions []placement
 	var nodes []struct{ ID, URL, State string }
 	if err := get(ctx, from, "/admin/partitions", &partitions); err != nil {
 		return err
@@ -74,10 +93,7 @@ func (m *Manifest) copyPartitions(ctx context.Context, from client.Cluster, prog
 	copies, copying := errgroup.WithContext(ctx)
 	copies.SetLimit(copyConcurrency)
 	for p, placed := range partitions {
-		var replicas []string
-		for i := range placed.Replicas {
-			replicas = append(replicas, urls[placed.Replicas[(p+i)%len(placed.Replicas)]])
-		}
+		replicas := placed.holders(p, urls)
 		copies.Go(func() (err error) {
 			defer progress(len(partitions))
 			m.Archives[p], err = s.copy(copying, model.Partition(p), replicas, copyOne)

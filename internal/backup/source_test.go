@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -49,5 +50,28 @@ func TestAnArchiveIsTakenOnlyFromTheSameCluster(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, "1", string(got))
+	}
+}
+
+// No replica is listed for a moving partition whose nodes were slow to answer the status poll. The named node holds none.
+func TestAMovingPartitionIsCopiedFromANodeThatItLeavesOrGoesTo(t *testing.T) {
+	answers := map[string]string{
+		"/admin/partitions": `[{"replicas": [], "moving_to": ["b"], "moving_from": ["forgotten", "a"]}]`,
+		"/admin/nodes":      `[{"id": "a", "url": "http://a", "state": "down"}, {"id": "b", "url": "http://b", "state": "down"}]`,
+	}
+	named := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, answers[r.URL.Path]) }))
+	defer named.Close()
+	for _, holder := range []string{"http://a", "http://b"} {
+		err := new(Manifest).copyPartitions(t.Context(), client.Cluster{URL: named.URL}, func(int) {},
+			func(_ context.Context, from source, _ model.Partition) (Archive, error) {
+				switch from.node.URL {
+				case holder:
+					return Archive{}, nil
+				case "http://a", "http://b":
+					return Archive{}, errors.New("it holds no replica")
+				}
+				return Archive{}, client.Permanent{Err: fmt.Errorf("%q was asked before %s", from.node.URL, holder)}
+			})
+		require.NoError(t, err)
 	}
 }

@@ -86,9 +86,12 @@ type Partition struct {
 	Leader   rpc.NodeID   `json:"leader"`
 	Replicas []rpc.NodeID `json:"replicas"`
 	// Watermark is in Unix seconds, and 0 if no replica answered.
-	Watermark float64      `json:"watermark"`
-	MovingTo  []rpc.NodeID `json:"moving_to,omitempty"`
-	Bytes     int64        `json:"bytes"`
+	Watermark float64 `json:"watermark"`
+	// MovingTo is the goal of a move, and MovingFrom are the former voters that are no part of it. Whoever holds
+	// the partition is in one of them, even if no replica answered and Replicas is therefore empty.
+	MovingTo   []rpc.NodeID `json:"moving_to,omitempty"`
+	MovingFrom []rpc.NodeID `json:"moving_from,omitempty"`
+	Bytes      int64        `json:"bytes"`
 }
 
 func (s server) refresh(ctx context.Context) error {
@@ -215,7 +218,7 @@ func (s server) partitions(w http.ResponseWriter, r *http.Request, _ string) {
 			Bytes: is.Bytes,
 		}
 		if want.Moving {
-			partitions[i].MovingTo = want.Voters
+			partitions[i].MovingTo, partitions[i].MovingFrom = want.Voters, want.Leaving
 		}
 	}
 	rest.JSON(w, http.StatusOK, partitions)

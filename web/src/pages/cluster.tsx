@@ -28,6 +28,7 @@ interface Partition {
   replicas: string[];
   watermark: number;
   moving_to?: string[];
+  moving_from?: string[];
   bytes: number;
 }
 
@@ -180,8 +181,9 @@ function Summary({ partitions }: { partitions: Partition[] }) {
 
 function Details({ partition: p, nodes }: { partition: Measured; nodes: Node[] }) {
   const led = nodes.some((n) => n.id === p.leader);
+  const moves = (n: Node) => (p.moving_from?.includes(n.id) ? "leaving" : "arriving");
   const role = (n: Node) =>
-    n.state !== "up" ? n.state : n.id === p.leader ? "leads" : p.replicas.includes(n.id) ? "follows" : "arriving";
+    n.state !== "up" ? n.state : n.id === p.leader ? "leads" : p.replicas.includes(n.id) ? "follows" : moves(n);
   return (
     <div class="details">
       <h2>Partition {p.id}</h2>
@@ -198,7 +200,7 @@ function Details({ partition: p, nodes }: { partition: Measured; nodes: Node[] }
       <h3>Replicas</h3>
       <dl>
         {nodes
-          .filter((n) => p.replicas.includes(n.id) || p.moving_to?.includes(n.id))
+          .filter((n) => [p.replicas, p.moving_to, p.moving_from].some((ids) => ids?.includes(n.id)))
           .map((n) => (
             <>
               <dt class="mono">{hostOf(n)}</dt>
