@@ -216,9 +216,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L52](bug-l52-a-stuck-voter-hides-a-replacement.md): one stuck voter of five kept a replacement from ever being listed.
 - [L53](bug-l53-founders-ignore-what-others-remember.md): emptied founders went ahead though their bucket or a seed named a member that they had forgotten.
 - [L54](bug-l54-a-snapshot-that-is-never-written.md) **(open)**: a replica is not filled while the writing of its snapshot hangs on the leader.
-- [L55](bug-l55-a-recovery-leaves-short-answers.md): after `recover`, answers called themselves complete without the lost points, and rules paged for them.
-- [L56](bug-l56-a-breach-beside-lost-points.md) **(open)**: a short breach beside points that a recovery has lost never pages.
-- [L57](bug-l57-a-long-range-sees-lost-points.md) **(open)**: a range of over an hour pages for points that a recovery has lost.
+- [L55](bug-l55-a-recovery-leaves-short-answers.md): after `recover`, answers called themselves complete without the lost points.
+- [L56](bug-l56-rules-page-for-lost-points.md) **(open)**: rules page for points that a recovery has lost.
 - [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.
 - [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) **(open)**: with one replica, a machine that is rolled back whole serves while the others are down.
 - [L61](bug-l61-later-deletions-push-one-out.md): later deletions pushed one out of the catalog, and a recovery brought its series back.

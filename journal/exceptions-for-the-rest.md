@@ -10,7 +10,7 @@ The ids are those of that list, and not of the bugs that share them. X30 is abou
 | X19 | With a `--join`, a bucket or a peers file. Writes that were discarded by a wrong clock | With none of the three | |
 | X20 | A copied folder, a volume that is rolled back, and any disk while the catalog's nodes run | A machine that is rolled back whole while they are down | |
 | X21 | All but L19 | L19 | |
-| X22 | Deletions that a survivor or the bucket knows of. Short answers without a mark, and most pages for lost points | Those that none knows of | Long ranges, and breaches beside lost points |
+| X22 | Deletions that a survivor knows of. Short answers without a mark | Those that none knows of | Pages for lost points |
 | X23 | | All of it | |
 | X24, X28 | | With too few cores for the ordinary load | Deletions, bursts and starts |
 | X26 | | | 413 from a small node, and 401 for an expired token |
@@ -53,8 +53,8 @@ What is left is a whole machine that is rolled back. [L19's page](bug-l19-volume
 
 Deleted points stay deleted if any survivor knows of the deletion, by the fix of [L11](bug-l11-recover-brings-back-deletions.md). `TestRecoverBringsBackNoDeletedSeries` shows it. If none does, [no fix is possible](bug-l11-recover-brings-back-deletions.md#what-is-left-and-why). The bucket counts as a survivor since [L62](bug-l62-the-bucket-forgets-deletions.md), and later deletions push none out of the catalog since [L61](bug-l61-later-deletions-push-one-out.md).
 
-Answers that may lack lost points are marked, and rules do not page for those, since the fix of [L55](bug-l55-a-recovery-leaves-short-answers.md). `TestPointsThatARecoveryLostAreNotTakenForAnAbsence` shows it. That needs cluster version 5.
-**A fix is left to try** for [L56](bug-l56-a-breach-beside-lost-points.md) and [L57](bug-l57-a-long-range-sees-lost-points.md), which are what is left for rules.
+Answers that may lack lost points are marked, since the fix of [L55](bug-l55-a-recovery-leaves-short-answers.md). `TestAnAnswerThatARecoveryLeftShortSaysSo` shows it. That needs cluster version 5.
+"No data" rules still fire for them, which is [L56](bug-l56-rules-page-for-lost-points.md). One fix was built and undone, and **a narrower one is left to try**.
 
 ## X23: marked answers at a node that is cut off, or without the bucket
 

@@ -5,25 +5,23 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // A recovery loses what was acknowledged without the replica that it keeps. Such a point may have had any timestamp that
 // was allowed then, so an answer that reaches back to the recovery, or further, is marked. That ends when the operator accepts
-// the loss, or when those points would have expired. Rules cannot wait for either, so they are only told of the span.
+// the loss, or when those points would have expired. Rules cannot wait for either, so their answers are not marked.
 
 // coverRecoveries adds to the coverage what the nodes have said of recoveries. It must come last, since
 // the partitions that it calls missing have been read.
 func (r *read) coverRecoveries() {
 	for _, rec := range r.recoveries {
-		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.To).Add(scan.FurthestAhead)) > r.retentionInForce() {
+		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.At).Add(scan.FurthestAhead)) > r.retentionInForce() {
 			continue
 		}
-		lost := watermark.Span{From: max(rec.From-r.tenant.Settings.Lateness().Milliseconds(), 0), To: rec.To}
-		r.coverage.LostSpan = watermark.JoinLostSpans(r.coverage.LostSpan, lost)
-		if !r.options.Background && !r.tenant.Settings.AcceptsLoss(rec.To) && !slices.Contains(r.coverage.Missing, rec.Partition) {
+		if !r.options.Background && !r.tenant.Settings.AcceptsLoss(rec.At) && !slices.Contains(r.coverage.Missing, rec.Partition) {
 			r.markMissing(rec.Partition)
 			r.coverage.Recovered = append(r.coverage.Recovered, rec.Partition)
+			r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, rec.At)
 		}
 	}
 }

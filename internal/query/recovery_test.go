@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
@@ -20,15 +19,14 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 		adjust  func(*tenant.Settings)
 		options query.Options
 		marked  bool
-		told    bool
 	}{
-		"in the span":                        {at: recovered, marked: true, told: true},
-		"before it, as a backfill is":        {at: recovered.Add(-24 * time.Hour), marked: true, told: true},
-		"as far ahead as a point can be":     {at: recovered.Add(14 * time.Minute), marked: true, told: true},
+		"at the recovery":                    {at: recovered, marked: true},
+		"before it, as a backfill is":        {at: recovered.Add(-24 * time.Hour), marked: true},
+		"as far ahead as a point can be":     {at: recovered.Add(14 * time.Minute), marked: true},
 		"beyond that and the lookback":       {at: recovered.Add(16 * time.Minute)},
-		"for a rule":                         {at: recovered, options: query.Options{Background: true}, told: true},
-		"once the loss is accepted":          {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() }, told: true},
-		"if only an earlier one was":         {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() - 1 }, marked: true, told: true},
+		"for a rule":                         {at: recovered, options: query.Options{Background: true}},
+		"once the loss is accepted":          {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() }},
+		"if only an earlier one was":         {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() - 1 }, marked: true},
 		"once the points would have expired": {at: recovered, adjust: func(s *tenant.Settings) { s.RetentionDays = 1 }},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -39,7 +37,7 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 					c.adjust(s)
 				}
 			})
-			cluster.Recover(1, watermark.Span{From: recovered.UnixMilli() - 60_000, To: recovered.UnixMilli()})
+			cluster.Recover(1, recovered.UnixMilli())
 			up, err := query.Prepare("up")
 			require.NoError(t, err)
 			a, err := cluster.Nodes[0].Evaluate(t.Context(), "t", up, c.at, c.options)
@@ -48,7 +46,6 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 			if c.marked {
 				require.Equal(t, []model.Partition{1}, a.Missing)
 			}
-			require.Equal(t, c.told, a.LostSpan == watermark.Span{From: recovered.UnixMilli() - 75_000, To: recovered.UnixMilli()})
 		})
 	}
 }

@@ -51,7 +51,6 @@ type work struct {
 	early      earlyWork
 	costly     costlyQueries
 	succession succession
-	recovery   rules.Recovery
 	// withdrawn is the latest change of the group for which withdraw has run.
 	withdrawn uint64
 
@@ -225,7 +224,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
-	s.work.window.SetRecovery(s.recovery())
 	s.work.window.SetDependencyGaps(append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...))
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
@@ -367,7 +365,6 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	answers := make([]*query.Answer, len(requests))
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
-		s.noteRecovery(a)
 		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
@@ -383,7 +380,6 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if err != nil {
 		return nil, err
 	}
-	s.noteRecovery(answer)
 	s.unreadable = len(answer.Unreadable) > 0
 	if answer.Lost {
 		return nil, rules.ErrLost
