@@ -1,0 +1,39 @@
+# Failed runs that had no cause
+
+The journal records some failures that nobody traced. We went through those in which a test failed or a promise was at stake, to see which have been explained since and which could still be. Slow figures of benchmarks are left out.
+
+## Traced
+
+| Failure | Cause |
+|---|---|
+| `Promises/lagging-partition`, once in 19 runs | [C8](bug-c8-a-stall-that-missed-the-rules.md), in the test. It was reproduced at will. |
+| False pages of `verify --items` when the machine's clock stepped | A step gives such pages at will, by [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md). The first record is gone, so we could not compare the two. |
+
+## Narrowed, but not proven
+
+**One turn of [`grow-pause`](promise-check-after-the-fixes.md) saw no leaders within 10 s.** A listing waits one second for the nodes' reports, and the story asks again after a quarter of one. So a wait of 10 s ends after about 11, and that one took 14. Some process, the node or the checker, must have stood still for seconds.
+A node that misses that second is left out of the listing, and so are its leaderships. Starvation at a load of 80 therefore fits both the wait and the nodes' logs. That is from reading. The same seed held again, in all six turns, on four crowded cores.
+
+**`TestAPartitionListedWithThreeReplicasSurvivesTheLossOfOne` failed once.** [L49](bug-l49-a-replacement-is-listed-too-early.md) is a real bug that gives such a failure, and is fixed. The test counts leaders in a single listing, so a node that missed its second there would fail it too. The message was not kept, and would not have told the two apart.
+Ten more rounds passed on four crowded cores.
+
+**A few marked answers with every node alive,** [at Harborlight](harborlight.md), **and under [catching-up rules](harborlight-at-half.md).** Both runs are older than the fix of [C5](bug-c5-slow-replicas-taken-for-a-cut.md), by which replicas that were slow for 700 ms were taken for cut off. That has the same symptom. We did not repeat those runs. The answers said that they were incomplete.
+
+## Still without a cause
+
+These came from runs whose records were not kept, most of them on other machines, or from trials with changes that were never committed. We did not repeat them.
+
+| Failure | What is known |
+|---|---|
+| Two seeds of the shard's simulation did not finish, in [D22](bug-d22-follower-that-never-saw-a-lost-block.md) | Both had a rare path forced, on code that has since been changed. |
+| Replicas [could not fetch blocks](checking-the-promises.md#also-seen) that the log had named | The audit found every point. |
+| One write [was refused with a majority](checking-the-promises.md), and another took 9.8 s | In that run, nodes failed health checks after a power cut of all. |
+| One false page [on crowded cores](crowded-cores.md) | Its record had no answers. The other 22 were for scrapes that had reached no socket. |
+| Early watermarks in two starved runs of [`abandoned-uploads`](measuring-page-delay.md) | The two that were traced are outside the promise. |
+| 13 missed pages in [a long overload](long-overloads.md) | The code had collapsed under that load, and has since been replaced. |
+| Intakes [stood still](scale.md) as a fleet began, and writes did [once with no fault](harborlight-at-half.md) | No cause was found. |
+
+## On a small machine
+
+`make test` passed from a fresh clone of 1ddfcd69, on four cores, as a user without privileges whose caches were empty. It took 27 minutes with its downloads, beside other tests on the same cores. Its slowest package, `test/cluster`, took 10 of the 30 minutes that each is allowed.
+The 37 tests that were added to `test/cluster` between 16d2cac and a2a27662 then passed twice each, twelve at a time on those cores.
