@@ -21,7 +21,7 @@ Ten more rounds passed on four crowded cores.
 
 ## Still without a cause
 
-These came from runs whose records were not kept, most of them on other machines, or from trials with changes that were never committed. We did not repeat them.
+These came from runs whose records we do not have, or from trials with changes that were never committed. We did not repeat them.
 
 | Failure | What is known |
 |---|---|
@@ -30,7 +30,7 @@ These came from runs whose records were not kept, most of them on other machines
 | One write [was refused with a majority](checking-the-promises.md), and another took 9.8 s | In that run, nodes failed health checks after a power cut of all. |
 | One false page [on crowded cores](crowded-cores.md) | Its record had no answers. The other 22 were for scrapes that had reached no socket. |
 | Early watermarks in two starved runs of [`abandoned-uploads`](measuring-page-delay.md) | The two that were traced are outside the promise. |
-| 13 missed pages in [a long overload](long-overloads.md) | The code had collapsed under that load, and has since been replaced. |
+| 13 missed pages in [a long overload](long-overloads.md) | They came from the code before the changes on that page. |
 | Intakes [stood still](scale.md) as a fleet began, and writes did [once with no fault](harborlight-at-half.md) | No cause was found. |
 
 ## On a small machine
