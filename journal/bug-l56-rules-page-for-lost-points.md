@@ -16,7 +16,7 @@ Commit f460ee20 had each partition keep the span from its least watermark to the
 neither fired nor resolved until their range and two minutes had passed the gap. Rules with `absent` or `unless` were withheld for the whole span. It passed the first case, and its own tests.
 
 The second checker's story `recover`, with seed 55, then failed with 42 missed pages. Some were due a minute before the loss, and some 45 s after the recovery. By reading, a host that really stops for a while in the span looks just like lost points,
-and the faults before the loss had kept the watermark, and so the span's start, far back. The story was not played without the fix for comparison.
+and the faults before the loss had kept the watermark, and so the span's start, far back. With that half undone, the same story and seed held every promise.
 
 ## What is left to try
 
