@@ -392,6 +392,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) (open): a breach never pages if it ends while the alert's range covers a hole.
 - [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
 - [W45](bug-w45-a-second-gap-replaces-the-first.md) (open): a second gap replaces the first, and a reader with an offset of days pages for that.
+- [W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md): recording rules passed a gap on for a month, or dropped it after an hour.
+- [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
+- [W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md): series that were left out blinded the alerts of others for their whole range.
+- [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) (open): a gap is dropped too soon between groups that read each other.
 
 ### Storage, backups and imports
 

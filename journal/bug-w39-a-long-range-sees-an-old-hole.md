@@ -30,7 +30,7 @@ Pages are late, by up to the rule's range, and a breach that ends meanwhile neve
 The same now holds after series were left out at `max_series`, whose readers used to resume within an hour. Two holes within a day count as one that spans both.
 Such an alerting rule is parsed in each window, and makes up to two queries outside its group's batch. No format changed.
 
-It does not cover a gap that has been forgotten, which is [W44](bug-w44-a-gap-is-forgotten.md).
+It did not cover a gap that had been forgotten, which was [W44](bug-w44-a-gap-is-forgotten.md).
 
 ## What failed first
 
@@ -38,4 +38,11 @@ The new check also took up gaps that were under an hour old. That stopped the al
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took out the check of old gaps, and saw its tests fail. They read each case of the bounds, and tried what they doubted in the simulated world of `ruler`. That found five bugs.
+
+- Alerts were blinded that need not be: those of complete series after `max_series` ([W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md)), and those behind a circle of recorders ([W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md)). `long and short` did not resolve either, where `short and long` did.
+- The hole could still page: [W47](bug-w47-a-hole-is-taken-for-harmless.md), the other half of W46, and the open [W49](bug-w49-a-gap-between-groups-that-read-each-other.md).
+
+By the code, a short range such as `rate(x[5m])` is held no longer than before, unless it reads a recorder with a long one. Gaps go by the metric's name, so a rule that is set aside also holds the readers of other rules' series of that name, which is part of W43.
+The fix keeps no state, so a restart changes nothing, and a leader of the last release just has the old bug. No mixed cluster was run.
+The fleets of `make test-sim`, which had not been run, passed, with 20 seeds for the random ones.

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -53,12 +54,13 @@ func (w *world) makeHole(from int) {
 // The hole lasts from 300 s to 900 s, so it suspends its readers until 4,500 s, and leaves their range at 8,100 s.
 func TestNoReaderOfAnOldHolePagesForIt(t *testing.T) {
 	for name, groups := range map[string][2]string{
-		"in its own group":      {`{alert: False, expr: '` + fewPoints + `'}`, ``},
-		"through an offset":     {``, `{alert: False, expr: 'whole offset 100m unless count_over_time(holed[3m] offset 100m)'}`},
-		"through a subquery":    {``, `{alert: False, expr: 'max_over_time((whole unless count_over_time(holed[3m]))[2h:1m])'}`},
-		"through two recorders": {`{record: few, expr: '` + fewPoints + `'}`, `{record: ever, expr: 'max_over_time(few[70m])'}, {alert: False, expr: ever}`},
-		"before its recorder":   {`{record: again, expr: few}, {record: few, expr: '` + fewPoints + `'}`, `{alert: False, expr: again}`},
-		"beside a wait":         {``, weeklyAlert + `, {alert: False, expr: '` + fewPoints + `'}`},
+		"in its own group":               {`{alert: False, expr: '` + fewPoints + `'}`, ``},
+		"through an offset":              {``, `{alert: False, expr: 'whole offset 100m unless count_over_time(holed[3m] offset 100m)'}`},
+		"through a subquery":             {``, `{alert: False, expr: 'max_over_time((whole unless count_over_time(holed[3m]))[2h:1m])'}`},
+		"through two recorders":          {`{record: few, expr: '` + fewPoints + `'}`, `{record: ever, expr: 'max_over_time(few[70m])'}, {alert: False, expr: ever}`},
+		"before its recorder":            {`{record: again, expr: few}, {record: few, expr: '` + fewPoints + `'}`, `{alert: False, expr: again}`},
+		"through rules in reverse order": {`{record: few, expr: '` + fewPoints + `'}`, `{record: last, expr: again}, {record: again, expr: few}, {alert: False, expr: last}`},
+		"beside a wait":                  {``, weeklyAlert + `, {alert: False, expr: '` + fewPoints + `'}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -97,13 +99,15 @@ func TestAnOldHoleDelaysOnlyWhatItCouldChange(t *testing.T) {
 		w.send(`costly{host="a"} 0-5000=1 5000-6000=9 6000-7000=1 7000-9000=9`)
 		w.loadSlowly("g", holeRecorders)
 		w.loadSlowly("reader", `{alert: Peak, expr: 'max_over_time(holed[2h]) > 5'}, {alert: Mean, expr: 'avg_over_time(holed[2h]) > 1.5'}, `+
-			`{alert: Either, expr: 'load > 5 or (load > 3 and avg_over_time(holed[2h]) > 1.5)'}, {alert: Early, expr: 'sum_over_time(holed[2h]) < 45'}`)
+			`{alert: Either, expr: 'load > 5 or (load > 3 and avg_over_time(holed[2h]) > 1.5)'}, {alert: Early, expr: 'sum_over_time(holed[2h]) < 45'}, `+
+			`{alert: Both, expr: 'max_over_time(holed[2h]) > 5 and load > 5'}`)
 		w.makeHole(300)
 		pages := w.runTo(5400)
 		assert.Contains(t, pages, `Peak{host="a"} fires`)
 		assert.Contains(t, pages, `Either{host="a"} fires`)
 		pages += w.runTo(6400)
 		assert.Contains(t, pages, `Either{host="a"} resolved`)
+		assert.Contains(t, pages, `Both{host="a"} resolved`)
 		pages += w.runTo(8000)
 		assert.NotContains(t, pages, "Mean")
 		assert.NotContains(t, pages, "Early", "it has fired since before the hole, and the sum is not known")
@@ -115,7 +119,8 @@ func TestAnOldHoleDelaysOnlyWhatItCouldChange(t *testing.T) {
 
 func TestRulesThatReadEachOtherGetOverAHole(t *testing.T) {
 	const first, second = `{record: first, expr: 'holed or second'}`, `{record: second, expr: first}`
-	for _, groups := range [][2]string{{first + ", " + second, `{record: unrelated, expr: load}`}, {first, second}} {
+	const monthly = `{record: monthly, expr: 'max_over_time(load[30d])'}`
+	for _, groups := range [][2]string{{first + ", " + second, `{record: unrelated, expr: load}`}, {first, second}, {first + ", " + second + ", " + monthly, monthly}} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
 			w.send(`costly{host="a"} 0-6000=1`)
@@ -139,5 +144,70 @@ func TestABreachPagesThoughItEndsWhileItsRangeCoversAnOldHole(t *testing.T) {
 		w.loadSlowly("g", holeRecorders+`, {alert: Mean, expr: 'avg_over_time(holed[2h]) > 5'}`)
 		w.makeHole(300)
 		assert.Contains(t, w.runTo(8900), `Mean{host="a"} fires`, "a missed page")
+	})
+}
+
+func TestARuleThatReadsAFixedTimeInAHoleDoesNotPageForIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-2000=1`)
+		w.send(`costly{host="a"} 0-2000=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.makeHole(300)
+		w.loadSlowly("reader", fmt.Sprintf(`{alert: False, expr: 'whole unless count_over_time(holed[3m] @ %d)'}, `+
+			`{alert: Before, expr: 'count_over_time(holed[3m] @ %d)'}`, w.epoch/1000+800, w.epoch/1000+250))
+		pages := w.runTo(1800)
+		assert.NotContains(t, pages, "False", "a false page")
+		assert.Contains(t, pages, "Before", "a missed page")
+	})
+}
+
+// The series of host y are left out from 200 s to 900 s. Both hosts are high from 5,000 s to 5,500 s, and x has every point.
+func TestSeriesThatWereLeftOutHoldNoAlertOfAnotherForItsWholeRange(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-5000=1 5000-5500=90 5500-7000=-900`)
+		w.send(`load{host="y"} 200-900=-9000 900-5000=1 5000-5500=90 5500-7000=-900`)
+		w.loadSlowly("g", `{record: each, expr: load}`)
+		w.loadSlowly("reader", `{alert: Mean, expr: 'avg_over_time(each[2h]) > 3', labels: {severity: page}}, {alert: Total, expr: 'sum(avg_over_time(each[2h])) > 6'}`)
+		w.runTo(180)
+		w.fail("headroom", true)
+		w.runTo(900)
+		w.fail("headroom", false)
+		pages := w.runTo(6500)
+		assert.Regexp(t, `Mean{host="x".*} fires`, pages, "a missed page")
+		assert.Regexp(t, `Mean{host="x".*} resolved`, pages)
+		assert.NotContains(t, pages, `host="y"`, "a false page")
+		assert.NotContains(t, pages, "Total", "a false page")
+	})
+}
+
+// No rule reads its own output, but each group reads the other.
+func TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther(t *testing.T) {
+	if knownbug.Open(t, "W49", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-5500=1`)
+		w.send(`costly{host="a"} 0-5500=1`)
+		w.loadSlowly("g", holeRecorders+`, {record: few, expr: '`+fewPoints+`'}, {alert: False, expr: again}`)
+		w.loadSlowly("other", `{record: again, expr: few}`)
+		w.makeHole(300)
+		assert.NotContains(t, w.runTo(5400), "False", "a false page")
+	})
+}
+
+// Both hosts are low, but a is high from 5,000 s to 5,300 s. Host gone stops in the hole, where the range begins from 7,500 s on.
+func TestAnAlertIsResolvedOnlyByPointsThatAreStored(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly{host="a"} 0-5000=1 5000-5300=9 5300-8500=1` + "\n" + `costly{host="gone"} 0-550=1`)
+		w.loadSlowly("g", holeRecorders+`, {alert: Low, expr: 'max_over_time(holed[2h]) < 5'}`)
+		w.makeHole(300)
+		pages := w.runTo(7740)
+		assert.Contains(t, pages, `Low{host="a"} resolved`)
+		assert.NotContains(t, pages, `Low{host="gone"} resolved`, "a false resolution")
+		assert.Contains(t, w.runTo(8500), `Low{host="gone"} resolved`)
 	})
 }

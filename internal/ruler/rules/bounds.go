@@ -12,8 +12,11 @@ import (
 type bounds struct {
 	// least gives only series that the true result has. It is nil if none is certain.
 	least parser.Expr
-	// most gives all that the true result has. It is nil if any is possible.
+	// most gives all that the true result has. It is nil if any is possible. Only its labels count, and so it is with never.
 	most parser.Expr
+	// never gives only series that the true result lacks. It is nil if none is known. It takes the place of most for a threshold,
+	// since a series whose points are all in the gap could be on either side of that.
+	never parser.Expr
 }
 
 // selectorFlaws are those of an expression's selectors.
@@ -51,7 +54,7 @@ func (f selectorFlaws) worstIn(expr parser.Expr) (worst flaw) {
 
 func (f selectorFlaws) bounds(expr parser.Expr) bounds {
 	if f.worstIn(expr) == flawless {
-		return bounds{expr, expr}
+		return bounds{least: expr, most: expr}
 	}
 	switch n := expr.(type) {
 	case *parser.ParenExpr:
@@ -69,29 +72,41 @@ func (f selectorFlaws) bounds(expr parser.Expr) bounds {
 	return bounds{}
 }
 
+// setOf is nil if either side is. Without a matching, the sides match in all their labels.
+func setOf(l parser.Expr, op parser.ItemType, matching *parser.VectorMatching, r parser.Expr) parser.Expr {
+	if l == nil || r == nil {
+		return nil
+	}
+	matching = cmp.Or(matching, &parser.VectorMatching{Card: parser.CardManyToMany})
+	return &parser.BinaryExpr{Op: op, LHS: &parser.ParenExpr{Expr: l}, RHS: &parser.ParenExpr{Expr: r}, VectorMatching: matching}
+}
+
+// union is nil only if both sides are.
+func union(l, r parser.Expr) parser.Expr { return cmp.Or(setOf(l, parser.LOR, nil, r), l, r) }
+
 func (f selectorFlaws) ofSets(n *parser.BinaryExpr) (b bounds) {
 	left, right := f.bounds(n.LHS), f.bounds(n.RHS)
-	matching := n.VectorMatching
-	// join is nil if either side is.
-	join := func(l, r parser.Expr) parser.Expr {
-		if l == nil || r == nil {
-			return nil
-		}
-		return &parser.BinaryExpr{Op: n.Op, LHS: &parser.ParenExpr{Expr: l}, RHS: &parser.ParenExpr{Expr: r}, VectorMatching: matching}
+	as := func(l, r parser.Expr) parser.Expr { return setOf(l, n.Op, n.VectorMatching, r) }
+	inAllLabels := !n.VectorMatching.On && len(n.VectorMatching.MatchingLabels) == 0
+	// same is what the right side says of the series on the left that have the very same labels.
+	var same bounds
+	if inAllLabels {
+		same = right
 	}
 	switch n.Op {
 	case parser.LAND:
-		return bounds{join(left.least, right.least), cmp.Or(join(left.most, right.most), left.most)}
+		return bounds{as(left.least, right.least), cmp.Or(as(left.most, right.most), left.most, same.most), union(left.never, same.never)}
 	case parser.LUNLESS:
-		return bounds{join(left.least, right.most), cmp.Or(join(left.most, right.least), left.most)}
+		least := union(as(left.least, right.most), setOf(left.least, parser.LAND, nil, same.never))
+		return bounds{least, cmp.Or(as(left.most, right.least), left.most), union(left.never, same.least)}
 	}
 	// A series on the left of an "or" hides those on the right that match it. That changes no alert only if they match in all labels.
 	b.least = left.least
-	if (!matching.On && len(matching.MatchingLabels) == 0) || f.worstIn(n.LHS) == flawless {
-		b.least = cmp.Or(join(left.least, right.least), left.least, right.least)
+	if inAllLabels || f.worstIn(n.LHS) == flawless {
+		b.least = cmp.Or(as(left.least, right.least), left.least, right.least)
 	}
-	matching = &parser.VectorMatching{Card: parser.CardManyToMany}
-	b.most = join(left.most, right.most)
+	b.most = setOf(left.most, parser.LOR, nil, right.most)
+	b.never = cmp.Or(setOf(left.never, parser.LAND, nil, right.never), setOf(left.never, parser.LUNLESS, nil, right.most), setOf(right.never, parser.LUNLESS, nil, left.most))
 	return b
 }
 
@@ -115,7 +130,9 @@ func (f selectorFlaws) ofComparison(n *parser.BinaryExpr) bounds {
 	case 1:
 		return bounds{least: n}
 	case -1:
-		return bounds{most: n}
+		opposite := *n
+		opposite.Op = map[parser.ItemType]parser.ItemType{parser.GTR: parser.LTE, parser.GTE: parser.LSS, parser.LSS: parser.GTE, parser.LTE: parser.GTR}[n.Op]
+		return bounds{never: &opposite}
 	}
 	return bounds{}
 }

@@ -34,7 +34,7 @@ func randomCondition(rng *rand.Rand, depth int) string {
 	return fmt.Sprintf("%v %v %v", sides...)
 }
 
-// Each series has a point a minute, and ends in the last. Those of holed from the second to the seventh were not stored.
+// Each series has a point a minute, and ends in the last. Those of holed from the second to the seventh were not stored, and some of its series have no others.
 func TestTheTrueResultLiesWithinItsBounds(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Hour, Parser: query.Parser()})
@@ -51,13 +51,18 @@ func TestTheTrueResultLiesWithinItsBounds(t *testing.T) {
 		}
 		return found
 	}
-	var certain, ruledOut int
+	var certain, ruledOut, never int
 	for range 3000 {
 		var truth, stored promql.Matrix
 		for i := range 8 {
 			s := promql.Series{Metric: labels.FromStrings("__name__", []string{"holed", "whole"}[i/4], "host", fmt.Sprint(i%4), "zone", fmt.Sprint(i%2))}
 			for minute := range int64(10) {
 				s.Floats = append(s.Floats, promql.FPoint{T: (minute + 1) * 60_000, F: float64(rng.IntN(10))})
+			}
+			if i < 4 && rng.IntN(4) == 0 {
+				s.Floats = s.Floats[1:7]
+				truth = append(truth, s)
+				continue
 			}
 			truth = append(truth, s)
 			if i < 4 {
@@ -89,7 +94,14 @@ func TestTheTrueResultLiesWithinItsBounds(t *testing.T) {
 			assert.Subset(t, evaluate(b.most.String(), stored), want, "%s lacks some of %s", b.most, text)
 			ruledOut++
 		}
+		if b.never != nil {
+			for _, series := range evaluate(b.never.String(), stored) {
+				assert.NotContains(t, want, series, "%s rules out some of %s", b.never, text)
+				never++
+			}
+		}
 	}
 	assert.Greater(t, certain, 300)
 	assert.Greater(t, ruledOut, 300)
+	assert.Greater(t, never, 300)
 }

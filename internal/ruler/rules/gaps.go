@@ -94,8 +94,7 @@ func (g *Graph) readsRules(reads []selector) bool {
 
 // judgesSeriesApart reports whether a series that is left out can change no alert of a rule but its own, even once it is stored.
 func (g *Graph) judgesSeriesApart(r *Rule) bool {
-	return r.analysis.keepsLabels && !r.analysis.opaque && !g.mayOverwriteRecorded(r) &&
-		!slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed }) &&
+	return r.analysis.keepsSeriesApart() && !g.mayOverwriteRecorded(r) &&
 		!slices.ContainsFunc(r.reads, func(s selector) bool { return s.back > 0 && g.seesRecorded(s) })
 }
 

@@ -31,6 +31,9 @@ type selector struct {
 	back, ahead time.Duration
 	// reach is back with the whole of its ranges.
 	reach time.Duration
+	// fixed is the latest time that it reads by an @ with a number, or 0, and fixedRange is how far back from that it may read.
+	fixed      int64
+	fixedRange time.Duration
 }
 
 func (s selector) admits(label, value string) bool {
@@ -76,6 +79,7 @@ func inspect(expr parser.Expr) (reads []selector, ahead time.Duration) {
 		anchored := anchoredOffset(v, path)
 		s := selector{back: max(offset, anchored) + ranges, ahead: -min(offset, anchored)}
 		s.reach = min(max(offset, anchored), longestReach) + whole
+		s.fixed, s.fixedRange = fixedTime(v, path), whole
 		ahead = max(ahead, s.ahead)
 
 		isName := func(m *labels.Matcher) bool {
@@ -113,24 +117,28 @@ func anchoredOffset(v *parser.VectorSelector, path []parser.Node) time.Duration 
 // pinned returns the latest time that an expression reads by an @ with a number, or 0.
 func pinned(expr parser.Expr) (latest int64) {
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
-		v, ok := node.(*parser.VectorSelector)
-		if !ok {
-			return nil
-		}
-		at := v.Timestamp
-		offset := v.OriginalOffset
-		for _, outer := range slices.Backward(path) {
-			if sub, ok := outer.(*parser.SubqueryExpr); ok && at == nil {
-				at = sub.Timestamp
-				offset = offset + sub.OriginalOffset
-			}
-		}
-		if at != nil {
-			latest = max(latest, *at-offset.Milliseconds())
+		if v, ok := node.(*parser.VectorSelector); ok {
+			latest = max(latest, fixedTime(v, path))
 		}
 		return nil
 	})
 	return latest
+}
+
+// fixedTime is pinned for one selector.
+func fixedTime(v *parser.VectorSelector, path []parser.Node) int64 {
+	at := v.Timestamp
+	offset := v.OriginalOffset
+	for _, outer := range slices.Backward(path) {
+		if sub, ok := outer.(*parser.SubqueryExpr); ok && at == nil {
+			at = sub.Timestamp
+			offset += sub.OriginalOffset
+		}
+	}
+	if at == nil {
+		return 0
+	}
+	return *at - offset.Milliseconds()
 }
 
 // A Dependency is a group whose output another may read.

@@ -133,11 +133,22 @@ type analysis struct {
 	keepsLabels bool
 }
 
+// keepsSeriesApart reports whether each output depends only on series with its own labels.
+func (a *analysis) keepsSeriesApart() bool {
+	return a.keepsLabels && !a.opaque && !slices.ContainsFunc(a.influences, func(in influence) bool { return in.exposure != unexposed })
+}
+
+// replacedLabels are those that a rule's outputs do not take from its result.
+func (r *Rule) replacedLabels() []string {
+	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
+	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
+	return replaced
+}
+
 // analyse needs the rule's labels to have been compiled.
 func analyse(r *Rule, expr parser.Expr) analysis {
 	var a analysis
-	replaced := []string{prommodel.MetricNameLabel, prommodel.AlertNameLabel}
-	r.Labels.Range(func(l labels.Label) { replaced = append(replaced, l.Name) })
+	replaced := r.replacedLabels()
 	a.walk(expr, influence{kept: labelFilter{names: replaced}})
 	a.keepsLabels = !slices.ContainsFunc(a.influences, func(in influence) bool {
 		namesMetric := slices.ContainsFunc(in.equal, func(m *labels.Matcher) bool { return m.Name == model.MetricName })

@@ -1,13 +1,18 @@
 package rules
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
@@ -29,11 +34,19 @@ const (
 	unreliable
 )
 
+// times returns the earliest and the latest time for which a selector is evaluated in a window, with the whole of its ranges.
+func (s selector) times(window int64) (oldest, newest int64) {
+	if s.fixed != 0 {
+		return s.fixed - s.fixedRange.Milliseconds(), s.fixed
+	}
+	return window - s.reach.Milliseconds(), window + s.ahead.Milliseconds()
+}
+
 // flawIn returns what the gap does to a selector in a window, however old the gap is.
 func (o ShortOutput) flawIn(s selector, window int64) flaw {
-	newest := window + s.ahead.Milliseconds()
+	oldest, newest := s.times(window)
 	switch {
-	case !o.recording || o.gap.From > newest || o.gap.To < window-(o.interval+s.reach).Milliseconds() || !s.sees(o.name, true):
+	case !o.recording || o.gap.From > newest || o.gap.To < oldest-o.interval.Milliseconds() || !s.sees(o.name, true):
 		return flawless
 	case !o.derived && o.gap.Cause == o.gap.To-longestHold.Milliseconds():
 		return flawless // Those windows were recorded by a new expression. See queryAlone.
@@ -43,9 +56,23 @@ func (o ShortOutput) flawIn(s selector, window int64) flaw {
 	return lacksPoints
 }
 
-// checkOldGaps returns the flaw of each of a rule's selectors, and the error to show. Both are nil if it reads no gap.
-func (w *Window) checkOldGaps(r *Rule) (flaws []flaw, _ error) {
+// oldGaps are what a rule reads of gaps that no longer suspend it.
+type oldGaps struct {
+	// flaws has one for each of its selectors. It is nil if the rule reads no such gap.
+	flaws []flaw
+	seen  []seenGap
+}
+
+// A seenGap is a gap and the place of a selector that reads it.
+type seenGap struct {
+	ShortOutput
+	selector int
+}
+
+// checkOldGaps also returns the error to show, if the rule reads any.
+func (w *Window) checkOldGaps(r *Rule) (old oldGaps, _ error) {
 	var worst ShortOutput
+	reach := sync.OnceValue(w.recordersReach)
 	consider := func(o ShortOutput, mayReadBack func() bool) {
 		for i, s := range r.reads {
 			f := o.flawIn(s, w.state.Next)
@@ -53,13 +80,14 @@ func (w *Window) checkOldGaps(r *Rule) (flaws []flaw, _ error) {
 				continue // A recent gap has been dealt with by checkInputs.
 			}
 			// Recording rules that read each other would hand a gap round for ever.
-			if r.Recording && mayReadBack() && o.gap.Cause < w.state.Next-(longestHold+w.group.reach()).Milliseconds() {
+			if r.Recording && o.gap.Cause < w.state.Next-(longestHold+reach()).Milliseconds() && mayReadBack() {
 				continue
 			}
-			if flaws == nil {
-				flaws = make([]flaw, len(r.reads))
+			if old.flaws == nil {
+				old.flaws = make([]flaw, len(r.reads))
 			}
-			flaws[i] = max(flaws[i], f)
+			old.flaws[i] = max(old.flaws[i], f)
+			old.seen = append(old.seen, seenGap{o, i})
 			if worst.name == "" || o.isWorseThan(worst) {
 				worst = o
 			}
@@ -71,41 +99,93 @@ func (w *Window) checkOldGaps(r *Rule) (flaws []flaw, _ error) {
 	for writer, gap := range w.gaps {
 		if writer != r {
 			// In any circle within a group, some rule reads one that comes after it.
-			consider(w.ownOutput(writer, gap), func() bool { return slices.Index(w.group.Rules, writer) > w.done })
+			consider(w.ownOutput(writer, gap), func() bool { return slices.Index(w.group.Rules, writer) > w.done && w.passesGap(r, writer) })
 		}
 	}
-	if flaws == nil {
-		return nil, nil
+	if old.flaws == nil {
+		return old, nil
 	}
 	outcome := "its alerts fire and resolve only if the gap cannot be the reason; a shorter range ends that sooner"
 	if r.Recording {
 		w.noteGap(r, worst.gap.Cause)
 		outcome = "what it records may be wrong"
 	}
-	return flaws, faultf("the output of %s has a gap since %s, after a rule was set aside, a block was lost or max_series was reached, so while this rule reads that time, %s",
+	return old, faultf("the output of %s has a gap since %s, after a rule was set aside, a block was lost or max_series was reached, so while this rule reads that time, %s",
 		clipTo(worst.name, maxErrorBytes/2), time.UnixMilli(worst.gap.From).UTC().Format(time.RFC3339), outcome)
 }
 
-// reach returns how far back the group's rules read.
-func (g *Group) reach() (longest time.Duration) {
-	for _, r := range g.Rules {
+// passesGap reports whether one recording rule of the group feeds another, directly or through those that have gaps.
+func (w *Window) passesGap(from, to *Rule) bool {
+	reached := map[*Rule]bool{from: true}
+	for queue := []*Rule{from}; len(queue) > 0 && !reached[to]; queue = queue[1:] {
+		for r := range w.gaps {
+			if r.Recording && !reached[r] && slices.ContainsFunc(r.reads, func(s selector) bool { return s.sees(queue[0].Name, true) }) {
+				reached[r] = true
+				queue = append(queue, r)
+			}
+		}
+	}
+	return reached[to]
+}
+
+// recordersReach returns how far back the group's recording rules read what rules have recorded.
+func (w *Window) recordersReach() (longest time.Duration) {
+	for _, r := range w.group.Rules {
 		for _, s := range r.reads {
-			longest = max(longest, s.reach)
+			if r.Recording && w.out.graph.seesRecorded(s) {
+				longest = max(longest, s.reach)
+			}
 		}
 	}
 	return longest
 }
 
+// ofWholeSeries returns the bounds that come from the series which have a point in every window of the gaps that a rule reads. It knows
+// of none unless the gaps are of series that were left out, and each of the rule's alerts depends only on series with its own labels.
+func (old oldGaps) ofWholeSeries(r *Rule, window int64) (bounds, error) {
+	if !r.analysis.keepsSeriesApart() || slices.ContainsFunc(old.seen, func(o seenGap) bool { return !o.onlyLacksSeries() }) {
+		return bounds{}, nil
+	}
+	expr, err := query.Parse(r.Expr.String())
+	if err != nil {
+		return bounds{}, err
+	}
+	selectors := selectorsIn(expr)
+	var whole parser.Expr
+	for _, o := range old.seen {
+		interval := o.interval.Milliseconds()
+		oldest, _ := r.reads[o.selector].times(window)
+		windows := (o.gap.To-max(o.gap.From, oldest-interval))/interval + 1
+		v := selectors[o.selector]
+		counted, err := query.Parse(fmt.Sprintf("count_over_time(%s[%dms] @ %.3f) == %d",
+			&parser.VectorSelector{Name: v.Name, LabelMatchers: v.LabelMatchers}, windows*interval, float64(o.gap.To)/1000, windows))
+		if err != nil {
+			return bounds{}, err
+		}
+		whole = cmp.Or(setOf(whole, parser.LAND, nil, counted), counted)
+	}
+	return bounds{least: setOf(expr, parser.LAND, nil, whole), never: setOf(whole, parser.LUNLESS, nil, expr)}, nil
+}
+
 // breachesDespite returns the breaches of a rule that are certain in spite of its flaws, and the firing alerts whose breach may go on.
 // A pending alert whose breach is not certain begins again, so no time that is in doubt counts towards its "for".
-func (w *Window) breachesDespite(ctx context.Context, store Store, r *Rule, before rulestate.Rule, flaws []flaw) (map[string]rulestate.Alert, error) {
-	b, err := boundsOf(r.Expr.String(), flaws)
+func (w *Window) breachesDespite(ctx context.Context, store Store, r *Rule, before rulestate.Rule, old oldGaps) (map[string]rulestate.Alert, error) {
+	b, err := boundsOf(r.Expr.String(), old.flaws)
 	if err != nil {
 		return nil, fault{err}
 	}
+	whole, err := old.ofWholeSeries(r, w.state.Next)
+	if err != nil {
+		return nil, fault{err}
+	}
+	b.least, b.never = union(whole.least, b.least), union(whole.never, b.never)
 	breaches := map[string]rulestate.Alert{}
 	if b.least != nil {
-		certain, err := w.breachesOf(ctx, store, r, b.least)
+		vector, err := w.resultOf(ctx, store, b.least)
+		if err != nil {
+			return nil, err
+		}
+		certain, err := w.breachesIn(ctx, store, r, vector)
 		if err != nil {
 			return nil, err
 		}
@@ -113,28 +193,47 @@ func (w *Window) breachesDespite(ctx context.Context, store Store, r *Rule, befo
 	}
 	inDoubt := stillFiring(before.Alerts)
 	maps.DeleteFunc(inDoubt, func(key string, _ rulestate.Alert) bool { return breaches[key].Labels != nil })
-	if len(inDoubt) > 0 && b.most != nil {
-		// The wider expression may fail where the rule does not. It then rules nothing out.
-		possible, err := w.breachesOf(ctx, store, r, b.most)
-		if err == nil {
-			maps.DeleteFunc(inDoubt, func(key string, _ rulestate.Alert) bool { return possible[key].Labels == nil })
-		} else if !isFault(err) {
-			return nil, err
-		}
+	if err := w.ruleOut(ctx, store, r, b, inDoubt); err != nil {
+		return nil, err
 	}
 	maps.Copy(breaches, inDoubt)
 	return breaches, nil
 }
 
-// breachesOf returns the breaches that a rule would have with another expression.
-func (w *Window) breachesOf(ctx context.Context, store Store, r *Rule, expr parser.Expr) (map[string]rulestate.Alert, error) {
+// ruleOut deletes the alerts that cannot be in the true result. It goes by the labels that the rule does not set, since
+// those which it does may depend on the value. A bound may fail where the rule does not, and then rules nothing out.
+func (w *Window) ruleOut(ctx context.Context, store Store, r *Rule, b bounds, alerts map[string]rulestate.Alert) error {
+	own := labelFilter{names: r.replacedLabels()}
+	for _, bound := range []struct {
+		expr     parser.Expr
+		excludes bool
+	}{{b.most, false}, {b.never, true}} {
+		if bound.expr == nil || len(alerts) == 0 {
+			continue
+		}
+		vector, err := w.resultOf(ctx, store, bound.expr)
+		if isFault(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		found := make(map[string]bool, len(vector))
+		for _, s := range vector {
+			// If the rule overwrites one of its labels, another series could have the same alert.
+			shared := slices.ContainsFunc(r.labels, func(f field) bool { return s.Metric.Has(f.name) })
+			if !shared || !bound.excludes {
+				found[own.project(model.FromPrometheus(s.Metric))] = true
+			}
+		}
+		maps.DeleteFunc(alerts, func(_ string, a rulestate.Alert) bool { return found[own.project(a.Labels)] == bound.excludes })
+	}
+	return nil
+}
+
+func (w *Window) resultOf(ctx context.Context, store Store, expr parser.Expr) (promql.Vector, error) {
 	prepared, err := query.Prepare(expr.String())
 	if err != nil {
 		return nil, fault{err}
 	}
-	vector, err := instant(ctx, store, prepared, w.state.Next)
-	if err != nil {
-		return nil, err
-	}
-	return w.breachesIn(ctx, store, r, vector)
+	return instant(ctx, store, prepared, w.state.Next)
 }

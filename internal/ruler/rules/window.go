@@ -292,7 +292,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if suspended {
 		return rulestate.Change{}, shortInput
 	}
-	flaws, oldGap := w.checkOldGaps(r)
+	old, oldGap := w.checkOldGaps(r)
 	shortInput = cmp.Or(shortInput, oldGap)
 	reserve := func(bytes int) int { return store.Reserve(w.state, r, bytes) }
 	if r.Recording {
@@ -316,7 +316,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return rulestate.Change{Rule: r.Key}, err
 	}
-	breaches, err := w.breaches(ctx, store, r, before, flaws)
+	breaches, err := w.breaches(ctx, store, r, before, old)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -330,9 +330,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 }
 
 // breaches evaluates an alerting rule.
-func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, flaws []flaw) (map[string]rulestate.Alert, error) {
-	if flaws != nil {
-		return w.breachesDespite(ctx, store, r, before, flaws)
+func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, old oldGaps) (map[string]rulestate.Alert, error) {
+	if old.flaws != nil {
+		return w.breachesDespite(ctx, store, r, before, old)
 	}
 	vector, err := w.query(ctx, store, r)
 	if err != nil {
