@@ -352,9 +352,14 @@ type discardMetadata struct{}
 func (discardMetadata) Note(_ *tenant.Tenant, all []model.Metadata) int { return len(all) }
 
 // discardExemplars takes some time to store exemplars, which nobody looks at.
-type discardExemplars struct{ takes time.Duration }
+type discardExemplars struct {
+	takes   time.Duration
+	waiting atomic.Int64
+}
 
 func (d *discardExemplars) Store(ctx context.Context, _ *tenant.Tenant, all []model.Exemplar) (int, error) {
+	d.waiting.Add(1)
+	defer d.waiting.Add(-1)
 	if !clock.Sleep(ctx, d.takes) {
 		return 0, ctx.Err()
 	}

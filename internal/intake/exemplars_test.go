@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func TestARequestIsRefusedUnlessItsExemplarsAreStored(t *testing.T) {
@@ -39,4 +44,28 @@ func TestARequestIsRefusedUnlessItsExemplarsAreStored(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each request takes under 2 KiB on the wire, and a MiB once every exemplar has its own copy of the series' labels.
+func TestExemplarsThatWaitCountTowardsTheMemoryForWrites(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		long := strings.Repeat("a", 1900)
+		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "traced"}, {Name: "a", Value: long}, {Name: "b", Value: long}}}
+		for i := range 260 {
+			s.Exemplars = append(s.Exemplars, prompb.Exemplar{Timestamp: time.Now().UnixMilli(), Value: float64(i)})
+		}
+		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 0 })
+		c.exemplars.takes = 5 * time.Second
+		var senders sync.WaitGroup
+		for range 300 {
+			senders.Go(func() { c.post("team", []prompb.TimeSeries{s}) })
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		assert.Positive(t, c.exemplars.waiting.Load())
+		assert.Less(t, c.exemplars.waiting.Load(), c.nodes[0].memory.Writes.Size()>>20, "requests that hold a MiB each")
+		c.post("neighbour", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		senders.Wait()
+		c.post("team", []prompb.TimeSeries{s}).is(t, 204, "")
+	})
 }

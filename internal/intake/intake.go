@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -268,8 +269,8 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
 			return Written{}, err
 		}
-		exemplars, err := in.storeExemplars(ctx, b, r)
-		return Written{Exemplars: exemplars}, cmp.Or(err, b.Invalid())
+		stored, err := in.storeExemplars(ctx, b, r)
+		return Written{Exemplars: stored}, cmp.Or(err, b.Invalid())
 	}
 	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
 		return Written{}, err
@@ -284,11 +285,11 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if err := in.confirmSettings(ctx, r, b.BreaksSettings || err != nil); err != nil {
 		return Written{}, err
 	}
-	exemplars, refusal := in.storeExemplars(ctx, b, r)
+	stored, refusal := in.storeExemplars(ctx, b, r)
 	if refusal != nil {
 		return Written{}, refusal
 	}
-	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, exemplars}, cmp.Or(b.Invalid(), err)
+	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, stored}, cmp.Or(b.Invalid(), err)
 }
 
 // checkTime returns why a request must be sent again, if the intake's time has rejected or dated any of its points and is
@@ -475,7 +476,10 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	// Sorting and encoding take about as much memory again as the decoded series. The buffers may be larger still, after
 	// dropped series or an earlier request. That is no reason to call this one too large.
 	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
-	return j.resize(requestOverhead + max(2*j.builder.Size(), buffers))
+	needed := requestOverhead + max(2*j.builder.Size(), buffers)
+	// Nor are the messages that will carry its exemplars.
+	messages := min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, int(in.memory.Writes.Most())-needed))
+	return j.resize(needed + messages)
 }
 
 func (in *Intake) release(j *job) {

@@ -59,3 +59,23 @@ func TestAllTheExemplarsOfALargeRequestAreKeptIfTheTenantHasRoom(t *testing.T) {
 	})
 	require.Equal(t, count, strings.Count(m.must("GET", "/api/v1/query_exemplars?query=traced", "").body, "kept"))
 }
+
+// By the node's clock the exemplar is an hour ahead, and so invalid. No point in the request gets it refused.
+func TestANodeWithAWrongClockDropsNoExemplar(t *testing.T) {
+	t.Parallel()
+	c := start(t, 3)
+	wrong, m, body := c.Nodes[0], team{t, c.Nodes[1].URL, "a"}, onlyExemplars(1)
+	m.must("PUT", "/admin/tenants/a", "{}")
+	wrong.Stop()
+	require.NoError(t, wrong.StartWithClock(-time.Hour))
+	point := remoteWrite(loadOfTargets(0, 1, time.Now().UnixMilli())...)
+	eventually(t, func(t *assert.CollectT) {
+		require.Contains(t, post(wrong.URL, point, "X-Scope-OrgID", "a").body, "its clock is off")
+	})
+	refused := post(wrong.URL, body, "X-Scope-OrgID", "a")
+	require.Equal(t, http.StatusServiceUnavailable, refused.status, refused.body)
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, post(m.url, body, "X-Scope-OrgID", "a").status)
+		require.Equal(t, 1, strings.Count(m.call("GET", "/api/v1/query_exemplars?query=traced", "").body, "kept"))
+	})
+}

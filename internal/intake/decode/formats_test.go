@@ -205,3 +205,21 @@ func BenchmarkFormats(b *testing.B) {
 	run("line-protocol", lineProtocol(b, "ns"), []byte(strings.Join(lines, "\n")))
 	run("otlp-generated-types-alone", func(body []byte, _ *Builder) error { return proto.Unmarshal(body, new(otlp.MetricsData)) }, asProtobuf)
 }
+
+// An intake whose time is in doubt refuses a request that is out of bounds. An exemplar's wrong time must not cost the points that.
+func TestAnExemplarIsOutOfBoundsOnlyInARequestWithoutPoints(t *testing.T) {
+	for _, at := range []int64{formatRules.MinT - 1, formatRules.MaxT + 1} {
+		for _, points := range [][]prompb.Sample{nil, {{Timestamp: 5}}} {
+			body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
+				Labels: []prompb.Label{{Name: "__name__", Value: "traced"}}, Samples: points, Exemplars: []prompb.Exemplar{{Timestamp: at}},
+			}}}).Marshal()
+			require.NoError(t, err)
+			var b Builder
+			require.NoError(t, b.Decode(RemoteWrite1, body, formatRules))
+			require.NoError(t, b.Invalid())
+			tooOld, tooNew := b.OutOfBounds()
+			require.Equal(t, points == nil && at < formatRules.MinT, tooOld)
+			require.Equal(t, points == nil && at > formatRules.MaxT, tooNew)
+		}
+	}
+}

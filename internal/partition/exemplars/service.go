@@ -76,6 +76,20 @@ func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemp
 	return len(all) - first, nil
 }
 
+// MemoryToStore is about how much memory Store holds while it waits. That can be far more than the exemplars take, since
+// they share the labels of their series and an entry repeats them.
+func MemoryToStore(t *tenant.Tenant, all []model.Exemplar) int {
+	// The entry, the request that wraps it, and that of the attempt before, which may not have left the node.
+	const copies = 3
+	bytes := 0
+	for _, e := range all {
+		if bytes += sizeOf(e); bytes >= fullEntryBytes {
+			break
+		}
+	}
+	return copies * min(bytes, t.Settings.ExemplarBytes)
+}
+
 func sizeOf(e model.Exemplar) int { return overhead + len(e.Series) + len(e.Labels) }
 
 func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequest) ([]byte, error) {
