@@ -433,6 +433,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D32](bug-d32-a-restart-loses-a-disputed-copy.md): a restart lost the only copy of a block that another replica's bucket lacked.
 - [D33](bug-d33-a-dispute-ended-with-a-silence.md): the disputed copies of blocks were dropped as soon as the replica that lacked them fell silent.
 - [D34](bug-d34-acknowledged-exemplars-were-dropped.md): an acknowledged request lost the exemplars that were not stored within a second.
+- [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md): exemplars that waited for their partition took memory that nobody counted.
+- [D36](bug-d36-a-wrong-clock-dropped-exemplars.md): a node with a wrong clock acknowledged exemplars and dropped them.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

@@ -28,4 +28,4 @@ The marked test still failed with the fix, for a reason of its own. It reopened 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took out the download, and both tests failed. They read the adoption for a wait that never ends: a replica that is dead or paused, and has not objected, causes no download, and a failed one is tried again with the next list. They found nothing, and did not run it on real processes either.

@@ -30,4 +30,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader made the replica forget its objectors, and the test failed for both kinds of silence. By reading, an objection ends when its node is no longer a replica. Only the first objection to a block is remembered, so of two replicas that lack it, the other has no say while it is silent. That matters only once the first has the block or is removed, and is then the case of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) that is left. They did not run it on real processes.

@@ -34,4 +34,17 @@ By reading, the first version looked for the sender only when the leader asked. 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader found [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md), which the wait had caused, and [D36](bug-d36-a-wrong-clock-dropped-exemplars.md), which the fix had left. Both are fixed.
+
+On three real nodes they sent requests with a point and an exemplar, each until it was acknowledged and then once more. Every exemplar was stored exactly once.
+
+| Case | Refused | Longest wait |
+|---|---|---|
+| The link from the intake to the leader is cut for 15 s | None | 2.6 s |
+| That node is paused, has a full disk, or is killed | None | 1.5 s |
+| One, two and then three nodes are upgraded from 0.1.0, with writes to each node | None | 0.1 s |
+| The tenant is over `max_points_per_second` | 2, and then stored | 1.0 s |
+
+With `exemplar_bytes` at 0, a request that had only an exemplar got 204 while its partition was stalled.
+
+They found one more cost. The exemplars are sent after the points, so such a request waits for two commits, and an attempt is given up after 3 s. With 600 ms of delay on every link it took about 5 s, where a point alone took 2.5 s. With 900 ms a point alone got through once in two tries, after 3.7 s, and neither request with an exemplar did. Such a sender stores nothing new until commits take under 3 s again, or `exemplar_bytes` is set to 0.

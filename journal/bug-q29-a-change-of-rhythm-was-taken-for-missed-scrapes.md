@@ -36,4 +36,6 @@ The first version asked only whether the longer gaps were a multiple of the shor
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader let every short gap count again, and the test failed. 30,000 random histories, with gaps from a millisecond to half an hour, caused no panic.
+
+They also aimed at the gaps that fit by chance. Beside a half of 15 s, one gap of 0.4, 0.7 or 15 s still made `up` 0 for 230 to 250 s if the slow half scraped every minute, where gaps of 1.7, 7 and 23 s gave 30 to 50 s. If it scraped every five minutes, 23 s fitted too, and those four gave 1,120 to 1,180 s. That stays part of Q26.

@@ -26,4 +26,4 @@ The first test passed without the fix, because nothing had told its shard to for
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the filter out, and the test failed. By reading, it skips only series that `numberPairs` would have dropped, or that were first written after the query began, and a collision of hashes only keeps one more. They found nothing.

@@ -1095,14 +1095,14 @@ No second reader has checked this yet.
 `TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` reopened the replica on a copy of its disk, and left its block cache on the old one. No node has its folders on two file systems, and with the fix of [D32](bug-d32-a-restart-loses-a-disputed-copy.md) the snapshot failed for that reason alone.
 The test now reopens the replica on the same disk, from the same snapshot, and asserts that the block is then gone. Its other demands are the same, and without the fix it fails as it did before.
 
-No second reader has checked this yet.
+A second reader agrees. With the download taken out, it fails with the marked symptom, "the refilled replica lacks the point", so what the builder left on its disk does not rescue it. It no longer drops what was not synced, but the old copy was made straight after the snapshot, and the story is about a restart.
 
 ## A late exemplar whose sender has hung up
 
 `TestALateExemplarStaysDeleted` waited for the 204 that came after a second without the exemplar, and then deleted the series. Since [D34](bug-d34-acknowledged-exemplars-were-dropped.md) the answer comes only once the link has healed, so the test would have passed without any late call.
 Its senders now hang up after that second. The cut is the same 2 s, and the deletion came 0.95 s before it healed. It deletes all sixteen series, and not one, and demands that none has an exemplar. It fails with a program in which exemplars do not follow the order of deletions, which was the cause of [Z8](bug-z8-late-exemplar.md).
 
-No second reader has checked this yet.
+A second reader agrees. The acknowledgement that the old test waited for was itself the bug. With a program that proposes exemplars without that order, the new one failed three times of three, each with a deleted exemplar in the answer. Like the old one, it only logs that the deletion came before the link healed, so on a very slow machine it can pass without a late call.
 
 ## A delta just before a loss
 

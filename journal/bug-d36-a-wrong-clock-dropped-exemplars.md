@@ -1,0 +1,29 @@
+# D36: a node with a wrong clock acknowledged exemplars and dropped them
+
+## How it showed
+
+We found it by attacking the fix of [D34](bug-d34-acknowledged-exemplars-were-dropped.md). One node of three was started with its clock an hour behind. It refused points with 503, as it should. But a request that had only an exemplar got 204.
+
+## The cause
+
+By that clock the exemplar was too far ahead, and an invalid one is left out in silence. Only a point that was out of bounds made the intake ask whether its own time was in doubt.
+
+## The fix
+
+An exemplar that is out of bounds now does too, if its request has no valid point. Beside a valid point it is still left out, so that a sender's bad exemplars cannot get its points refused.
+
+## The tests
+
+`TestANodeWithAWrongClockDropsNoExemplar` in `test/cluster` is the case, and got 204 from a program that lacked the fix. `TestAnExemplarIsOutOfBoundsOnlyInARequestWithoutPoints` in `intake/decode` checks both bounds, with a point and without.
+
+## What it cost
+
+A request that has no points, and an exemplar with a wrong time, gets 503 while the node's time is in doubt, as such a point would.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
