@@ -14,7 +14,7 @@ A request reserves the memory for those copies when it has been decoded, as part
 
 ## The tests
 
-`TestExemplarsThatWaitCountTowardsTheMemoryForWrites` in `intake` fails without the fix. In the first case the node now grew to 206 MiB.
+`TestExemplarsThatWaitCountTowardsTheMemoryForWrites` in `intake` fails without the fix. In the first case the node now grew to 206 MiB. The three floods of exemplars still pass.
 
 ## What it cost
 
