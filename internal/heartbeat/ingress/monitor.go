@@ -83,7 +83,7 @@ type Monitor struct {
 	// refused has an entry for each tenant seen in this interval, which says whether its last request was refused.
 	refused  map[uint64]bool
 	checkers []uint64
-	routes   routes
+	routes   *routes
 	probed   bool
 	// failed says that a probe has failed in this interval.
 	failed bool
@@ -98,7 +98,7 @@ type Monitor struct {
 func New(cfg Config) *Monitor {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	m := &Monitor{
-		cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, routes: routes{},
+		cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, routes: newRoutes(),
 		signs: watermark.Ingress{Unvisited: true},
 	}
 	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {
@@ -214,7 +214,7 @@ func (m *Monitor) advanceRoutes() map[uint64]time.Duration {
 	return m.routes.advance()
 }
 
-// reportLost takes the tenants whose route has been lost, and for how long it has been silent.
+// reportLost takes the tenants whose route has been lost, and how long ago it last checked.
 func (m *Monitor) reportLost(silent map[uint64]time.Duration) {
 	now := m.cfg.Now()
 	for _, t := range m.cfg.Tenants() {

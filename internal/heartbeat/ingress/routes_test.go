@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,8 +10,8 @@ import (
 )
 
 // lostRoutes plays a quarter of an hour after start, and counts how often each tenant's route was lost.
-func lostRoutes(each func(rs routes, before bool)) map[uint64]int {
-	rs, times := routes{}, map[uint64]int{}
+func lostRoutes(each func(rs *routes, before bool)) map[uint64]int {
+	rs, times := newRoutes(), map[uint64]int{}
 	for now := interval; now < start+15*time.Minute; now += interval {
 		each(rs, now < start)
 		for tenant := range rs.advance() {
@@ -23,7 +24,7 @@ func lostRoutes(each func(rs routes, before bool)) map[uint64]int {
 // Twenty tenants go on, which is more than half of the sample by which a desertion is judged.
 func TestALostRouteHoldsAllItsTenantsOnceAndNoOthers(t *testing.T) {
 	want := map[uint64]int{}
-	lost := lostRoutes(func(rs routes, before bool) {
+	lost := lostRoutes(func(rs *routes, before bool) {
 		rs.checked("direct")
 		for tenant := range uint64(20) {
 			rs.written("direct", tenant)
@@ -41,7 +42,7 @@ func TestALostRouteHoldsAllItsTenantsOnceAndNoOthers(t *testing.T) {
 
 func TestARouteIsLostOnlyIfItsOwnChecksAndWritesStop(t *testing.T) {
 	for _, c := range []struct{ checksStop, writesStop bool }{{true, false}, {false, true}} {
-		assert.Empty(t, lostRoutes(func(rs routes, before bool) {
+		assert.Empty(t, lostRoutes(func(rs *routes, before bool) {
 			if before {
 				rs.checked("stranger")
 			}
@@ -57,7 +58,7 @@ func TestARouteIsLostOnlyIfItsOwnChecksAndWritesStop(t *testing.T) {
 
 func TestStrangersAtManyAddressesDisplaceNoRoute(t *testing.T) {
 	strangers := 0
-	lost := lostRoutes(func(rs routes, before bool) {
+	lost := lostRoutes(func(rs *routes, before bool) {
 		if before {
 			rs.checked("balancer")
 			rs.written("balancer", 1)
@@ -66,7 +67,66 @@ func TestStrangersAtManyAddressesDisplaceNoRoute(t *testing.T) {
 			strangers++
 			rs.checked(fmt.Sprint(strangers))
 		}
-		assert.LessOrEqual(t, len(rs), maxRoutes)
+		assert.LessOrEqual(t, len(rs.followed), maxRoutes)
 	})
 	assert.Equal(t, map[uint64]int{1: 1}, lost)
+}
+
+// The load balancer gets a new address, as a pod does, when others have long been checking from many.
+func TestAddressesThatCameFirstKeepNoLoadBalancerOut(t *testing.T) {
+	for name, write := range map[string]bool{"strangers": false, "another tenant's hosts": true} {
+		var now time.Duration
+		lost := lostRoutes(func(rs *routes, before bool) {
+			if now += interval; now > start+time.Minute {
+				return
+			}
+			for i := range 2 * maxRoutes {
+				if rs.checked(fmt.Sprint(i)); write {
+					rs.written(fmt.Sprint(i), 2)
+				}
+			}
+			if before && now > start-time.Minute {
+				rs.checked("balancer")
+				rs.written("balancer", 1)
+			}
+		})
+		assert.Equal(t, 1, lost[1], name)
+	}
+}
+
+func TestRoutesThatHaveEndedLeaveTheirPlaces(t *testing.T) {
+	rs := newRoutes()
+	for i := range 2 * maxRoutes {
+		rs.checked(fmt.Sprint(i))
+		rs.written(fmt.Sprint(i), 1)
+	}
+	assert.Len(t, rs.followed, maxRoutes)
+	for range 2 * longestBackoff / interval {
+		rs.advance()
+	}
+	assert.Empty(t, rs.followed)
+	assert.Empty(t, rs.added)
+}
+
+// The load balancer checks every 2 s, and its writes meet this intake at random, every 4 s on average.
+func TestAQuietRouteIsLostWellWithinTheLateness(t *testing.T) {
+	for seed := range uint64(200) {
+		rs, random := newRoutes(), rand.New(rand.NewPCG(seed, 1))
+		var noticed []time.Duration
+		for now := interval; now < 6*time.Minute; now += interval {
+			since := now - 5*time.Minute
+			if since <= 0 && now%(2*sec) == 0 {
+				rs.checked("balancer")
+			}
+			if since <= 0 && random.Int64N(int64(4*sec)) < int64(interval) {
+				rs.written("balancer", 1)
+			}
+			if len(rs.advance()) > 0 {
+				noticed = append(noticed, since)
+			}
+		}
+		if assert.Len(t, noticed, 1, "seed %d", seed) {
+			assert.Less(t, noticed[0], 7*sec, "seed %d", seed)
+		}
+	}
 }

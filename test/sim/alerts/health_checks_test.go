@@ -3,6 +3,7 @@
 package alerts
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -167,4 +168,70 @@ func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *test
 		return
 	}
 	loseTheWayToANode(t, 3, scrapeEvery, true)
+}
+
+// Every 40 s a pod ends that has been checking a node and writing to it for the first tenant, and the next has a new address.
+// Each looks like a load balancer that has lost that node. Meanwhile a host of that tenant dies.
+func TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
+		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
+		end := w.Now + 10*time.Minute
+		w.Every(sec, func() {
+			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
+				monitor.Checked(pod, "agent")
+				monitor.Begin(pod, w.teams[0].id).End(false)
+			}
+		})
+		w.Pass(2 * time.Minute)
+		dead := w.teams[0].agents[1]
+		dead.deadUntil = w.Now + time.Hour
+		w.Pass(6 * time.Minute)
+		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dead.host}})) == 0, "no page: the host is down")
+		w.Pass(end - w.Now)
+	})
+}
+
+// The load balancer loses one node after another, so a request can hang at each try. Each node has a direct writer.
+func TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 4, byChecks, false, likePrometheus, func(w *world) {
+		for i, n := range w.nodes {
+			for _, a := range w.teams[1+i].agents {
+				a.direct, a.home, a.every = true, n, sec
+			}
+		}
+		w.Pass(2 * time.Minute)
+		for _, n := range w.nodes {
+			n.unreachedUntil = w.Now + 50*sec
+			w.Pass(45 * sec)
+		}
+	})
+}
+
+// The first tenant seldom writes. The second writes to one node all the time, and checks it, but stops both for 6 s of every 48.
+func TestATenantCannotFeignThatAQuietNodeIsDeserted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "H27", "alerts stalled") {
+		return
+	}
+	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
+		honest, feigning := w.teams[0], w.teams[1]
+		for _, a := range honest.agents {
+			a.every = 30 * sec
+		}
+		for _, a := range feigning.agents {
+			a.direct, a.every = true, sec
+		}
+		checkHealth(w, func() bool { return w.Now >= feigning.agents[0].restUntil })
+		for range 4 {
+			w.Pass(42 * sec)
+			for _, a := range feigning.agents {
+				a.restUntil = w.Now + 6*sec
+				w.After(6*sec, a.send)
+			}
+			w.Pass(6 * sec)
+			w.Require(honest.late(honest.fleet) < onTime, "alerts stalled: the other tenant is %v late", honest.late(honest.fleet))
+		}
+	})
 }
