@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"io"
 	"log"
 	"net"
@@ -204,4 +205,35 @@ func TestALineThatTheNodeSignsWithinASecondKeepsNobodyWaitingLonger(t *testing.T
 	}
 	_, crowded := longestWaitOfRepeaters(t, 600, 0)
 	require.True(t, crowded, "a line that takes over a second is not long")
+}
+
+// Each of a stranger's handshakes comes from a new address, while a load balancer opens a connection every few seconds.
+func TestEverNewAddressesDoNotShutOutOneThatComesAgain(t *testing.T) {
+	for clients, longest := range map[int]time.Duration{50: handshakePatience, 400: handshakePatience, 1000: longestHandshakeWait} {
+		bubble.Test(t, func(t *testing.T) {
+			turns := newTurns(1, 100)
+			shake := func(address string) (granted bool) {
+				if granted = turns.take(address, false, time.After(longestHandshakeWait)); granted {
+					time.Sleep(2 * time.Millisecond)
+					turns.give()
+				}
+				return granted
+			}
+			end := time.Now().Add(30 * time.Second)
+			var all sync.WaitGroup
+			defer all.Wait()
+			for i := range clients {
+				all.Go(func() {
+					for n := 0; time.Now().Before(end); n++ {
+						shake(fmt.Sprint(i, "/", n))
+					}
+				})
+			}
+			for time.Sleep(3 * time.Second); time.Now().Before(end); time.Sleep(1001 * time.Millisecond) {
+				came := time.Now()
+				require.True(t, shake("balancer"), "it was shut out by %d clients", clients)
+				require.Less(t, time.Since(came), longest, "with %d clients", clients)
+			}
+		})
+	}
 }

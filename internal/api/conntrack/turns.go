@@ -162,7 +162,9 @@ func (l *line) remove(w *waiter) {
 
 // next removes the waiter whose turn it is. The line must not be empty.
 func (l *line) next(newestFirst bool) *waiter {
-	if l.due.Len() == 0 || len(l.served) >= maxAddresses {
+	// A round must not last for as long as new addresses come, or one that has had its turn would get no other.
+	// In order of arrival no rounds are needed: an address that has been served goes behind those that are waiting.
+	if !newestFirst || len(l.served) >= len(l.queues) {
 		clear(l.served)
 		for l.later.Len() > 0 {
 			q := l.later.Remove(l.later.Front()).(*queue)
