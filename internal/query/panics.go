@@ -12,6 +12,7 @@ import (
 )
 
 // A scan that panics on one node may be that replica's fault, so another is asked. If it panics on most, the fault is the query's.
+// A scan that has surely crashed a node counts as one that panics there.
 // A rule must then fail, or its group would wait for those partitions for good. A dashboard still gets the rest, marked as incomplete.
 
 // panics has the nodes on which a read's scans of each partition have panicked, and what the last one said.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 )
@@ -48,12 +47,13 @@ func TestARuleWhoseScanPanicsOnMostReplicasHasMetABug(t *testing.T) {
 }
 
 func TestARuleWhoseScanAllReplicasHaveSetAsideHasMetABug(t *testing.T) {
-	if knownbug.Open(t, "X31", "its group waits") {
-		return
-	}
 	simulate(t, func(w world) {
 		const refuses = querytest.SetsReadsAside
-		_, err := w.askWithFaults(query.Options{Background: true}, refuses, refuses, refuses)
+		_, err := w.askWithFaults(query.Options{Background: true, Asker: "a rule"}, refuses, refuses, refuses)
 		require.ErrorIs(w, err, query.ErrBug, "its group waits")
+
+		a, err := w.askWithFaults(query.Options{Background: true}, refuses, refuses, refuses)
+		require.NoError(w, err, "a request without a name may be a bystander's")
+		require.False(w, a.Complete)
 	})
 }

@@ -82,6 +82,8 @@ type Options struct {
 	HoldMemory bool
 	// Outlook, if set, has every selected series checked against it, which gives Coverage.Lagging.
 	Outlook *watermark.Outlook
+	// Asker, if set, names background work that is repeated. If that work has crashed most replicas of a partition, it fails with ErrBug.
+	Asker string
 
 	spent    time.Duration // on parsing, which counts towards the timeout
 	wasQuick bool          // see Prepared

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -404,6 +405,9 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
 	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel
+	}
+	if r.options.Asker != "" && r.cfg.ClusterVersion() >= release.NamedScans {
+		q.Asker = xxh3.HashString(r.options.Asker)
 	}
 	if r.slice != nil {
 		// These series and points have already been held to the limits, and judged by the outlook.

@@ -157,6 +157,8 @@ const (
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.
 	RecordedRecoveries Version = 5
+	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.
+	NamedScans Version = 5
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

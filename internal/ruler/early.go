@@ -118,7 +118,7 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	if costly := s.work.costly[expr.String()]; costly != nil && costly.err != nil {
 		return nil, nil, errors.Join(query.ErrTooCostly, costly.err)
 	}
-	options, err := s.options(ctx, o)
+	options, err := s.options(ctx, "early pass of "+expr.String(), o)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -58,7 +58,7 @@ func (s *step) evaluateUnlessSetAside(ctx context.Context, expr *query.Prepared,
 	if costly != nil && s.cfg.Clock.Mono() < costly.until {
 		return nil, costly.err
 	}
-	options, err := s.options(ctx, nil)
+	options, err := s.options(ctx, "window of "+expr.String(), nil)
 	if err != nil {
 		return nil, err
 	}

@@ -338,19 +338,20 @@ func (s *step) expiry() rules.Expiry {
 }
 
 // options returns those for one of the step's queries. A group's rules share one probe, until one of them writes.
-func (s *step) options(ctx context.Context, o *watermark.Outlook) (_ query.Options, err error) {
+// The purpose tells the query from the group's others, so that a node which one has crashed refuses only that.
+func (s *step) options(ctx context.Context, purpose string, o *watermark.Outlook) (_ query.Options, err error) {
 	if s.view == nil && s.work.group != nil && len(s.work.group.Rules) > 1 {
 		s.view, err = s.cfg.Engine.View(ctx, s.tenantID)
 		if err != nil {
 			return query.Options{}, waitf(WaitQuery, "%v", err)
 		}
 	}
-	return query.Options{Background: true, View: s.view, Outlook: o}, nil
+	return query.Options{Background: true, View: s.view, Outlook: o, Asker: s.guarded("query", ", "+purpose).Name}, nil
 }
 
 // QueryBatch implements rules.Store. It leaves out the queries that have lately been too costly.
 func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error) {
-	options, err := s.options(ctx, o)
+	options, err := s.options(ctx, "batch", o)
 	if err != nil {
 		return nil, err
 	}

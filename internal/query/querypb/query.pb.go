@@ -118,7 +118,9 @@ type ScanRequest struct {
 	// Which tenant of the name is meant. Release 0.1.0 neither sends nor reads it.
 	Generation *uint64 `protobuf:"varint,41,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	// Unless it is 0, a time that has surely come, by which points expire even if a partition's clock is behind it. Earlier releases ignore it.
-	SureTime      int64 `protobuf:"varint,60,opt,name=sure_time,json=sureTime,proto3" json:"sure_time,omitempty"`
+	SureTime int64 `protobuf:"varint,60,opt,name=sure_time,json=sureTime,proto3" json:"sure_time,omitempty"`
+	// Unless it is 0, a hash that tells the rule, or batch of rules, from others with the same selectors. It may be set from cluster version 5 on.
+	Asker         uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *ScanRequest) GetGeneration() uint64 {
 func (x *ScanRequest) GetSureTime() int64 {
 	if x != nil {
 		return x.SureTime
+	}
+	return 0
+}
+
+func (x *ScanRequest) GetAsker() uint64 {
+	if x != nil {
+		return x.Asker
 	}
 	return 0
 }
@@ -589,7 +598,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xca\x05\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\xe0\x05\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -623,7 +632,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18) \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
-	"\tsure_time\x18< \x01(\x03R\bsureTimeB\r\n" +
+	"\tsure_time\x18< \x01(\x03R\bsureTime\x12\x14\n" +
+	"\x05asker\x18F \x01(\x06R\x05askerB\r\n" +
 	"\v_generation\"\xe5\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +

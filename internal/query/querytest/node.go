@@ -207,7 +207,11 @@ func (l link) Handle(m rpc.Method, h rpc.Handler) {
 		case isRead && fault == PanicsOnRead:
 			return nil, fmt.Errorf("%w: a bug", scan.ErrPanic)
 		case isRead && fault == SetsReadsAside:
-			return nil, &crashguard.Error{Work: crashguard.Work{Kind: "rule's scan"}, Cause: "it crashed a node"}
+			q, err := scan.DecodeRequest(body)
+			if err != nil {
+				return nil, err
+			}
+			return nil, q.Blame(&crashguard.Error{Work: crashguard.Work{Kind: "rule's scan"}, Cause: "it crashed a node"})
 		}
 		return h(ctx, from, body)
 	})

@@ -28,7 +28,7 @@ func (s *Server) OnCore(ctx context.Context, q Request, turns int, f func(contex
 	return x.turn(ctx, f)
 }
 
-// ErrPanic begins the error of work that has panicked. Other nodes know it by its text, so that must not change.
+// ErrPanic begins the error of work that has panicked, or has surely crashed the node. Other nodes know it by its text, so that must not change.
 var ErrPanic = errors.New("unexpected error")
 
 // turn runs f on a core, with a yieldingContext. A bug that it meets fails the query and not the node.
@@ -37,14 +37,17 @@ func (x *execution) turn(ctx context.Context, f func(context.Context) error) (er
 	if err != nil {
 		return err
 	}
-	defer func() {
-		turn.End()
-		if bug := recover(); bug != nil {
-			x.cfg.Logger.Error("a query met a bug; please report it", "tenant", x.Tenant, "panic", bug, "stack", string(debug.Stack()))
-			err = fmt.Errorf("%w: %v", ErrPanic, bug)
-		}
-	}()
+	defer x.cfg.survive(x.Request, &err)
+	defer turn.End()
 	return f(&yieldingContext{ctx, x, turn})
+}
+
+// survive, if it is deferred, turns a panic into an ErrPanic.
+func (c *Config) survive(q *Request, err *error) {
+	if bug := recover(); bug != nil {
+		c.Logger.Error("a query met a bug; please report it", "tenant", q.Tenant, "panic", bug, "stack", string(debug.Stack()))
+		*err = fmt.Errorf("%w: %v", ErrPanic, bug)
+	}
 }
 
 // yieldingContext gives up the core when a turn is over. The store and the kernels call Err every few

@@ -67,6 +67,8 @@ type Request struct {
 	Slice Slice
 	// ReplicaLabel is shard.Selection's, for the tasks that read points. See release.UnmergedHalves.
 	ReplicaLabel string
+	// Asker, unless it is 0, tells a rule from others with the same selectors. See release.NamedScans.
+	Asker uint64
 
 	// layout is the tenant's as the serving node knows it. It has no spans if the node does not.
 	layout tenant.Layout
@@ -129,7 +131,7 @@ func (q *Request) Encode() ([]byte, error) {
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
 		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
-		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel,
+		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -155,7 +157,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
-		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation,
+		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"runtime"
@@ -82,12 +83,20 @@ func (s *Server) Serve(ctx context.Context, from rpc.NodeID, body []byte) (answe
 		answer, err = s.serve(ctx, q)
 		return err
 	})
-	return answer, err
+	return answer, q.Blame(err)
 }
 
-// work names a request by what it selects, which is the same in each window of a rule.
+// Blame makes an ErrPanic of the refusal of a request that has surely crashed this node. Without an asker, it may have been another rule's.
+func (q *Request) Blame(err error) error {
+	if crash, ok := errors.AsType[*crashguard.Error](err); ok && !crash.Doubtful && q.Asker != 0 {
+		return fmt.Errorf("%w: %w", ErrPanic, err)
+	}
+	return err
+}
+
+// work names a request by who asks and what it selects, which are the same in each window of a rule.
 func (q *Request) work() crashguard.Work {
-	var selected uint64
+	selected := q.Asker
 	for _, t := range q.Tasks {
 		for _, m := range t.Matchers {
 			selected = xxh3.HashStringSeed(m.Value, xxh3.HashStringSeed(m.Name, selected+uint64(m.Type)))
@@ -96,7 +105,8 @@ func (q *Request) work() crashguard.Work {
 	return crashguard.Work{Kind: "rule's scan", Tenant: q.Tenant, Name: "selection " + strconv.FormatUint(selected, 16)}
 }
 
-func (s *Server) serve(ctx context.Context, q *Request) ([]byte, error) {
+func (s *Server) serve(ctx context.Context, q *Request) (_ []byte, err error) {
+	defer s.cfg.survive(q, &err)
 	reply := &Reply{}
 	began := s.cfg.Clock.Mono()
 	partitions, replicas := s.await(ctx, q, reply)
