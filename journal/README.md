@@ -300,6 +300,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(partly open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
 - [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
+- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
+- [F26](bug-f26-a-quiet-route-was-missed-too-late.md): a load balancer that had lost a quiet node was missed too late.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
@@ -328,6 +330,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H25](bug-h25-a-released-wait-came-back.md): a wait came back an hour after its release.
 - [H26](bug-h26-a-slow-irregular-series-was-given-up.md): a slow, irregular series was given up just after its sender had returned.
 - [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
+- [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md): pods that checked a node and ended held their tenant for good.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
@@ -535,7 +538,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X28](bug-x28-an-index-listing-keeps-its-lock.md): a panic in a listing or a search kept the index's lock.
 - [X29](bug-x29-another-nodes-rule-crashes-again.md): a rule that crashed another node in its scan was never set aside.
 - [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md): a rule whose scan panicked stopped its whole group.
-- [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md) **(open)**: a scan that every replica has set aside stops its rule's group.
+- [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md): a scan that every replica had set aside stopped its rule's group.
+- [X32](bug-x32-a-panic-before-the-reading.md): a panic before the reading still stopped a rule's group.
+- [X33](bug-x33-new-addresses-shut-out-an-old-one.md): handshakes from ever new addresses shut out one that came again.
 
 ### Queries, the UI and the commands
 

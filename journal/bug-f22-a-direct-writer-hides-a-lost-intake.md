@@ -40,7 +40,8 @@ F4's own sign is easier to meet by chance, which is [H27](bug-h27-a-strangers-ch
 Addresses tell nothing if the direct writer has the load balancer's, or if the checks come from another address than the writes, as when the load balancer keeps its clients' addresses. Then only the first step applies, and it needs three tenants that stop, each missed within its lateness, and a majority.
 `TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode` shows it, marked. The intake then sees checks that stop, and some tenants that are overdue. A stranger can show it just that, and it would hold tenants at will if that were enough: see "What failed first".
 
-A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. And an intake follows 256 addresses, so strangers at that many, who check before the load balancer first does, leave it with the first step alone.
+A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. Nor is any, if a supervisor goes on checking from the load balancer's own address, or beyond [the limits on addresses](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md#what-it-cost).
+At a node that gets a write only every few seconds, each sign can come too late unless the checks come from the writes' address, at least every 3 s.
 
 ## What failed first
 
@@ -50,4 +51,6 @@ The observers take any three tenants that stop with a checker for a sign. That i
 ## How it was attacked
 
 A second reader ran the twelve fleets and the mixed faults of `make test-sim` with the first step, and they passed. Only two of those fleets have health checks, and the mixed faults have none. Its tests failed when it was undone.
-They then tried more tenants and slower ones, and found F23 and F24, where this page had promised a sign. They wrote the second step. No second reader has attacked that yet.
+They then tried more tenants and slower ones, and found F23 and F24, where this page had promised a sign. They wrote the second step.
+
+A third reader saw its tests fail when it was undone, and tried many addresses, addresses that change, and more seeds. Strangers could take all its places ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)), it was too slow at a quiet node ([F26](bug-f26-a-quiet-route-was-missed-too-late.md)), and a run of its signs held a tenant for good ([H28](bug-h28-pods-that-end-held-their-tenant-for-good.md)). Those are fixed.

@@ -27,4 +27,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader attacked it with [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md), and found nothing that depends on the number of tenants.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran its test with 20 seeds, and one failed: to be as quick as if nobody wrote directly was not always quick enough. That is [F26](bug-f26-a-quiet-route-was-missed-too-late.md).

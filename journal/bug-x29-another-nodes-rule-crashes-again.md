@@ -18,7 +18,7 @@ A node runs such a request through `crashguard`, named by the tenant and what it
 
 ## What it cost
 
-Each such request is hashed and labelled, which was not timed. Every replica can still crash once before each pause, for the group's shared query and for the rule's own. The tenant's rules with the very same selectors are refused too, and a success of one of them starts the pauses afresh. A dashboard's query is not guarded, since Tidemark does not repeat it.
+Each such request is hashed and labelled, which was not timed. Every replica can still crash once before each pause, for the group's shared query and for the rule's own. Until [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md), the tenant's rules with the very same selectors were refused too, and a success of one of them started the pauses afresh. A dashboard's query is not guarded, since Tidemark does not repeat it.
 
 ## What failed first
 
@@ -27,4 +27,4 @@ Nothing.
 ## How it was attacked
 
 A second reader saw its test fail without the fix, and followed a scan's failure back to the rule. A panic that the scan recovers from stopped the whole group, which is [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md), and is fixed.
-The wait for replicas that all refuse has no end, so the rule is still not set aside then. That is [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md). They too ran no cluster whose processes die in a scan.
+The wait for replicas that all refuse had no end, so the rule was still not set aside then. That is [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md). They too ran no cluster whose processes die in a scan.

@@ -27,4 +27,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader saw its test fail without the fix, and followed each way by which a scan's panic reaches the rule's node. One outside the scan's turns was not recognized, which is [X32](bug-x32-a-panic-before-the-reading.md).
+By reading, a rule also loses a window if two replicas panic while the third is only behind. That follows from blaming the query for what most replicas do, and was left.

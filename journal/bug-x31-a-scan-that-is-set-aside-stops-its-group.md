@@ -1,24 +1,30 @@
-# X31: a scan that every replica has set aside stops its rule's group
+# X31: a scan that every replica had set aside stopped its rule's group
 
-**This bug is open.**
+## How it showed
 
-## How it shows
-
-Since [X29](bug-x29-another-nodes-rule-crashes-again.md), a node that has died in another node's scan refuses that selection for a pause. If the rule's own node has no replica of the partition, it never dies of the scan, and so never sets the rule aside. Once all the replicas refuse, the rule's answer is incomplete, and its group waits until the rule is taken out.
-Only the alerts that can be evaluated early page meanwhile. We saw the incomplete answer in a test, and ran no cluster with such a crash.
+Since [X29](bug-x29-another-nodes-rule-crashes-again.md), a node that has died in another node's scan refuses it for a pause. If the rule's own node had no replica of the partition, it never died of the scan, and so never set the rule aside. Once all the replicas refused, the rule's answer was incomplete, and its group waited until the rule was taken out.
+Only the alerts that can be evaluated early paged meanwhile. We first saw the incomplete answer in a test.
 
 ## The cause
 
-The refusal looks like any other failure of a replica.
+The refusal looked like any other failure of a replica.
 
-## The test
+## The fix
 
-`TestARuleWhoseScanAllReplicasHaveSetAsideHasMetABug` in `query`, marked. It makes the refusals itself.
+From cluster version 5, a scan has a hash of its group's revision, its expression and its purpose, such as a window or an early pass. A node sets aside only that, and if the blame is [not doubtful](bug-x25-a-bystander-loses-its-windows.md), it answers as it does for a panic. So [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md)'s fix sets the rule aside once most replicas say so.
 
-## What was considered
+## The tests
 
-The fix of [X30](bug-x30-a-panic-in-a-scan-stopped-its-group.md) could count these refusals as panics. That was not built, because a refusal names only a selection. A healthy rule with the same selectors would be set aside too, and lose its windows for good, which was [X25](bug-x25-a-bystander-loses-its-windows.md). Now it only waits.
-A fix is possible: the request would have to name its rule, which is a change of protocol.
+`TestARuleWhoseScanAllReplicasHaveSetAsideHasMetABug` in `query` was the marked one, and its rule now has a name. `TestOnlyTheRuleThatSurelyCrashedThisNodeIsBlamed` in `query/scan` lets a real process overflow its stack.
+By hand, six real nodes were built to overflow their stacks in other nodes' scans of one metric. Five of them died twice each, for the group's shared query and for the rule's own. Then the rule was set aside, and its group had caught up within half a minute.
+
+## What it cost
+
+A new field in a scan's request. Each rule that meets the bug now crashes the replicas for itself, where rules with the same selectors used to share that, and a change of the group tries it again at once. After a crash of doubtful blame the group still waits for 5 minutes, until a second crash settles it. Until the upgrade is finalized, the bug is as it was.
+
+## What failed first
+
+Nothing was built that failed. Counting every refusal as a panic was considered, but a refusal named only a selection. A healthy rule with the same selectors would have lost its windows for good, which was X25.
 
 ## How it was attacked
 

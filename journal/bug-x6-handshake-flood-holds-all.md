@@ -26,7 +26,9 @@ A short line is now served in order. `TestAFewClientsThatRepeatHandshakesHoldNoT
 
 A line was at first short only up to 50 for each processor, far fewer than a node signs in a second. It now also counts as short if the node works it off within a second, at the pace that it has lately kept. Nobody is turned away from such a line either.
 On a real node with two processors, 250 clients and then 400 held the page for the whole two minutes before, and it came after 10.6 s now, in one run each. `TestALineThatTheNodeSignsWithinASecondKeepsNobodyWaitingLonger` fails without this.
-It costs a longer line in a flood, since the throttle lets in up to a second's worth. No second reader has attacked this part yet.
+It costs a longer line in a flood, since the throttle lets in up to a second's worth.
+A second reader saw that test fail without it, and ran a model of the line with 150 to 1,500 clients, some of whose handshakes were cheap so as to mislead the pace. A sender at its own address waited for one turn at most. One at the flood's address waited for up to 4 s, where the newest used to go at once, and was closed no more often.
+A flood from ever new addresses shut out both, with this change and without it. That is [X33](bug-x33-new-addresses-shut-out-an-old-one.md).
 
 ## What failed
 

@@ -1088,7 +1088,8 @@ Since the second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md), 
 The marked `TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake` asked a part that knows no addresses. Its story is now played in the simulation twice: with another address, where it passes, and with the same, where it is marked.
 `TestANodeThatTheBalancerCannotReachHoldsItsTenants` shares its body with a new test, and so sends one more write each round to a node that is not cut off. No limit, timing or seed changed.
 
-No second reader has checked this yet.
+A second reader agrees that each is as strict as before. With the load balancer's address, the first test still fails once the first step is undone. The marked story now asks that no watermark is early, which is the promise itself, where the old one asked only for a sign. The extra write goes to a node that already got one each round.
+The section leaves out that a later commit had the whole last tenant write directly, in the new tests and the marked one. That hides the loss no less, and the row of F24 then failed on a real bug, [F26](bug-f26-a-quiet-route-was-missed-too-late.md), which was fixed with the test as it stood.
 
 ## A builder that restarts on its own disk
 

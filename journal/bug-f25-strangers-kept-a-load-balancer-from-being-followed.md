@@ -1,0 +1,30 @@
+# F25: strangers kept a load balancer from being followed
+
+## How it showed
+
+The second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) followed the first 256 addresses that checked a node. Its page named that limit. A second reader found that it needs no race with the node's start: a load balancer gets a new address whenever its pod is replaced, and a check every 70 s keeps a place for good.
+In the intake's evidence, with 512 addresses that checked, the loss of a load balancer that came later gave no sign. We did not play it through to a page. No release had this.
+
+## The cause
+
+A check needs no token, and one was enough to take a place that all tenants share.
+
+## The fix
+
+An address is followed only once a write has come from it too, and the place is charged to that write's tenant, which has 256. Addresses that only check are kept in a list of the latest 4,096.
+
+## The tests
+
+`TestAddressesThatCameFirstKeepNoLoadBalancerOut` has strangers, and then another tenant's hosts. `TestRoutesThatHaveEndedLeaveTheirPlaces` checks the bound.
+
+## What it cost
+
+A node follows up to 256 addresses for each tenant, in place of 256 in all. That was not timed. A load balancer is still not followed if all its tenants have used up their places, or for as long as 4,096 other addresses check between each of its checks and its next write.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it yet.
