@@ -15,7 +15,7 @@ The hold now says that the hanging points are at most a lateness older than the 
 
 ## The tests
 
-`TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood` is the first case, and fails without the fix. `TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody` guards the other side, and passes with it and without it.
+`TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood` is the first case, and fails without the fix. `TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody` guards the other side. It passes with the fix and without it, and fails if a lost route holds nothing.
 
 ## What it cost
 
