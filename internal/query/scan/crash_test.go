@@ -73,7 +73,7 @@ func TestOnlyTheRuleThatSurelyCrashedThisNodeIsBlamed(t *testing.T) {
 	require.NoError(t, n.cfg.Guard.Open(dir))
 	if dies {
 		debug.SetMaxStack(1 << 20)
-		n.replica.onMark = func() { recurse(0) }
+		n.replica.onMark = func() { t.Log(recurse(0)) }
 	}
 	q := aggregating(kernel.Aggregation{})
 	q.Background, q.Asker = true, 1
