@@ -225,6 +225,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L62](bug-l62-the-bucket-forgets-deletions.md): a recovery brought back deleted data, though the cluster had a bucket that could have remembered.
 - [L63](bug-l63-an-only-replica-ignores-the-signs.md): with one replica, a copied folder or a volume that was rolled back was served as complete.
 - [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
+- [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md): a recovery repeated the deletions that a copy of the cluster had left in its bucket.
+- [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.
 - [L66](bug-l66-a-backup-finds-no-replica.md): a backup asked no holder of a moving partition whose nodes had missed one status poll.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.

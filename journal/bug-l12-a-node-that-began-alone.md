@@ -41,6 +41,8 @@ Applying the first rule on loopback too was rejected, since a single node could 
 Take a first `tidemark serve` on a new machine, and the return of a grown node on a new machine while its peers are down. Both have the same flags and no file, and get no message. So they do the same. The first must serve complete answers within seconds, and so the second does.
 Likewise, if all the folders of a cluster on one machine are missing at once because a mount is late, that looks the same as their deletion.
 
+`TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites` is expected to fail too. It shows [what L59 has left](bug-l59-a-clock-set-back-discards-writes.md#what-is-left): such a node discards the writes that it took meanwhile.
+
 ## How it was attacked
 
 A second reader started real processes again and again at the same paths, in a network namespace, and found [L35](bug-l35-a-nodes-command-misses-its-state.md) and [L37](bug-l37-a-fresh-start-waits-for-ever.md). With those mended, a cluster also started again with no home folder, a read-only one and a full one.

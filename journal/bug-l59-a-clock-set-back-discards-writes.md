@@ -29,8 +29,9 @@ The first idea was to record only the note that the node had when it grew. By re
 
 ## What is left
 
-A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarts first, the writes of that run are discarded, as they were before. That was found by reading, and needs the open bug L12 first.
+A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarts first, the writes of that run are discarded, as they were before. That needs the open bug L12 first. `TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites` is marked for it. It restores no real memory, but puts back the note that such a process would have left alone. No fix has been tried.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. With real processes, a single node came back after a kill, a stop, a renamed folder and a copied one, also with `--replicas 1`. One node grew into three, and all three returned from a kill. That was also so with a folder of release 0.1.0, and at cluster version 4. Nothing new was found.
+The changed test has [its own verdict](changed-fault-tests.md#what-displaces-a-node-that-is-alone).

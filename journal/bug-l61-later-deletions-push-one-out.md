@@ -29,4 +29,5 @@ The catalog refused a deletion only once the partitions had committed it. The te
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. The public interface promises nothing of a deletion but what holds after its 204, so a 503 keeps to it. The room is much smaller for a wide tenant: by the formula, 85 deletions with 512 partitions. The documents now say so.
+By reading, a deletion that is kept cannot reach a later tenant. One of series is repeated only in a log that ends before it, and one of a tenant carries a version that the later tenant's generation has reached.

@@ -27,4 +27,4 @@ Both costs apply only to `--replicas 1`.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its tests fail. Four real nodes with one replica then returned by themselves, with every point, after a kill, a stop, a renamed folder and a copied one, each node alone and all together. Each also returned from a copy at another peer address. So they did after 48 rounds of random kills under writes, in which a fifth of the folders were moved by copying. No good folder was taken for an old one.

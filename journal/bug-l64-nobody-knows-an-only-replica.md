@@ -22,4 +22,4 @@ With `--replicas 1`, each node sends up to five others two small messages a seco
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail, and ran the restarts that [L63](bug-l63-an-only-replica-ignores-the-signs.md#how-it-was-attacked) lists. One node with `--replicas 1` grew into three. The log's simulation passed 200 seeds, but it names no witnesses, so it shows only that other groups are as they were.

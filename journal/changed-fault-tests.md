@@ -1110,3 +1110,10 @@ A second reader agrees. The acknowledgement that the old test waited for was its
 The second checker's judge demanded a 2xx for a delta that conflicts with an acknowledged one, if that one came within a second of the loss that `recover` follows. That is [P33](bug-p33-a-delta-just-before-a-loss.md). It now demands the 400 with `conflicting_deltas` there, or a 503 or no answer, as it does everywhere else. No story's timing, load or faults changed.
 
 No second reader has checked this yet.
+
+## What displaces a node that is alone
+
+`TestWhatDisplacesANodeThatIsAlone` demanded that a disk is discarded if its note of lone writes is from before its cluster grew. Since [L59](bug-l59-a-clock-set-back-discards-writes.md) it demands that of the notes that the cluster's catalog has, and that the disk is kept for any other.
+
+A second reader found the old test wrong, since a clock that is set back gives such a note to writes that the cluster lacks. The new one is stricter about loss: it tries forty notes where there were two, and keeps the disk wherever the old one did. It no longer demands a rejoin without the operator for a disk from before cluster version 5, which is a recorded cost of the fix.
+It failed with each of six wrong rules: the old one, keeping every disk that has a note, keeping one that has none, comparing with the latest note, forgetting an only voter, and believing another cluster's notes.

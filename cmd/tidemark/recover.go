@@ -141,6 +141,10 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintln(out, "moments before the loss if it was healthy then, and everything since it failed if it was not.")
 		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor or the bucket knows of them. Otherwise make them again.")
 	}
+	if len(r.DoubtedDeletions) > 0 {
+		fmt.Fprintln(out, "The bucket has deletions that may be those of a copy of this cluster, or of a node that has joined or moved since.")
+		fmt.Fprintf(out, "They are not repeated, so make again those that were yours. Their tenants: %v\n", r.DoubtedDeletions)
+	}
 	if len(r.Outdated) > 0 {
 		fmt.Fprintf(out, "These had already been moved off that node, so all that they have taken since is gone: %v\n", r.Outdated)
 	}

@@ -79,12 +79,23 @@ func (s *Store) ConfirmShared(ctx context.Context, p model.Partition) error {
 	return fmt.Errorf("%w: no other replica is known to use this node's bucket; check that every node has the same --bucket: %v", ErrUnavailable, err)
 }
 
+func sharedMarker(cluster uint64) string { return path.Join(ClusterFolder(cluster), "shared") }
+
+// MayBeShared reports whether a bucket has the marker that a Claim leaves.
+func MayBeShared(ctx context.Context, b bucket.Bucket, cluster uint64) (bool, error) {
+	_, err := bucket.ReadRecord(ctx, b, sharedMarker(cluster))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Renew reports whether the node may delete objects until the next renewal.
 func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	cfg := &c.store.cfg
-	marker := path.Join(ClusterFolder(cfg.Cluster), "shared")
+	marker := sharedMarker(cfg.Cluster)
 	found, err := bucket.ReadRecord(ctx, cfg.Bucket, c.object)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
 		return false, err

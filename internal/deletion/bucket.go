@@ -20,6 +20,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // The bucket has a copy of each deletion for as long as the catalog keeps it. A recovery needs that if all the nodes that knew of
@@ -29,9 +30,23 @@ const (
 	objectFormat = 1
 	// putTimeout keeps a bucket that is down from holding up a deletion. The catalog's leader makes the copy later.
 	putTimeout = 2 * time.Second
+	// maxPuts bounds the threads that a folder which hangs can tie up.
+	maxPuts = 16
 	// mirrorTimeout bounds one turn of MirrorRecent, whose next goes on where it ended.
 	mirrorTimeout = time.Minute
 )
+
+// An Object is a deletion as the bucket has it.
+type Object struct {
+	catalog.RecentDeletion
+	By Writer `json:"by"`
+}
+
+// A Writer is the node that put an Object. A copy of a cluster has the IDs of the original, and only its addresses tell it apart.
+type Writer struct {
+	Node rpc.NodeID `json:"node"`
+	Peer string     `json:"peer"`
+}
 
 func folderOf(cluster uint64) string {
 	return path.Join(blockstore.ClusterFolder(cluster), "deletions")
@@ -39,13 +54,13 @@ func folderOf(cluster uint64) string {
 
 func objectOf(cluster, id uint64) string { return fmt.Sprintf("%s/%016x", folderOf(cluster), id) }
 
-func encodeObject(d catalog.RecentDeletion) []byte {
+func encodeObject(d Object) []byte {
 	body, _ := json.Marshal(d) // It has nothing that can fail.
 	data := append([]byte{objectFormat}, body...)
 	return binary.LittleEndian.AppendUint32(data, codec.Checksum(0, data))
 }
 
-func decodeObject(data []byte) (d catalog.RecentDeletion, err error) {
+func decodeObject(data []byte) (d Object, err error) {
 	end := len(data) - crc32.Size
 	if end < 1 || codec.Checksum(0, data[:end]) != binary.LittleEndian.Uint32(data[end:]) {
 		return d, errors.New("its checksum is wrong")
@@ -57,7 +72,7 @@ func decodeObject(data []byte) (d catalog.RecentDeletion, err error) {
 	return d, err
 }
 
-func put(ctx context.Context, to bucket.Bucket, cluster uint64, d catalog.RecentDeletion) error {
+func put(ctx context.Context, to bucket.Bucket, cluster uint64, d Object) error {
 	data := encodeObject(d)
 	return to.Put(ctx, objectOf(cluster, d.ID), bytes.NewReader(data), int64(len(data)))
 }
@@ -73,8 +88,8 @@ func list(ctx context.Context, in bucket.Bucket, cluster uint64) (ids []uint64, 
 	return ids, err
 }
 
-// Remembered returns the deletions that a cluster's bucket has, in no order.
-func Remembered(ctx context.Context, in bucket.Bucket, cluster uint64) (all []catalog.RecentDeletion, _ error) {
+// Remembered returns the deletions that a cluster's bucket has, in no order. Some may be those of a copy of the cluster.
+func Remembered(ctx context.Context, in bucket.Bucket, cluster uint64) (all []Object, _ error) {
 	ids, err := list(ctx, in, cluster)
 	if err != nil {
 		return nil, err
@@ -90,15 +105,15 @@ func Remembered(ctx context.Context, in bucket.Bucket, cluster uint64) (all []ca
 	return all, nil
 }
 
-func get(ctx context.Context, in bucket.Bucket, name string) (catalog.RecentDeletion, error) {
+func get(ctx context.Context, in bucket.Bucket, name string) (Object, error) {
 	object, err := in.Get(ctx, name, 0, bucket.ToTheEnd)
 	if err != nil {
-		return catalog.RecentDeletion{}, err
+		return Object{}, err
 	}
 	defer object.Close()
 	data, err := io.ReadAll(object)
 	if err != nil {
-		return catalog.RecentDeletion{}, err
+		return Object{}, err
 	}
 	return decodeObject(data)
 }
@@ -107,12 +122,29 @@ func (s *Service) usesBucket() bool {
 	return s.cfg.Bucket != nil && s.cfg.Catalog.Versions().Current >= release.LastingDeletions
 }
 
-// remember copies a deletion that the catalog has just taken.
-func (s *Service) remember(ctx context.Context, d catalog.RecentDeletion) {
-	if s.usesBucket() {
-		ctx, cancel := context.WithTimeout(ctx, putTimeout)
+// remember copies a deletion that the catalog has just taken. If that fails, MirrorRecent tries again.
+//
+// It does not rely on the bucket to give up in time, since nothing can interrupt a folder whose mount hangs. Once it has waited in vain,
+// it waits no more until a copy has arrived, or a tenant's deletions would queue up and be refused.
+func (s *Service) remember(ctx context.Context, cluster uint64, d catalog.RecentDeletion) {
+	hangs := s.bucketHangs.Load()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), putTimeout)
+	go func() {
 		defer cancel()
-		_ = put(ctx, s.cfg.Bucket, s.cfg.Catalog.Cluster().ID, d) // MirrorRecent tries again.
+		select {
+		case s.puts <- struct{}{}:
+			if put(ctx, s.cfg.Bucket, cluster, Object{d, s.cfg.Self}) == nil {
+				s.bucketHangs.Store(false)
+			}
+			<-s.puts
+		case <-ctx.Done():
+		}
+	}()
+	if hangs {
+		return
+	}
+	if <-ctx.Done(); ctx.Err() == context.DeadlineExceeded {
+		s.bucketHangs.Store(true)
 	}
 }
 
@@ -131,7 +163,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 		}
 		turn, cancel := context.WithTimeout(ctx, mirrorTimeout)
 		// The bucket's failures are counted and logged by those who seal into it.
-		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, current); empty && err == nil {
+		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, s.cfg.Self, current); empty && err == nil {
 			emptyAt = version
 		}
 		cancel()
@@ -140,7 +172,9 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 }
 
 // mirror makes one turn of MirrorRecent, and reports whether there was nothing on either side.
-func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, current func(context.Context) ([]catalog.RecentDeletion, error)) (empty bool, _ error) {
+func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer,
+	current func(context.Context) ([]catalog.RecentDeletion, error),
+) (empty bool, _ error) {
 	// The bucket is read first. A deletion reaches the catalog before it, so one that the catalog then lacks has been forgotten.
 	ids, err := list(ctx, b, cluster)
 	if err != nil {
@@ -156,7 +190,7 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, current func(c
 	}
 	for _, d := range recent {
 		if !surplus[d.ID] {
-			if err := put(ctx, b, cluster, d); err != nil {
+			if err := put(ctx, b, cluster, Object{d, self}); err != nil {
 				return false, err
 			}
 		}

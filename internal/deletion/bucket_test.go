@@ -4,11 +4,16 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -21,17 +26,18 @@ func deletionNumbered(id uint64) catalog.RecentDeletion {
 func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	const cluster = 7
 	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
-	turn := func(current func() ([]catalog.RecentDeletion, error)) []catalog.RecentDeletion {
-		_, _ = mirror(ctx, b, cluster, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
+	leader, other := Writer{1, "one:9401"}, Writer{2, "two:9401"}
+	turn := func(current func() ([]catalog.RecentDeletion, error)) []Object {
+		_, _ = mirror(ctx, b, cluster, leader, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
 		all, err := Remembered(ctx, b, cluster)
 		require.NoError(t, err)
 		return all
 	}
 	forgotten, missed, late := deletionNumbered(1), deletionNumbered(2), deletionNumbered(3)
-	require.NoError(t, put(ctx, b, cluster, forgotten))
+	require.NoError(t, put(ctx, b, cluster, Object{forgotten, other}))
 	require.Len(t, turn(func() ([]catalog.RecentDeletion, error) { return nil, errors.New("no leader") }), 1)
-	require.ElementsMatch(t, []catalog.RecentDeletion{missed, late}, turn(func() ([]catalog.RecentDeletion, error) {
-		return []catalog.RecentDeletion{missed}, put(ctx, b, cluster, late) // It was made after the catalog had been read.
+	require.ElementsMatch(t, []Object{{missed, leader}, {late, other}}, turn(func() ([]catalog.RecentDeletion, error) {
+		return []catalog.RecentDeletion{missed}, put(ctx, b, cluster, Object{late, other}) // It was made after the catalog had been read.
 	}))
 
 	require.NoError(t, b.Put(ctx, objectOf(cluster, 9), strings.NewReader("damaged"), bucket.ToTheEnd))
@@ -40,8 +46,49 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	require.Empty(t, turn(func() ([]catalog.RecentDeletion, error) { return nil, nil }))
 }
 
+// A hungFolder is one whose mount hangs until it is released.
+type hungFolder struct {
+	vfs.FS
+	released chan struct{}
+	calls    atomic.Int64
+}
+
+func (f *hungFolder) List(dir string) ([]string, error) {
+	f.calls.Add(1)
+	<-f.released
+	return f.FS.List(dir)
+}
+
+func TestAFolderThatHangsHoldsUpNoDeletion(t *testing.T) {
+	root := t.TempDir()
+	bubble.Test(t, func(t *testing.T) {
+		const cluster, deletions = 7, 3 * maxPuts
+		folder := &hungFolder{FS: vfs.OS(root), released: make(chan struct{})}
+		s := &Service{cfg: Config{Bucket: bucket.InFolder(folder)}, puts: make(chan struct{}, maxPuts)}
+		var answered atomic.Int64
+		for id := range uint64(deletions) {
+			go func() {
+				s.remember(t.Context(), cluster, deletionNumbered(id))
+				answered.Add(1)
+			}()
+		}
+		time.Sleep(putTimeout + time.Millisecond)
+		assert.EqualValues(t, deletions, answered.Load())
+		assert.EqualValues(t, maxPuts, folder.calls.Load(), "each call that hangs has a thread")
+		began := time.Now()
+		s.remember(t.Context(), cluster, deletionNumbered(0))
+		assert.Zero(t, time.Since(began), "a deletion has waited for a bucket that is known to hang")
+
+		close(folder.released)
+		synctest.Wait()
+		s.remember(t.Context(), cluster, deletionNumbered(deletions))
+		_, err := get(t.Context(), s.cfg.Bucket, objectOf(cluster, deletions))
+		require.NoError(t, err, "a bucket that works has the deletion before it is answered")
+	})
+}
+
 func FuzzObject(f *testing.F) {
-	f.Add(encodeObject(deletionNumbered(1)))
+	f.Add(encodeObject(Object{deletionNumbered(1), Writer{1, "one:9401"}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if d, err := decodeObject(data); err == nil {
 			again, err := decodeObject(encodeObject(d))

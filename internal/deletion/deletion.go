@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,7 @@ const (
 
 // Config connects a Service to its node.
 type Config struct {
+	Self     Writer
 	Catalog  *catalog.Catalog
 	Network  *rpc.Network
 	Replicas *partition.Set
@@ -60,7 +62,13 @@ type Config struct {
 }
 
 // A Service sends deletions to the partitions, and serves those that are sent to this node's replicas.
-type Service struct{ cfg Config }
+type Service struct {
+	cfg Config
+	// puts has an element for each copy that is on its way to the bucket.
+	puts chan struct{}
+	// bucketHangs says that a copy has taken too long, and that none has arrived since.
+	bucketHangs atomic.Bool
+}
 
 // A request is for one partition. It deletes Series, which is an encoded shard.Deletion, or without that the whole Tenant.
 type request struct {
@@ -83,7 +91,7 @@ type reply struct {
 
 // New returns a Service, which answers other nodes at once.
 func New(cfg Config) *Service {
-	s := &Service{cfg}
+	s := &Service{cfg: cfg, puts: make(chan struct{}, maxPuts)}
 	rpc.HandleJSON(cfg.Network, method, s.serve)
 	return s
 }

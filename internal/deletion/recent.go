@@ -29,7 +29,9 @@ func (s *Service) note(ctx context.Context, d catalog.RecentDeletion) error {
 	if err := s.cfg.Catalog.Apply(ctx, catalog.Change{KeepDeletion: &d}); err != nil {
 		return err
 	}
-	s.remember(ctx, d)
+	if s.usesBucket() {
+		s.remember(ctx, s.cfg.Catalog.Cluster().ID, d)
+	}
 	return nil
 }
 

@@ -56,6 +56,8 @@ type Recovery struct {
 	Marked bool `json:"marked"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
+	// DoubtedDeletions are the tenants with deletions in the bucket that are not repeated, since a copy of the cluster may have made them.
+	DoubtedDeletions []string `json:"doubted_deletions"`
 	// Replaced are nodes whose addresses empty nodes have taken, but that were not named as lost. They are reported
 	// because no other command lists them any more. They are not treated as lost automatically, since their disks may be intact.
 	Replaced []rpc.NodeID `json:"replaced"`
@@ -157,11 +159,12 @@ func ReportForRecovery(data string) (report recovery.Report, err error) {
 // Recover does a stopped node's part in reviving the groups that have no majority without the lost nodes.
 func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 	err = withSurvivor(data, func(s *survivor) error {
-		plan, err := s.planWithBucket(q)
+		plan, doubted, err := s.planWithBucket(q)
 		if err != nil {
 			return err
 		}
 		r = assess(s.saved, plan)
+		r.DoubtedDeletions = doubted
 		switch {
 		case !q.Accept:
 			return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -228,6 +229,21 @@ func TestAFirstNodeThatIsReachedLateStopsServingAndKeepsItsWrites(t *testing.T) 
 // A restored machine's clock may go on from the time of its snapshot, which is before the cluster grew.
 func TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites(t *testing.T) {
 	t.Parallel()
+	requireStrayWritesKept(t, func(beforeGrowth int64) int64 { return beforeGrowth + 1 })
+}
+
+// Such a machine goes on in the run that it was saved in, and so makes no new note before it takes writes.
+func TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
+		return
+	}
+	requireStrayWritesKept(t, func(beforeGrowth int64) int64 { return beforeGrowth })
+}
+
+// requireStrayWritesKept has the first node take a write on its old disk, and restart before its cluster reaches it. noted returns
+// the note of lone writes that the restored machine would have left there, given the one that the disk had.
+func requireStrayWritesKept(t *testing.T, noted func(beforeGrowth int64) int64) {
 	c := growFromOne(t)
 	c.Kill()
 	loseMachines(t, c.Cluster)
@@ -238,7 +254,7 @@ func TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites(t *testing.T) {
 	require.NoError(t, c.first.Restart(patiently(t)))
 	(&feed{tenant: "a"}).write(t, c.first.URL)
 	c.first.Kill()
-	require.NoError(t, dir.SaveWroteAlone(beforeGrowth+1)) // This is what such a clock would have had it note.
+	require.NoError(t, dir.SaveWroteAlone(noted(beforeGrowth)))
 	require.NoError(t, c.first.Restart(patiently(t)))
 	for _, n := range c.others {
 		require.NoError(t, n.Start())

@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
 const deleteLoad = "/api/v1/admin/tsdb/delete_series?match[]=cpu.load"
@@ -84,6 +86,15 @@ func TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf(t *testing.T) {
 	shell{node: behind}.run(t, dryRun+" --without-bucket", 0, "Nothing has been changed")
 	require.NoError(t, os.Rename(root+".away", root))
 
+	// A copy of the cluster with the very same addresses shows only by this marker.
+	folders, _ := filepath.Glob(root + "/*/deletions")
+	require.Len(t, folders, 1)
+	objects := bucket.InFolder(vfs.OS(filepath.Dir(folders[0])))
+	require.NoError(t, bucket.WriteRecord(t.Context(), objects, "shared", []byte("a node")))
+	shell{node: behind}.run(t, dryRun, 0, "Their tenants: [a b]")
+	require.NoError(t, objects.Delete(t.Context(), "shared"))
+	require.NotContains(t, shell{node: behind}.run(t, dryRun, 0), "They are not repeated")
+
 	recoverWithout(t, lost, c.Nodes[:1])
 	require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))
 	for _, id := range []string{"a", "b"} {
@@ -95,4 +106,47 @@ func TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf(t *testing.T) {
 		left, _ := filepath.Glob(root + "/*/deletions/*")
 		require.Empty(t, left)
 	})
+}
+
+// A copy of a cluster runs on the original's bucket, as for a rehearsal, and deletes there. One of its nodes is down, so the bucket
+// keeps those deletions. The original is then recovered from one node.
+func TestRecoverRepeatsNoDeletionOfACopyOfTheCluster(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	cfg := localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return []string{"--bucket", "file://" + root} }}
+	c, copied := clustertest.Start(t, cfg), clustertest.Start(t, cfg)
+	copied.Kill()
+	writeThrough(t, c.Nodes[0], c.Nodes[1], "a", "b")
+	c.Stop()
+	for i, n := range copied.Nodes {
+		require.NoError(t, n.RestoreDisk(c.Nodes[i].Data))
+		n.Command = append(n.Command, "--cluster-secret", "the-secret-of-the-rehearsal")
+		require.NoError(t, n.Start())
+	}
+	require.NoError(t, copied.WaitReady(patiently(t)))
+	copied.Nodes[2].Kill()
+	m := team{t: t, id: "a", url: copied.Nodes[0].URL}
+	eventually(t, func(t *assert.CollectT) {
+		require.Equal(t, http.StatusNoContent, m.call("POST", deleteLoad, "").status)
+	})
+	m.must("DELETE", "/admin/tenants/b", "")
+	eventually(t, func(t *assert.CollectT) {
+		d, deleted := savedCatalog(t, copied.Nodes[0]).Deleted["b"]
+		require.True(t, deleted && !d.Pending)
+	})
+	copied.Kill()
+	// The operator does this once the rehearsal is over.
+	markers, _ := filepath.Glob(root + "/*/shared")
+	for _, marker := range markers {
+		require.NoError(t, os.Remove(marker))
+	}
+
+	left, lost := c.Nodes[0], c.Nodes[1:]
+	dryRun := shell{node: left}.run(t, "recover --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 0)
+	assert.Contains(t, dryRun, "may be those of a copy of this cluster")
+	assert.Contains(t, dryRun, "[a b]")
+	recoverWithout(t, lost, c.Nodes[:1])
+	for _, id := range []string{"a", "b"} {
+		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
+	}
 }
