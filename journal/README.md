@@ -229,6 +229,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.
 - [L66](bug-l66-a-backup-finds-no-replica.md): a backup asked no holder of a moving partition whose nodes had missed one status poll.
+- [L75](bug-l75-a-backup-drops-the-mark.md) **(open)**: a backup drops the mark of a recovery.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
@@ -612,3 +613,4 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
+- [C16](bug-c16-a-story-that-read-only-marked-answers.md): the story `recover-reset` asked nothing of the answers after its restore.

@@ -41,4 +41,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the scenario in two new clusters. Both kept every promise, and the control had 5 and 7 false pages. The table's cluster seeds were not run again.
+By reading, the route hashes as the intake does, the labels that it is given are those that every format sends, and a node that does not know the tenant yet is asked again. Nothing was found.

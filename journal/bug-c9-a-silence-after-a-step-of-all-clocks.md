@@ -36,4 +36,7 @@ K28 guessed that the silences had ended early. They last two days.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the fix out, and its test failed because the silenced alert paged. With the fix it passed under the race detector. The run with a stepped `time.Now` was not repeated, and the rest is by reading.
+
+The UI dates a silence as it is sent, by the node's `Date` header to within 2.5 s, so a form that has been open for long is covered. `tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
+Two narrow cases remain. A request that is over 5 s on its way is `pending` as before. And if one machine alone is an hour ahead, a silence that it is sent for an hour from now, to within 5 s, mutes at once.

@@ -36,4 +36,14 @@ The half of the fix that was for rules. See [L56](bug-l56-rules-page-for-lost-po
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the mark out, and the two slow tests failed. With it, every test of a recovery or a reset in `test/cluster` passed under the race detector, and so did the stories `recover-behind`, `recover-stale`, `recover-choice` and `recover-reset`.
+
+On one node with a partition reset, instant and range queries, subqueries, `@`, series, labels and their values, and the cardinality were all marked. They still were after a resharding and a restart, and no longer once the command that `recover` prints had been run.
+The resharding and a backup were not held up. Rules are the only other callers of the engine, and are exempt: in the slow tests they record and fire while the marks stand. Nothing is left of the half that was undone.
+
+It found four things.
+
+- A backup leaves the mark behind, which is [L75](bug-l75-a-backup-drops-the-mark.md).
+- `recover-reset` no longer checked what a restore fills in, which is [C16](bug-c16-a-story-that-read-only-marked-answers.md).
+- No test failed without the guard of the cache. `TestARefreshedPanelStaysMarkedForARecovery` now does.
+- `tidemark export` is a remote read, so it keeps trying until the loss is accepted, or for 30 minutes. Its error names the setting. The guide now says so, and that a tenant's own value hides that of `_default`.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader judged the same record three ways. The old judge fails it for that one write, the new one holds, and the new one fails it once the 400 is changed to a 200.

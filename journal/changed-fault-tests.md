@@ -1057,7 +1057,8 @@ A restore that wrongly took a point for expired would not show in that tenant, b
 Since [L55](bug-l55-a-recovery-leaves-short-answers.md), answers are marked after `recover` until the operator accepts the loss. The tests of `test/cluster` that demand a complete answer after a recovery, and the second checker's stories of recoveries,
 now take that step of the procedure once the nodes are up, and again after a restore, and then demand all that they did. Their faults, limits and loads are the same. The step is one more change of the catalog. The tests that read no points do not take it.
 
-No second reader has checked this yet.
+A second reader agrees, but for one story. The step is part of the documented procedure, and it ends no mark but that of a recovery. The records of `recover-behind` and `recover-stale` have only complete answers after it.
+`recover-reset` did not take the step again after its restore, so its last answers were marked and the judge asked nothing of them. That was [C16](bug-c16-a-story-that-read-only-marked-answers.md), and it now does.
 
 ## The voters that a leader lists
 
@@ -1072,7 +1073,7 @@ It repeats the admin API's rule and does not call it, so `TestOnlyVotersThatCanS
 The stall now passes over a partition that has less than its even share of those. Its seed, load, timing and demands are the same. It is always a partition of the same tenant, and never one with fewer watched series than before, but no longer always that tenant's first.
 `partition-down`, `slow-replay` and `three-failures` still stall the first.
 
-No second reader has checked this yet.
+A second reader agrees. The fault is the same, and can only fall on more of what the rules read. If no partition qualifies, the run fails. A stall that no rule notices is left to the scenarios that are not aimed. Two runs passed, with 5 and 7 false pages of the control.
 
 ## Items go by the run's time
 
@@ -1080,7 +1081,8 @@ With `--items`, silences, alerts and points were dated by the machine's wall clo
 They are now dated by the run's time, as the senders' points always were. Without a step the two are the same, and no check changed. With a step of 95 s, `--items --faults none --seed 25` failed before and passes now.
 It passes without the fix of C9 too, so that has a test of its own. The mix of seed 25 in CI also passed across such a step.
 
-No second reader has checked this yet.
+A second reader agrees. Only the source of the dates changed, no use of the wall clock is left among the items, and the run's time is not scaled by `--speed`. A run of 30 s with `--items --faults none --seed 25` passed.
+What `verify` no longer meets by chance, a client that shares a step, is met on purpose by the test of C9, which fails without its fix.
 
 ## A direct writer and the load balancer's address
 
@@ -1109,7 +1111,7 @@ A second reader agrees. The acknowledgement that the old test waited for was its
 
 The second checker's judge demanded a 2xx for a delta that conflicts with an acknowledged one, if that one came within a second of the loss that `recover` follows. That is [P33](bug-p33-a-delta-just-before-a-loss.md). It now demands the 400 with `conflicting_deltas` there, or a 503 or no answer, as it does everywhere else. No story's timing, load or faults changed.
 
-No second reader has checked this yet.
+A second reader agrees. The old demand was wrong, and the new one allows no more answers than it did. Both writes must lie around the loss, and the nodes are stopped before `recover`, so the first delta cannot have been lost yet. The record fails again if that 400 is changed to a 200.
 
 ## What displaces a node that is alone
 

@@ -185,6 +185,24 @@ func TestAnIncompleteAnswerNeitherUsesTheCacheNorEntersIt(t *testing.T) {
 	})
 }
 
+// A refresh that read only its newest steps would not reach back to the recovery, and so would not be marked.
+func TestARefreshedPanelStaysMarkedForARecovery(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		d := newDashboard(t, 3)
+		fleet := dice{rand.New(rand.NewPCG(1, 1))}.fleet()
+		for p := range model.Partition(8) {
+			d.Recover(p, d.now)
+		}
+		d.pass(25*minute, fleet)
+		for range 3 {
+			d.pass(refreshStep.Milliseconds(), fleet)
+			a, err := d.ask(d.Nodes[0], `count({host!=""})`, query.Options{})
+			require.NoError(t, err)
+			require.False(t, a.Complete)
+		}
+	})
+}
+
 // The other half's point at 35 s stands in for a missed scrape only as long as the points after it stay as they are.
 func TestAChangeToAPairReachesBeforeItsOwnTime(t *testing.T) {
 	const changedAt = epoch + 19*minute

@@ -122,3 +122,24 @@ func TestAPartitionThatWasResetMarksItsAnswers(t *testing.T) {
 		require.Contains(t, warnings, "loss_accepted_until")
 	})
 }
+
+func TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L75", "a short answer calls itself complete") {
+		return
+	}
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Minute))
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	require.NoError(t, n.Restart(patiently(t)))
+	writeHosts(t, n, "a", "m", 5, time.Now())
+	place := t.TempDir()
+	shell{node: n}.run(t, "backup "+place, 0)
+
+	fresh := start(t, 1).Nodes[0]
+	shell{node: fresh}.run(t, "restore "+place, 0)
+	points, complete, _ := countOnce(fresh, "a", "m[1h]")
+	require.Equal(t, 5, points)
+	assert.False(t, complete, "a short answer calls itself complete")
+}

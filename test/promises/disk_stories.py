@@ -189,6 +189,7 @@ def recover_reset(run):
             c.accept_loss()
         if gone:
             run.claim("D18", c.command(left, "restore", f"{run.dir}/backup{replicas}").returncode == 0, "a restore fills in what was reset")
+            c.accept_loss()  # The restore has put back the earlier settings.
         fill(shop, lost, "after")
         [look(shop, n) for n in c.nodes]
         c.close()
