@@ -613,4 +613,5 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
+- [P34](bug-p34-an-election-marks-a-list-of-rules.md) **(open)**: a list of rules is marked incomplete if the catalog is silent for over a second.
 - [C16](bug-c16-a-story-that-read-only-marked-answers.md): the story `recover-reset` asked nothing of the answers after its restore.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -102,6 +103,19 @@ func TestAnElectionInTheCatalogRefusesNoWriteAndMarksNoSettings(t *testing.T) {
 
 	cutFromCatalog(t, node, 2)
 	assert.Empty(t, m.must("GET", "/api/v1/status/tenant", "").header.Get("X-Tidemark-Stale"), "the settings are marked")
+}
+
+// The fault is that of the test above. On a slow machine it may be over before the list has waited its second.
+func TestAnElectionInTheCatalogMarksNoListOfRules(t *testing.T) {
+	if knownbug.OpenByChance(t, "P34", "the list of rules is marked") {
+		return
+	}
+	node := start(t, 3).Nodes[0]
+	m := team{t, node.URL, "a"}
+	m.must("POST", "/api/v2/write", "load value=1")
+
+	cutFromCatalog(t, node, 2)
+	assert.NotContains(t, m.must("GET", "/api/v1/rules", "").body, "incomplete:", "the list of rules is marked")
 }
 
 // The token is first used after its revocation's 204. The node takes it while it is cut off, and makes the change once it is back.
