@@ -4,7 +4,7 @@
 
 ## How it showed
 
-The second checker's new story `pairs` has halves that scrape at different moments, which no fault test had had. Their counter rises evenly, and a rule pages if its `rate` over five intervals is off. With seed 530003 that rule paged twice, each time just after a half that had been dead came back. Both clocks were right, and no point was missing or late.
+The second checker's [new story](promise-check-at-version-5.md) `pairs` has halves that scrape at different moments, which no fault test had had. Their counter rises evenly, and a rule pages if its `rate` over five intervals is off. With seed 530003 that rule paged twice, each time just after a half that had been dead came back. Both clocks were right, and no point was missing or late.
 
 It needs no fault of a node. Let both halves scrape every 15 s, and the preferred one stop. The table has the lowest `rate` of a counter that rises by 1 a second, which either half alone gives as 1 throughout.
 
