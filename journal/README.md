@@ -334,6 +334,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H26](bug-h26-a-slow-irregular-series-was-given-up.md): a slow, irregular series was given up just after its sender had returned.
 - [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
 - [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md): pods that checked a node and ended held their tenant for good.
+- [H29](bug-h29-a-stranger-checks-through-the-balancer.md) **(open)**: a stranger who checks through the load balancer can make its route seem lost.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.
@@ -544,6 +545,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X31](bug-x31-a-scan-that-is-set-aside-stops-its-group.md): a scan that every replica had set aside stopped its rule's group.
 - [X32](bug-x32-a-panic-before-the-reading.md): a panic before the reading still stopped a rule's group.
 - [X33](bug-x33-new-addresses-shut-out-an-old-one.md): handshakes from ever new addresses shut out one that came again.
+- [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) **(open)**: a round of handshakes that ends early puts a flood before a sender.
 
 ### Queries, the UI and the commands
 

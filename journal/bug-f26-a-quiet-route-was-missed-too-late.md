@@ -29,4 +29,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the new sign out, and its test failed. A stranger who checks through the load balancer can now give the sign almost at will, which is [H29](bug-h29-a-stranger-checks-through-the-balancer.md).

@@ -28,4 +28,4 @@ Nothing was built that failed. Counting every refusal as a panic was considered,
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader had a node answer as before, and the test with a real process failed. Reading found no way to blame a healthy rule: a batch that fails gives no answers, and each rule is then asked by itself. No cluster was run. The cost above grows with the number of a group's rules that meet the bug, and was not measured for a large group.

@@ -27,4 +27,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and its test failed. With the fix it passed in over 200 runs. In a flood from the same addresses, a few senders now wait until they are closed, which is [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md).

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	mathrand "math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -25,6 +26,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A slowKey takes its time over each signature, without using a processor.
@@ -235,5 +237,35 @@ func TestEverNewAddressesDoNotShutOutOneThatComesAgain(t *testing.T) {
 				require.Less(t, time.Since(came), longest, "with %d clients", clients)
 			}
 		})
+	}
+}
+
+// A hundred addresses keep the line long. Senders, each from an address of its own, need two in five of the node's 500 turns a second.
+func TestAFloodFromTheSameAddressesDelaysNoOther(t *testing.T) {
+	if knownbug.Open(t, "X34", "a sender waited behind the flood") {
+		return
+	}
+	const turn = 2 * time.Millisecond
+	var l line
+	for i := range 2000 {
+		l.add(&waiter{address: fmt.Sprint("flood ", i%100)})
+	}
+	random, came := mathrand.New(mathrand.NewPCG(1, 2)), map[*waiter]time.Duration{}
+	for now := time.Duration(0); now < 2*time.Minute; now += turn {
+		for i := range 10 {
+			if random.IntN(25) == 0 {
+				w := &waiter{address: fmt.Sprint("sender ", now, i)}
+				came[w] = now
+				l.add(w)
+			}
+		}
+		w := l.next(true)
+		if _, isSender := came[w]; !isSender {
+			l.add(&waiter{address: w.address})
+		}
+		delete(came, w)
+		for _, at := range came {
+			require.Less(t, now-at, handshakePatience, "a sender waited behind the flood")
+		}
 	}
 }

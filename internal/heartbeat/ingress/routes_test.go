@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // lostRoutes plays a quarter of an hour after start, and counts how often each tenant's route was lost.
@@ -129,4 +131,22 @@ func TestAQuietRouteIsLostWellWithinTheLateness(t *testing.T) {
 			assert.Less(t, noticed[0], 7*sec, "seed %d", seed)
 		}
 	}
+}
+
+// The load balancer's own checks come from another address than its writes, which meet this intake every 15 s.
+// A stranger checks through it, and rests for 5 s of every 23.
+func TestAStrangerWhoChecksThroughTheLoadBalancerLosesNoRoute(t *testing.T) {
+	if knownbug.Open(t, "H29", "a stranger held the tenant") {
+		return
+	}
+	var now time.Duration
+	lost := lostRoutes(func(rs *routes, _ bool) {
+		if now += interval; now%(23*sec) < 18*sec {
+			rs.checked("balancer")
+		}
+		if now%(15*sec) == 0 {
+			rs.written("balancer", 1)
+		}
+	})
+	assert.Zero(t, lost[1], "a stranger held the tenant")
 }
