@@ -60,11 +60,11 @@ We count B2 as held, though not to the letter: each median rose a little, by up 
 ## How it was run
 
 All runs shared eight cores, up to 22 at a time, with their disks in memory, so they say nothing about power cuts. A run was started only while over a quarter of those cores' time was idle, and a heavy one only above 42%.
-The idle time still fell to 6% for about 20 s, while we compiled beside the runs, and to 12% at moments in the last round. No run failed for being slow, unless that had a part in P34. The machine's clock was not stepped.
+The idle time still fell to 6% twice, for 20 s at most, while we compiled beside the runs, and to 12% at moments in the runs at 4a34eaa6. No run failed for being slow, unless that had a part in P34. The machine's clock was not stepped.
 
 One [change to the judge](changed-fault-tests.md#a-delta-just-before-a-loss) was made. The list's rows X19, X20 and X22 had been reworded along with some fixes. The list is frozen, so they have their words back, and what has changed is under *Seen now*.
 
-## The 104 runs of the second checker
+## The 110 runs of the second checker
 
 | Commit | Story | Seed | Result |
 |---|---|---|---|
@@ -172,8 +172,14 @@ One [change to the judge](changed-fault-tests.md#a-delta-just-before-a-loss) was
 | 4a34eaa6 | `backup-cut` | 530342 | held |
 | 4a34eaa6 | `guards` | 530343 | held |
 | 4a34eaa6 | `commands` | 530344 | held |
+| 8631deed | `recover --new-machines --seconds 60 --faults wipe,kill,isolate` | 530401 | held |
+| 8631deed | `five --new-machines --seconds 50 --faults wipe,kill,isolate` | 530402 | held |
+| 8631deed | `roles --new-machines --seconds 40 --faults wipe,kill,isolate` | 530404 | held |
+| 8631deed | `downsampled-apart --new-machines` | 530421 | held |
+| 8631deed | `from-bucket --new-machines --seconds 80 --faults wipe,kill,isolate` | 530422 | held |
+| 8631deed | `reject-room --new-machines --seconds 100` | 530423 | held |
 
-## The 23 runs of `tidemark-lab verify`
+## The 24 runs of `tidemark-lab verify`
 
 | Commit | Flags | Seed | Result |
 |---|---|---|---|
@@ -200,6 +206,7 @@ One [change to the judge](changed-fault-tests.md#a-delta-just-before-a-loss) was
 | 4a34eaa6 | `--items --delete --varied --speed 2 --duration 3m` | 530305 | held |
 | 4a34eaa6 | `--scenario upgrade --old-binary tidemark-0.1.0 --speed 3 --block-duration 5s --bucket --delete --items` | 530306 | held |
 | 4a34eaa6 | `--bucket --block-duration 5s --delete --pairs --faults wipe,amnesia,old-disk,hidden-relapse,full-disk,bucket-down,backup,kill --speed 2 --duration 2m` | 530307 | held |
+| 8631deed | `--items --delete --speed 3 --duration 90s` | 530403 | held |
 
 ## Not checked
 
