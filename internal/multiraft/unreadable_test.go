@@ -179,3 +179,27 @@ func TestReplicasAreStillFilledByFollowersOnceTwoReadsHangOnTheLeader(t *testing
 		require.Same(t, leader, c.leader(0))
 	})
 }
+
+// Node 1 is the only source of as many groups as a node receives at once. By now each would wait for it a quarter of an hour more.
+func TestTransfersThatHangKeepNoneFromASourceThatWorks(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		const healthy = 8
+		c.withShortMemory().bootstrapped(healthy, 1)
+		require.NoError(t, c.start(3, vfstest.NewMemory()).Bootstrap(healthy, []rpc.NodeID{3}))
+		for g := range multiraft.Group(healthy + 1) {
+			c.write(g, "a")
+		}
+		time.Sleep(time.Minute)
+		c.hangsFor = time.Hour
+		c.hangsOn.Store(c.nodes[1].disk)
+		c.start(2, vfstest.NewMemory())
+		for g := range multiraft.Group(healthy) {
+			c.setTargetVoters(g, 1, 2)
+		}
+		time.Sleep(17 * time.Minute)
+		c.hangsOn.Store(nil) // The reads that hang already keep all the workers.
+		c.setTargetVoters(healthy, 3, 2)
+		c.eventually("the new replica votes", func() bool { return len(c.status(2, healthy).Voters) == 2 })
+		require.Equal(t, []string{"a"}, c.read(healthy, 2))
+	})
+}

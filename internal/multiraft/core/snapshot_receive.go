@@ -88,7 +88,8 @@ func (n *Node) startReceivers() {
 		return
 	}
 	first := n.cfg.Rand.IntN(len(n.replicaList))
-	for i := 0; i < len(n.replicaList) && n.receivers < maxReceivers; i++ {
+	hung := n.hungSources()
+	for i := 0; i < len(n.replicaList) && n.receivers-len(hung) < maxReceivers; i++ {
 		r := n.replicaList[(first+i)%len(n.replicaList)]
 		if !r.needsSnapshot() || (r.outrun() && slices.ContainsFunc(n.replicaList, (*replica).receivesAgain)) {
 			continue
@@ -97,13 +98,24 @@ func (n *Node) startReceivers() {
 		if full && (r.raft != nil || !n.reclaimable[r.group]) {
 			continue
 		}
-		if from := r.snapshotSource(); from != 0 {
+		// Transfers that hang take no place from a source that works. One that hangs gets no more than the usual number.
+		if from := r.snapshotSource(); from != 0 && (n.receivers < maxReceivers || !slices.Contains(hung, from)) {
 			delete(n.reclaimable, r.group)
 			n.receivers++
 			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from), advanced: n.now}
 			r.receiver.request()
 		}
 	}
+}
+
+// hungSources returns the source of each transfer that has long been waiting for it.
+func (n *Node) hungSources() (sources []rpc.NodeID) {
+	for _, r := range n.replicaList {
+		if rx := r.receiver; rx != nil && rx.hung() && !rx.busy && !rx.complete {
+			sources = append(sources, rx.from.id)
+		}
+	}
+	return sources
 }
 
 // outrun reports whether a replica that needs a snapshot has got no further than its last one, which the node's limit held up.
