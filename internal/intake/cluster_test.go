@@ -56,7 +56,8 @@ type cluster struct {
 	clock   steppedClock
 	machine watchedMachine
 
-	exemplars discardExemplars
+	exemplars  discardExemplars
+	slowPoints atomic.Int64 // how much longer than commitTime an entry of points takes
 
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
@@ -177,7 +178,11 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 		done(nil, &multiraft.NotLeader{Leader: status.Leader})
 		return
 	}
-	time.AfterFunc(commitTime, func() {
+	takes := commitTime
+	if entry[1] == kindWrite {
+		takes += time.Duration(c.slowPoints.Load())
+	}
+	time.AfterFunc(takes, func() {
 		c.mu.Lock()
 		if c.stalled[g] {
 			c.mu.Unlock()

@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -67,5 +69,39 @@ func TestExemplarsThatWaitCountTowardsTheMemoryForWrites(t *testing.T) {
 		c.post("neighbour", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
 		senders.Wait()
 		c.post("team", []prompb.TimeSeries{s}).is(t, 204, "")
+	})
+}
+
+// There is time for one commit of 5 s in a request, and not for two in a row.
+func TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo(t *testing.T) {
+	if knownbug.Open(t, "D37", "exemplars could not be stored") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.exemplars.takes = 5 * time.Second
+		c.slowPoints.Store(int64(c.exemplars.takes))
+		series := hosts("traced", 0, 1, time.Now(), 1)
+		c.post("team", series).is(t, 204, "")
+		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+		c.post("team", series) // A remedy may rest on what the first try has stored.
+		c.post("team", series).is(t, 204, "")
+	})
+}
+
+// The pool for writes has shrunk to its least. The request fits in a share of that, but not beside all of its messages.
+func TestTheMessagesOfExemplarsKeepNoRequestOutOfAFullNode(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 0 })
+		series := hosts("traced", 0, 12_000, time.Now(), 1)
+		c.post("team", series).is(t, 204, "")
+		for i := range series {
+			series[i].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+		}
+		c.used.Store(memory)
+		writes := c.nodes[0].memory.Writes
+		const neighbours = 64 << 10
+		require.True(t, writes.Take(budget.Holder{Tenant: "neighbour"}, neighbours))
+		c.post("team", series).is(t, 204, "")
+		require.EqualValues(t, neighbours, writes.Used())
 	})
 }

@@ -477,9 +477,13 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 	// dropped series or an earlier request. That is no reason to call this one too large.
 	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
 	needed := requestOverhead + max(2*j.builder.Size(), buffers)
-	// Nor are the messages that will carry its exemplars.
-	messages := min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, int(in.memory.Writes.Most())-needed))
-	return j.resize(needed + messages)
+	if len(j.builder.Exemplars) > 0 {
+		// The messages that will carry them must not keep the request out for good, so they count for no more than half of
+		// what it leaves of a share. It then holds half a share, and so only a few requests at a time are counted short.
+		left := int(budget.Share(in.memory.Writes.Size(), 0)) - needed
+		needed += min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, left/2))
+	}
+	return j.resize(needed)
 }
 
 func (in *Intake) release(j *job) {

@@ -69,7 +69,7 @@ func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemp
 			entry.Exemplars = append(entry.Exemplars, &exemplarspb.Exemplar{Series: e.Series, Labels: e.Labels, Time: e.T, Value: math.Float64bits(e.V)})
 		}
 		request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry)}
-		if err := s.cfg.Client.Call(ctx, t, rpc.Write, methodStore, request, new(emptypb.Empty)); err != nil {
+		if err := s.cfg.Client.CallPatiently(ctx, t, rpc.Write, methodStore, request, new(emptypb.Empty)); err != nil {
 			return 0, err
 		}
 	}

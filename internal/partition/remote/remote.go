@@ -56,6 +56,9 @@ type Client struct {
 	ClusterVersion func() release.Version
 	// DeletedAt is partition.Set.DeletedAt. It is needed to serve such requests.
 	DeletedAt func(p model.Partition, tenant string) (version uint64, open bool)
+
+	// patient is set in the copy that CallPatiently uses.
+	patient bool
 }
 
 // Find returns a tenant, even one that was created a moment ago. It returns nil and no error if there is none.
@@ -80,8 +83,15 @@ func (c Client) AskPartition(ctx context.Context, p model.Partition, class rpc.C
 }
 
 func (c Client) send(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	if c.patient {
+		return overlap(ctx, func(ctx context.Context) ([]byte, error) { return c.attempt(ctx, p, class, m, body) })
+	}
 	ctx, cancel := context.WithTimeout(ctx, AttemptTimeout)
 	defer cancel()
+	return c.attempt(ctx, p, class, m, body)
+}
+
+func (c Client) attempt(ctx context.Context, p model.Partition, class rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
 	answer, ok := scatter.First(ctx, c.Catalog.Replicas(p), hedgeAfter, func(ctx context.Context, node rpc.NodeID) ([]byte, error) {
 		if err := rpc.Review(ctx); err != nil {
 			return nil, err
