@@ -442,6 +442,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D34](bug-d34-acknowledged-exemplars-were-dropped.md): an acknowledged request lost the exemplars that were not stored within a second.
 - [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md): exemplars that waited for their partition took memory that nobody counted.
 - [D36](bug-d36-a-wrong-clock-dropped-exemplars.md): a node with a wrong clock acknowledged exemplars and dropped them.
+- [D37](bug-d37-exemplars-behind-slow-commits.md): where commits are slow, a sender with exemplars is stuck though plain writes succeed. It is narrowed, and open.
+- [D38](bug-d38-exemplars-kept-a-request-out-of-a-full-node.md): the memory for its exemplars kept a request out of a full node.
+- [D39](bug-d39-hung-transfers-took-every-place.md): transfers from a node whose reads hung kept a replica from being filled by a healthy one.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

@@ -47,4 +47,4 @@ On three real nodes they sent requests with a point and an exemplar, each until 
 
 With `exemplar_bytes` at 0, a request that had only an exemplar got 204 while its partition was stalled.
 
-They found one more cost. The exemplars are sent after the points, so such a request waits for two commits, and an attempt is given up after 3 s. With 600 ms of delay on every link it took about 5 s, where a point alone took 2.5 s. With 900 ms a point alone got through once in two tries, after 3.7 s, and neither request with an exemplar did. Such a sender stores nothing new until commits take under 3 s again, or `exemplar_bytes` is set to 0.
+They found one more cost. The exemplars are sent after the points, so such a request waits for two commits, and an attempt is given up after 3 s. With 600 ms of delay on every link it took about 5 s, where a point alone took 2.5 s. With 900 ms a point alone got through once in two tries, after 3.7 s, and neither request with an exemplar did. That is [D37](bug-d37-exemplars-behind-slow-commits.md), which has since been narrowed.

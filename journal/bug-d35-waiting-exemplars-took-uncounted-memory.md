@@ -26,4 +26,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. In the intake's simulated cluster, with 128 MiB, they sent requests of 250 to 60,000 series, with an exemplar each and without. No reservation was left over after a 204, 413 or 503, and the same requests got 413 with the fix and without.
+
+On a node with no memory free they found [D38](bug-d38-exemplars-kept-a-request-out-of-a-full-node.md), which the fix had caused. It is fixed.

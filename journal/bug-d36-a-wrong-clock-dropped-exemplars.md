@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw the test in `intake/decode` fail. They ran the first case again, and otherwise only read the code. They found no new bug, but note two things. An exemplar that is too far ahead now counts as a sender's word on the node's time, as such a point does. And the choice above leaves a loss: a node whose clock is far behind still drops a right exemplar if the same request has a point old enough to be valid by that clock.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. They then looked at what the longer waits hold up, and found [D39](bug-d39-hung-transfers-took-every-place.md): the waiting transfers took all of a receiving node's places. The fix had caused that, and it is fixed.

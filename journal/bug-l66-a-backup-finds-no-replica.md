@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw both tests fail. They read how the catalog keeps the nodes that a partition leaves when a move is redirected, and how a backup takes its turns if a node is down, is forgotten or holds nothing. They found nothing, and ran no real processes either.
