@@ -403,6 +403,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
 - [W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md): series that were left out blinded the alerts of others for their whole range.
 - [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) (open): a gap is dropped too soon between groups that read each other.
+- [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md): dropped gaps took the room of every tenant's rules, for good.
+- [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md): a gap could be written to the catalog before the upgrade was finalized.
+- [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
 
 ### Storage, backups and imports
 

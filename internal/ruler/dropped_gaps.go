@@ -25,14 +25,13 @@ func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
 
 // gapsToHandOver returns the gaps of the recording rules that only superseded revisions have, in the groups that are about to finish some.
 func (s *Scheduler) gapsToHandOver(tenant string, through map[uint64]uint64, states map[uint64]*rulestate.Group) (dropped []catalog.DroppedGap) {
+	if !s.cfg.allows(release.DroppedGaps) {
+		return nil
+	}
 	groups := newTenantGroups(s.cfg.Catalog.RuleRevisions(tenant), nil, s.cfg.Processors)
 	for id := range through {
 		gaps := states[id].Gaps()
-		maps.DeleteFunc(gaps, func(key rulestate.RuleKey, _ rulestate.Gap) bool {
-			// A retired rule has a gap only once the cluster version allows it, though this node may not have heard of that.
-			allowed := s.cfg.allows(release.DroppedGaps) || states[id].Rule(key).Retired
-			return !allowed || !groups.graph().Ceases(id, key)
-		})
+		maps.DeleteFunc(gaps, func(key rulestate.RuleKey, _ rulestate.Gap) bool { return !groups.graph().Ceases(id, key) })
 		if len(gaps) == 0 {
 			continue
 		}

@@ -99,3 +99,25 @@ func TestNoGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
 		assert.Empty(t, w.nodes[0].replicas[0].state.Group(1).Gaps())
 	})
 }
+
+// Before the upgrade is finalized, a retired rule gets a gap if it finishes what it had recorded ahead. Here a Define keeps one instead.
+func TestTheGapOfARetiredRuleReachesTheCatalogOnlyByTheClusterVersion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly{host="a"} 0-2000=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.makeHole(300)
+		w.fail("catalog", true)
+		moveHoled(w)
+		w.runTo(1600)
+		synctest.Wait()
+		assert.NotEmpty(t, w.nodes[0].replicas[0].state.Group(1).Gaps())
+		for _, n := range w.nodes {
+			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.DroppedGaps - 1 }
+		}
+		w.fail("catalog", false)
+		w.runTo(1800)
+		assert.Empty(t, w.superseded)
+		assert.Empty(t, w.dropped, "a node of the last release cannot decode that change")
+	})
+}

@@ -211,3 +211,39 @@ func TestAnAlertIsResolvedOnlyByPointsThatAreStored(t *testing.T) {
 		assert.Contains(t, w.runTo(8500), `Low{host="gone"} resolved`)
 	})
 }
+
+// The rule is so long that its query is too large once the points in the gaps are counted too.
+func TestAnAlertThatAGapCannotHaveCausedPagesThoughItsPointsCannotBeCounted(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-4700=1 4700-5000=90 5000-5600=1` + "\n" + `load{host="y"} 200-5600=1`)
+		w.loadSlowly("g", `{record: each, expr: load, labels: {n: a}}, {record: each, expr: load, labels: {n: b}}, {record: each, expr: load, labels: {n: c}}`)
+		w.loadSlowly("reader", `{alert: Other, expr: each > 100}`)
+		w.runTo(180)
+		w.fail("headroom", true)
+		w.runTo(900)
+		w.fail("headroom", false)
+		w.runTo(4400)
+		selector := `each{n="a", host!="` + strings.Repeat("z", 70<<10) + `"}`
+		w.loadSlowly("reader", `{alert: Peak, expr: 'max_over_time(`+selector+`[2h]) > 50'}`)
+		assert.Contains(t, w.runTo(5200), `Peak{host="x", n="a"} fires`, "a missed page")
+	})
+}
+
+// Host y is left out until 1,200 s, and host z from 1,500 s to 1,700 s, which extends the gap. At about 8,000 s the range covers
+// as many of the new windows in the gap as y has points there.
+func TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="y"} 200-1200=-9000 1200-9000=9` + "\n" + `load{host="z"} 1500-9000=1`)
+		w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}]}`, 0)
+		w.loadSlowly("reader", `{alert: Mean, expr: 'avg_over_time(each[2h]) > 3'}`)
+		for i, at := range []int{180, 1200, 1480, 1700} {
+			w.runTo(at)
+			w.fail("headroom", i%2 == 0)
+		}
+		w.runTo(1900)
+		w.loadSlowly("g", `{record: each, expr: load}`)
+		assert.NotContains(t, w.runTo(8300), "Mean", "a false page")
+	})
+}

@@ -2,11 +2,16 @@ package catalog
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -31,7 +36,6 @@ func TestTheGapsOfAFinishedRevisionStayWithinTheirBound(t *testing.T) {
 	require.Equal(t, []DroppedGap{gap}, (&Catalog{state: restored}).DroppedGaps("a"))
 	require.Equal(t, s.roomUsed, restored.roomUsed)
 
-	before := s.roomUsed
 	var older []DroppedGap
 	for i := range int64(2000) {
 		older = append(older, DroppedGap{Metric: "other", To: i})
@@ -39,9 +43,60 @@ func TestTheGapsOfAFinishedRevisionStayWithinTheirBound(t *testing.T) {
 	finish(older...)
 	kept := s.Tenants["a"].DroppedGaps
 	require.Equal(t, gap, kept[len(kept)-1])
-	require.InDelta(t, maxGapBytes, s.roomUsed-before, 1000)
+	require.InDelta(t, maxGapBytes, gapBytes(kept...), 1000)
 
 	s.proposeKeeping(t, Change{DeleteTenant: "a"}, repeated)
 	require.Empty(t, s.Tenants)
 	require.Zero(t, s.roomUsed)
+}
+
+// relabel edits a tenant's group without making it larger, and finishes the revision before with some gaps.
+func (s *state) relabel(t *testing.T, tenant string, gaps int) {
+	require.NoError(t, s.proposeKeepingAll(textGroup(tenant, "g", fmt.Appendf(nil, "%9d", s.Version))))
+	g := s.Superseded[tenant][0]
+	finish := FinishRevisions{Tenant: tenant, Through: map[uint64]uint64{g.Created: g.Revision}}
+	for i := range gaps {
+		finish.Gaps = append(finish.Gaps, DroppedGap{Metric: "holed", To: int64(s.Version)*10_000 + int64(i)})
+	}
+	require.NoError(t, s.proposeKeepingAll(Change{FinishRevisions: &finish}))
+}
+
+func TestGapsTakeNoRoomFromRulesAndAreBoundedForAllTenantsTogether(t *testing.T) {
+	const room, tenants = 1 << 20, 60
+	s := roomyState(t, release.DroppedGaps, room*memoryParts)
+	for i := range tenants {
+		id := fmt.Sprint("t", i)
+		require.NoError(t, s.proposeKeepingAll(configure(id, `{}`)))
+		require.NoError(t, s.proposeKeepingAll(textGroup(id, "g", make([]byte, 9))))
+	}
+	s.relabel(t, "t0", 20)
+	for i := 1; i < tenants; i++ {
+		s.relabel(t, fmt.Sprint("t", i), 1500)
+	}
+	require.NoError(t, s.proposeKeepingAll(textGroup("t0", "more", make([]byte, 1000))), "the gaps of others cost a tenant its edits")
+	require.NoError(t, s.proposeKeepingAll(textGroup("t1", "more", make([]byte, 1000))), "its own gaps cost a tenant its edits")
+	require.Len(t, s.Tenants["t0"].DroppedGaps, 20, "the gaps of others pushed out a tenant's few")
+	total := 0
+	for _, record := range s.Tenants {
+		total += gapBytes(record.DroppedGaps...)
+	}
+	require.LessOrEqual(t, total, maxAllGapBytes)
+	require.Greater(t, total, maxAllGapBytes/2)
+}
+
+func TestRevisionsAreFinishedHoweverManyGapsGoWithThem(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, log := copies(t)
+		finish := FinishRevisions{Tenant: "a"}
+		for i := range int64(100_000) {
+			finish.Gaps = append(finish.Gaps, DroppedGap{Metric: strings.Repeat("m", 300), To: i})
+		}
+		log.slow.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.Error(t, nodes[0].FinishRuleRevisions(ctx, finish))
+		log.mu.Lock()
+		defer log.mu.Unlock()
+		require.Less(t, len(log.stragglers[0]), multiraft.MaxEntry)
+	})
 }

@@ -60,6 +60,7 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
 func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
+	finish.Gaps = newestGaps(finish.Gaps, maxGapBytes) // All of them might not fit into an entry.
 	return c.Apply(ctx, Change{FinishRevisions: &finish})
 }
 

@@ -10,7 +10,7 @@ import (
 // Every node holds the whole catalog, copies it several times over to save it, and gets it in one call when it joins
 // or is far behind. So all tenants together have a bounded room in it, and each may hold as much as it leaves free.
 const (
-	// maxRoom and its reserve leave 40 MiB of a call for the rest of the catalog, which only administrators can make larger.
+	// maxRoom and its reserve leave 40 MiB of a call for the rest of the catalog. Only administrators can make that larger, but for maxAllGapBytes.
 	maxRoom = rpc.MaxBody / 4 * 3
 	// The room is one of so many parts of the smallest member's memory.
 	memoryParts = 16
@@ -52,7 +52,7 @@ func (p *Pager) jsonBytes() int {
 }
 
 func (s *state) tenantBytes(id string) int {
-	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id]) + gapBytes(s.Tenants[id].DroppedGaps...)
+	bytes := recordBytes + s.Pagers[id].jsonBytes() + supersededBytes(s.Superseded[id])
 	for name, value := range s.Tenants[id].Overrides {
 		bytes += len(name) + len(value)
 	}

@@ -152,17 +152,26 @@ func (old oldGaps) ofWholeSeries(r *Rule, window int64) (bounds, error) {
 	}
 	selectors := selectorsIn(expr)
 	var whole parser.Expr
+	counts := map[string]bool{}
 	for _, o := range old.seen {
 		interval := o.interval.Milliseconds()
 		oldest, _ := r.reads[o.selector].times(window)
 		windows := (o.gap.To-max(o.gap.From, oldest-interval))/interval + 1
 		v := selectors[o.selector]
-		counted, err := query.Parse(fmt.Sprintf("count_over_time(%s[%dms] @ %.3f) == %d",
-			&parser.VectorSelector{Name: v.Name, LabelMatchers: v.LabelMatchers}, windows*interval, float64(o.gap.To)/1000, windows))
-		if err != nil {
-			return bounds{}, err
+		// The recorder may have had a shorter interval then, so that a part of the gap has as many points. Its last window shows that.
+		for _, n := range []int64{windows, 1} {
+			text := fmt.Sprintf("count_over_time(%s[%dms] @ %.3f) == %d",
+				&parser.VectorSelector{Name: v.Name, LabelMatchers: v.LabelMatchers}, n*interval, float64(o.gap.To)/1000, n)
+			if counts[text] {
+				continue // Many rules may record one metric.
+			}
+			counts[text] = true
+			counted, err := query.Parse(text)
+			if err != nil {
+				return bounds{}, err
+			}
+			whole = cmp.Or(setOf(whole, parser.LAND, nil, counted), counted)
 		}
-		whole = cmp.Or(setOf(whole, parser.LAND, nil, counted), counted)
 	}
 	return bounds{least: setOf(expr, parser.LAND, nil, whole), never: setOf(whole, parser.LUNLESS, nil, expr)}, nil
 }
@@ -178,10 +187,14 @@ func (w *Window) breachesDespite(ctx context.Context, store Store, r *Rule, befo
 	if err != nil {
 		return nil, fault{err}
 	}
-	b.least, b.never = union(whole.least, b.least), union(whole.never, b.never)
 	breaches := map[string]rulestate.Alert{}
-	if b.least != nil {
-		vector, err := w.resultOf(ctx, store, b.least)
+	if least := union(whole.least, b.least); least != nil {
+		vector, err := w.resultOf(ctx, store, least)
+		if isFault(err) && whole.least != nil && b.least != nil {
+			// To count the points may take the query over a limit. What is certain without that must still fire.
+			whole = bounds{}
+			vector, err = w.resultOf(ctx, store, b.least)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -193,6 +206,7 @@ func (w *Window) breachesDespite(ctx context.Context, store Store, r *Rule, befo
 	}
 	inDoubt := stillFiring(before.Alerts)
 	maps.DeleteFunc(inDoubt, func(key string, _ rulestate.Alert) bool { return breaches[key].Labels != nil })
+	b.never = union(whole.never, b.never)
 	if err := w.ruleOut(ctx, store, r, b, inDoubt); err != nil {
 		return nil, err
 	}
