@@ -38,4 +38,5 @@ This page also told of a second gap that replaces the first. That is still open,
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and all six cases of its first test failed. They read each writer of the two formats for the cluster version, and filled a small catalog with the gaps of sixty tenants.
+That found [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md) and [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md). They ran no real processes, and no mix of releases.

@@ -27,4 +27,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and both tests failed. They read it for a circle that never ends, also one through a dropped gap or through another group, and found none.

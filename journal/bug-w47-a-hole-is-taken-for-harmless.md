@@ -31,4 +31,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and the two tests in `ruler` failed. They read the bounds for a false page or resolution, and found none.
+The code shows one more cost: if a rule overwrites a label that its series have, a threshold resolves none of its alerts until the range has passed the hole.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and its test failed. With 3, 40 and 300 rules that record one metric, the whole series paged on time. A longer interval, and a very long selector, showed [W52](bug-w52-counting-a-series-points-goes-wrong.md).
