@@ -31,5 +31,5 @@ A deletion does not fail with the bucket, since a bucket that is down must stop 
 
 ## How it was attacked
 
-A second reader undid the fix and saw its test fail, and found two bugs that it had caused. A recovery repeated the deletions of a copy of the cluster, which lost acknowledged points ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)). A bucket that hung stopped deletions ([L71](bug-l71-a-bucket-that-hangs-stops-deletions.md)). Both are fixed.
+A second reader undid the fix and saw its test fail, and found two bugs that it had caused. A recovery repeated the deletions of a copy of the cluster, which lost acknowledged points ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)). A bucket that hung stopped deletions ([L71](bug-l71-a-bucket-that-hangs-stops-deletions.md)). Both are fixed. Since [L80](bug-l80-a-copy-at-the-same-addresses.md), `recover` repeats only those of the bucket's deletions that the operator chooses.
 Writes went on with an S3 address that never answered. `recover` is no part of the public interface, and needs no new flag on a node without a bucket.

@@ -25,8 +25,8 @@ The marker alone would not do, since the operator is told to delete it after a r
 
 ## What is left
 
-Both of these were found by reading. A copy with the very same addresses cannot be told from the original, if it has left no marker or that has been deleted. And each of two clusters on one bucket removes the other's objects, so a recovery may miss a deletion as it did before L62.
+This was found by reading. Each of two clusters on one bucket removes the other's objects, so a recovery may miss a deletion as it did before L62.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+This fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. That reader did not undo this fix by itself.

@@ -24,4 +24,6 @@ A node's first deletion after the bucket's return is answered while its copy is 
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and then only the part that stops waiting for a bucket that is known to hang. The test failed both times. With the fix it passed 30 times under the race detector. That reader made neither an S3 address nor a mount hang.
+
+By reading, a copy that arrives just as its 2 s end can leave the bucket noted as hanging. The next deletion then does not wait for its copy, which is the cost above.

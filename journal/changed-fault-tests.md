@@ -1119,3 +1119,9 @@ A second reader agrees. The old demand was wrong, and the new one allows no more
 
 A second reader found the old test wrong, since a clock that is set back gives such a note to writes that the cluster lacks. The new one is stricter about loss: it tries forty notes where there were two, and keeps the disk wherever the old one did. It no longer demands a rejoin without the operator for a disk from before cluster version 5, which is a recorded cost of the fix.
 It failed with each of six wrong rules: the old one, keeping every disk that has a note, keeping one that has none, comparing with the latest note, forgetting an only voter, and believing another cluster's notes.
+
+## The operator chooses the bucket's deletions
+
+Since [L80](bug-l80-a-copy-at-the-same-addresses.md), `recover` refuses to guess whose deletions the bucket has. So `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` gives it `--repeat-deletions=all`. `TestRecoverRepeatsNoDeletionOfACopyOfTheCluster` requires the refusal, and then gives `none`. Both look for the new wording of the signs of a copy. Their faults, and the points that they demand, are the same.
+
+No second reader has checked this yet.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,10 +23,10 @@ const recoverHelp = `Revive the partitions that have lost their majority for goo
 
 Stop every surviving node. If there are several, run this on each with --report,
 and copy all the files to all of them. Then run it on each with the same --lost,
---reset and --reports, and start them again. It only says what is at stake until
---accept-loss is given. The lost nodes must never be started with their disks
-again. Without --lost it lists the nodes that empty ones have replaced, whose ids
-tidemark node list no longer shows.
+--reset, --reports and --repeat-deletions, and start them again. It only says what
+is at stake until --accept-loss is given. The lost nodes must never be started
+with their disks again. Without --lost it lists the nodes that empty ones have
+replaced, whose ids tidemark node list no longer shows.
 
 A partition that has no replica left, or none that works, can start again empty
 with --reset. If no survivor has a replica of it, that needs no reports, and must
@@ -37,6 +38,7 @@ type recoverFlags struct {
 	reset          []uint
 	accept, asJSON bool
 	withoutBucket  bool
+	repeat         []string
 }
 
 func recoverCommand() *cobra.Command {
@@ -56,6 +58,7 @@ func recoverCommand() *cobra.Command {
 	f.UintSliceVar(&o.reset, "reset", nil, "the `partitions` to start again empty")
 	f.BoolVar(&o.accept, "accept-loss", false, "do it")
 	f.BoolVar(&o.withoutBucket, "without-bucket", false, "do not ask the node's bucket for the deletions that it has missed")
+	f.StringSliceVar(&o.repeat, "repeat-deletions", nil, "which of the deletions that only the bucket knows of to repeat: all, none, or their `ids`")
 	f.BoolVar(&o.asJSON, "json", false, "print JSON")
 	return cmd
 }
@@ -99,7 +102,7 @@ func (o recoverFlags) writeReport(out io.Writer) error {
 }
 
 func (o recoverFlags) request() (server.RecoveryRequest, error) {
-	q := server.RecoveryRequest{Accept: o.accept, At: time.Now(), WithoutBucket: o.withoutBucket}
+	q := server.RecoveryRequest{Accept: o.accept, At: time.Now(), WithoutBucket: o.withoutBucket, RepeatDeletions: o.repeat}
 	if o.accept && len(o.lost)+len(o.reset) == 0 {
 		return q, misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 	}
@@ -139,12 +142,9 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintln(out,
 			"What may be gone: the points and alert state that they acknowledged without that node. That is the last")
 		fmt.Fprintln(out, "moments before the loss if it was healthy then, and everything since it failed if it was not.")
-		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor or the bucket knows of them. Otherwise make them again.")
+		fmt.Fprintln(out, "Deletions of that time are repeated if another survivor knows of them, or you choose them from the bucket. Make the others again.")
 	}
-	if len(r.DoubtedDeletions) > 0 {
-		fmt.Fprintln(out, "The bucket has deletions that may be those of a copy of this cluster, or of a node that has joined or moved since.")
-		fmt.Fprintf(out, "They are not repeated, so make again those that were yours. Their tenants: %v\n", r.DoubtedDeletions)
-	}
+	printBucketDeletions(out, r.BucketDeletions)
 	if len(r.Outdated) > 0 {
 		fmt.Fprintf(out, "These had already been moved off that node, so all that they have taken since is gone: %v\n", r.Outdated)
 	}
@@ -179,5 +179,27 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 		fmt.Fprintf(out, "Nothing has been changed. This is only a guess until --reports also has those of %v.\n", r.Unreported)
 	default:
 		fmt.Fprintln(out, "Nothing has been changed. Add --accept-loss to go on.")
+	}
+}
+
+func printBucketDeletions(out io.Writer, deletions []server.BucketDeletion) {
+	if len(deletions) == 0 {
+		return
+	}
+	fmt.Fprintln(out, "Only the bucket knows of these deletions. If a copy of this cluster has ever run on it, some may be the copy's, and to repeat")
+	fmt.Fprintln(out, "those would destroy data. Say which to repeat, alike on each survivor, with --repeat-deletions all, none, or ID,ID.")
+	for _, d := range deletions {
+		what := "the whole tenant"
+		if len(d.Selectors) > 0 {
+			what = fmt.Sprintf("%s from %d to %d ms", strings.Join(d.Selectors, " and "), d.Start, d.End)
+		}
+		fmt.Fprintf(out, "  %s of tenant %s: %s, noted by node %s at %s.", d.ID, d.Tenant, what, d.By.Node, d.By.Peer)
+		if d.Doubted {
+			fmt.Fprint(out, " There are signs of a copy, or of a node that has joined or moved.")
+		}
+		if d.Repeat {
+			fmt.Fprint(out, " It is repeated.")
+		}
+		fmt.Fprintln(out)
 	}
 }

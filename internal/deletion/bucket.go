@@ -42,7 +42,7 @@ type Object struct {
 	By Writer `json:"by"`
 }
 
-// A Writer is the node that put an Object. A copy of a cluster has the IDs of the original, and only its addresses tell it apart.
+// A Writer is the node that put an Object. A copy of a cluster has the IDs of the original, but may have other addresses.
 type Writer struct {
 	Node rpc.NodeID `json:"node"`
 	Peer string     `json:"peer"`

@@ -36,6 +36,9 @@ type RecoveryRequest struct {
 	Accept bool
 	// WithoutBucket goes on without the deletions that the node's bucket remembers.
 	WithoutBucket bool
+	// RepeatDeletions says which of Recovery.BucketDeletions are this cluster's own: "all", "none", or their IDs.
+	// If there are any, nothing is changed without it.
+	RepeatDeletions []string
 }
 
 // Recovery says what is at stake when a cluster goes on without some nodes.
@@ -56,8 +59,8 @@ type Recovery struct {
 	Marked bool `json:"marked"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
-	// DoubtedDeletions are the tenants with deletions in the bucket that are not repeated, since a copy of the cluster may have made them.
-	DoubtedDeletions []string `json:"doubted_deletions"`
+	// BucketDeletions are those that only the bucket knows of.
+	BucketDeletions []BucketDeletion `json:"bucket_deletions"`
 	// Replaced are nodes whose addresses empty nodes have taken, but that were not named as lost. They are reported
 	// because no other command lists them any more. They are not treated as lost automatically, since their disks may be intact.
 	Replaced []rpc.NodeID `json:"replaced"`
@@ -159,18 +162,21 @@ func ReportForRecovery(data string) (report recovery.Report, err error) {
 // Recover does a stopped node's part in reviving the groups that have no majority without the lost nodes.
 func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 	err = withSurvivor(data, func(s *survivor) error {
-		plan, doubted, err := s.planWithBucket(q)
+		plan, offered, err := s.planWithBucket(q)
 		if err != nil {
 			return err
 		}
 		r = assess(s.saved, plan)
-		r.DoubtedDeletions = doubted
+		r.BucketDeletions = offered
 		switch {
 		case !q.Accept:
 			return nil
 		case !plan.Settled():
 			return fmt.Errorf("nothing has been changed, as the nodes %v survive too and may have newer replicas, or a newer catalog; "+
 				"run tidemark recover --report on each survivor and give all the files to --reports, or name those that are gone in --lost", plan.Unreported)
+		case len(offered) > 0 && len(q.RepeatDeletions) == 0:
+			return errors.New("nothing has been changed, as the bucket has deletions that no survivor knows of, and a copy of this cluster may have made them; " +
+				"list them by running this without --accept-loss, and then add --repeat-deletions with all, none, or the ids of this cluster's own")
 		}
 		return s.carryOut(plan, q.Lost, q.At)
 	})

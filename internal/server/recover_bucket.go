@@ -1,16 +1,19 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // readBucketTimeout allows for some thousands of deletions, which are read one by one.
@@ -26,12 +29,32 @@ func (p *process) noteBucket() {
 	}
 }
 
-// planWithBucket is plan, with the deletions that the node's bucket remembers. It does not need the bucket unless
-// something goes on from this node's replica.
-//
-// A copy of the cluster may have used the same bucket, and to repeat its deletions would destroy the original's data. So one is
-// left out unless a survivor knows its writer at that address, and nobody has noticed a copy. doubted has the tenants of those.
-func (s *survivor) planWithBucket(q RecoveryRequest) (_ recovery.Plan, doubted []string, _ error) {
+// A BucketDeletion is one that the bucket has, and that no survivor knows of. A copy of the cluster may have made it, and one with the
+// original's addresses leaves just what the original would have. So only the operator can say whether to repeat it.
+type BucketDeletion struct {
+	ID     string `json:"id"`
+	Tenant string `json:"tenant"`
+	// Selectors are those of the series, and Start and End the span in milliseconds. Without Selectors the whole tenant was deleted.
+	Selectors []string `json:"selectors,omitempty"`
+	Start     int64    `json:"start"`
+	End       int64    `json:"end"`
+	// By is the node that put it into the bucket.
+	By deletion.Writer `json:"by"`
+	// Doubted says that there is a sign of a copy: no survivor knows that node at that address, or the bucket is marked as shared.
+	Doubted bool `json:"doubted"`
+	// Repeat says that the operator has chosen it.
+	Repeat bool `json:"repeat"`
+}
+
+// These can stand in RecoveryRequest.RepeatDeletions in place of IDs.
+const (
+	allDeletions = "all"
+	noDeletions  = "none"
+)
+
+// planWithBucket is plan, with those of the bucket's deletions that the operator has chosen. It also returns all that there were
+// to choose from. It does not need the bucket unless something goes on from this node's replica.
+func (s *survivor) planWithBucket(q RecoveryRequest) (_ recovery.Plan, offered []BucketDeletion, _ error) {
 	plan, err := s.plan(q)
 	kept := func(c recovery.Choice) bool { return c.Node == s.report.Node && !c.Reset }
 	if err != nil || q.WithoutBucket || !slices.ContainsFunc(slices.Collect(maps.Values(plan.Choices)), kept) {
@@ -51,16 +74,52 @@ func (s *survivor) planWithBucket(q RecoveryRequest) (_ recovery.Plan, doubted [
 			members[deletion.Writer{Node: id, Peer: m.Peer}] = true
 		}
 	}
+	all := slices.Equal(q.RepeatDeletions, []string{allDeletions})
 	for _, d := range remembered {
-		if members[d.By] && !shared {
+		if known[d.ID] {
+			continue
+		}
+		offer, err := describeDeletion(d)
+		if err != nil {
+			return plan, nil, err
+		}
+		offer.Doubted, offer.Repeat = shared || !members[d.By], all || slices.Contains(q.RepeatDeletions, offer.ID)
+		if offer.Repeat {
 			s.report.RecentDeletions = append(s.report.RecentDeletions, d.RecentDeletion)
-		} else if !known[d.ID] {
-			doubted = append(doubted, d.Tenant)
+		}
+		offered = append(offered, offer)
+	}
+	if !all && !slices.Equal(q.RepeatDeletions, []string{noDeletions}) {
+		for _, id := range q.RepeatDeletions {
+			if !slices.ContainsFunc(offered, func(d BucketDeletion) bool { return d.ID == id }) {
+				return plan, nil, fmt.Errorf("--repeat-deletions has %q, which is no deletion that only the bucket knows of; "+
+					"give all, none, or some of the ids that this command lists without that flag and --accept-loss", id)
+			}
 		}
 	}
-	slices.Sort(doubted)
+	slices.SortFunc(offered, func(a, b BucketDeletion) int { return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.ID, b.ID)) })
 	plan, err = s.plan(q)
-	return plan, slices.Compact(doubted), err
+	return plan, offered, err
+}
+
+func describeDeletion(d deletion.Object) (BucketDeletion, error) {
+	described := BucketDeletion{ID: fmt.Sprintf("%016x", d.ID), Tenant: d.Tenant, By: d.By}
+	if d.Series == nil {
+		return described, nil
+	}
+	series, err := shard.DecodeDeletion(d.Series)
+	if err != nil {
+		return described, fmt.Errorf("the bucket's deletion %s: %w; delete that object, or add --without-bucket", described.ID, err)
+	}
+	described.Start, described.End = series.MinT, series.MaxT
+	for _, matchers := range series.Selectors {
+		var parts []string
+		for _, m := range matchers {
+			parts = append(parts, m.String())
+		}
+		described.Selectors = append(described.Selectors, "{"+strings.Join(parts, ",")+"}")
+	}
+	return described, nil
 }
 
 // deletionsInBucket also reports whether the bucket is marked as shared with a copy of the cluster.

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -91,11 +92,11 @@ func TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf(t *testing.T) {
 	require.Len(t, folders, 1)
 	objects := bucket.InFolder(vfs.OS(filepath.Dir(folders[0])))
 	require.NoError(t, bucket.WriteRecord(t.Context(), objects, "shared", []byte("a node")))
-	shell{node: behind}.run(t, dryRun, 0, "Their tenants: [a b]")
+	shell{node: behind}.run(t, dryRun, 0, "signs of a copy")
 	require.NoError(t, objects.Delete(t.Context(), "shared"))
-	require.NotContains(t, shell{node: behind}.run(t, dryRun, 0), "They are not repeated")
+	require.NotContains(t, shell{node: behind}.run(t, dryRun, 0), "signs of a copy")
 
-	recoverWithout(t, lost, c.Nodes[:1])
+	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=all")
 	require.Equal(t, feedSeries, countPoints(t, behind, "kept", "cpu.load"))
 	for _, id := range []string{"a", "b"} {
 		require.Zero(t, countPoints(t, behind, id, "cpu.load"), "deleted points of %s are back", id)
@@ -143,9 +144,38 @@ func TestRecoverRepeatsNoDeletionOfACopyOfTheCluster(t *testing.T) {
 
 	left, lost := c.Nodes[0], c.Nodes[1:]
 	dryRun := shell{node: left}.run(t, "recover --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 0)
-	assert.Contains(t, dryRun, "may be those of a copy of this cluster")
-	assert.Contains(t, dryRun, "[a b]")
-	recoverWithout(t, lost, c.Nodes[:1])
+	assert.Regexp(t, "of tenant a: .*signs of a copy", dryRun)
+	assert.Regexp(t, "of tenant b: .*signs of a copy", dryRun)
+	shell{node: left}.run(t, "recover --accept-loss --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 1, "--repeat-deletions")
+	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=none")
+	for _, id := range []string{"a", "b"} {
+		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
+	}
+}
+
+// A copy that has the original's addresses and paths, and runs while that is stopped, is to the bucket what a restart is. So two of the
+// nodes themselves stand in for one here. The tenant "own" was deleted before the rehearsal, while the survivor was down already.
+func TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresses(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return []string{"--bucket", "file://" + root} }})
+	left, lost := c.Nodes[0], c.Nodes[1:]
+	writeThrough(t, left, lost[0], "a", "b", "own")
+	left.Stop()
+	team{t: t, id: "own", url: lost[0].URL}.must("POST", deleteLoad, "")
+	rehearsal := team{t: t, id: "a", url: lost[0].URL}
+	rehearsal.must("DELETE", "/admin/tenants/b", "")
+	rehearsal.must("POST", deleteLoad+"&start=1&end=9000000000", "")
+	c.Kill()
+
+	sh, command := shell{node: left}, "recover --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID()
+	sh.run(t, command+" --accept-loss", 1, "nothing has been changed", "--repeat-deletions")
+	sh.run(t, command+" --accept-loss --repeat-deletions=own", 1, "no deletion that only the bucket knows of")
+	listed := sh.run(t, command, 0, `of tenant a: {__name__="cpu.load"} from 1000 to 9000000000000 ms`, "of tenant b: the whole tenant")
+	own := regexp.MustCompile(`(\w+) of tenant own:`).FindStringSubmatch(listed)
+	require.NotNil(t, own, listed)
+	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions="+own[1])
+	require.Zero(t, countPoints(t, left, "own", "cpu.load"), "deleted points are back")
 	for _, id := range []string{"a", "b"} {
 		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
 	}

@@ -430,14 +430,14 @@ func TestAPartitionOfThreeReplicasCanBeReset(t *testing.T) {
 }
 
 // recoverWithout follows docs/backup.md to its end, so that answers are no longer marked for the recovery.
-func recoverWithout(t *testing.T, lost, left []*localcluster.Node) {
+func recoverWithout(t *testing.T, lost, left []*localcluster.Node, flags ...string) {
 	t.Helper()
-	recoverAndStart(t, lost, left)
+	recoverAndStart(t, lost, left, flags...)
 	acceptLoss(t, left)
 }
 
 // recoverAndStart runs recover on each survivor, all of which are stopped, and starts them.
-func recoverAndStart(t *testing.T, lost, left []*localcluster.Node) {
+func recoverAndStart(t *testing.T, lost, left []*localcluster.Node, flags ...string) {
 	t.Helper()
 	var ids []string
 	for _, n := range lost {
@@ -445,7 +445,8 @@ func recoverAndStart(t *testing.T, lost, left []*localcluster.Node) {
 	}
 	reports := reportsOf(t, left)
 	for _, n := range left {
-		out := shell{node: n}.run(t, "recover --accept-loss --data "+n.Data+" --lost "+strings.Join(ids, ",")+reports, 0, "Done")
+		command := "recover --accept-loss --data " + n.Data + " --lost " + strings.Join(ids, ",") + reports
+		out := shell{node: n}.run(t, strings.Join(append([]string{command}, flags...), " "), 0, "Done")
 		t.Logf("recover on %s (%s):\n%s", n.Name, n.ID(), out)
 	}
 	for _, n := range left {

@@ -1,0 +1,29 @@
+# L80: a recovery still repeated the deletions of a copy that had the original's addresses
+
+## How it showed
+
+The page of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) admitted this, and we tried it. A copy with the same addresses and paths, which runs while the original is stopped, is to the bucket what a restart is. So two of three nodes stood in for one, and deleted a tenant's series and another whole tenant. After `recover` on the third, both had 0 of their 100 acknowledged points, and it had not mentioned those deletions.
+
+## The cause
+
+`recover` guessed from addresses and a marker whose deletion it was. No rule can be right: the survivor's disk and the bucket are the same whether the lost nodes made it or such a copy did.
+
+## The fix
+
+`recover` no longer repeats by itself a deletion that only the bucket knows of. It lists each, with its id, tenant, selectors, span and writer, and notes the signs of a copy that L70 went by. `--accept-loss` changes nothing until `--repeat-deletions` says `all`, `none`, or which. An id that is not on the list is refused.
+
+To undo [L62](bug-l62-the-bucket-forgets-deletions.md) would have ended the loss too, but deleted data would then return without a word. To default to `none` would have let a script do the same.
+
+## The tests
+
+`TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresses` in `test/cluster` requires the refusal and the list, and that of three deletions only the chosen one is repeated. With the earlier program and no flag, its story lost the points as above. The tests of L62 and L70 now [give the flag](changed-fault-tests.md#the-operator-chooses-the-buckets-deletions).
+
+## What it cost
+
+Such a recovery needs one more decision, and a script that runs it stops there. No format changed. The output of `--json` has `bucket_deletions` in place of `doubted_deletions`.
+
+An operator who chooses a copy's deletion loses those points. Nothing checks that each survivor is given the same choice, as nothing does for `--lost`.
+
+## How it was attacked
+
+No second reader has attacked it yet.
