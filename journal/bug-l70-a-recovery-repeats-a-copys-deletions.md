@@ -29,4 +29,4 @@ This was found by reading. Each of two clusters on one bucket removes the other'
 
 ## How it was attacked
 
-This fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. That reader did not undo this fix by itself.
+This fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. A third reader undid this fix by itself, at its own commit, by having `recover` believe every writer. Its test failed, with 0 of 100 points for both tenants.

@@ -1124,4 +1124,4 @@ It failed with each of six wrong rules: the old one, keeping every disk that has
 
 Since [L80](bug-l80-a-copy-at-the-same-addresses.md), `recover` refuses to guess whose deletions the bucket has. So `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` gives it `--repeat-deletions=all`. `TestRecoverRepeatsNoDeletionOfACopyOfTheCluster` requires the refusal, and then gives `none`. Both look for the new wording of the signs of a copy. Their faults, and the points that they demand, are the same.
 
-No second reader has checked this yet.
+A second reader agrees. The faults and the counts of points are unchanged, and the old demand that `recover` decide by itself was wrong, since L80 shows that it cannot. With `none`, the second test no longer shows that `recover` tells a copy's deletions apart. But it demands the sign of a copy on each of them and the refusal without a choice, so a `recover` that repeated them unasked would still fail it.
