@@ -408,6 +408,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md): dropped gaps took the room of every tenant's rules, for good.
 - [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md): a gap could be written to the catalog before the upgrade was finalized.
 - [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
+- [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md) (open): a series that misses the end of a gap can seem whole.
+- [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) (open): an alert that overwrites a label resolves late while its range covers a hole.
 
 ### Storage, backups and imports
 

@@ -32,4 +32,4 @@ Nothing.
 ## How it was attacked
 
 A second reader undid it, and the two tests in `ruler` failed. They read the bounds for a false page or resolution, and found none.
-The code shows one more cost: if a rule overwrites a label that its series have, a threshold resolves none of its alerts until the range has passed the hole.
+A test has since shown one more cost, which is open as [W54](bug-w54-an-overwritten-label-delays-a-resolution.md): if a rule overwrites a label that its series have, a threshold resolves none of its alerts until the range has passed the hole.

@@ -28,4 +28,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and both tests failed. They applied the same 200 edits of 90 tenants to four catalogs, far past the bound for all tenants, and each ended with the same gaps and the same room in use. So the order in which tenants are visited does not matter.
+They read it for a drift between releases, and found none: before version 5 no entry has gaps ([W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md)), and without gaps both the room and what an entry does are as they were. They ran no cluster of mixed releases.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and the test failed. They found by reading that one place sends gaps to the catalog, and that it asks the cluster version first. They ran no cluster of mixed releases.

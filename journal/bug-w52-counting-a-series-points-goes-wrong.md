@@ -23,7 +23,7 @@ In `ruler`, `TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower` a
 ## What it cost
 
 One more count, of a single point. After a change of its recorder's interval no series counts as whole, so its alerts are held as in [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md).
-One exception is left, which we know from the code: a series that also began or ended within the gap's last interval. To close it, a gap would have to keep its interval.
+One exception is left, which is open as [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that also ended or paused within the gap's last interval. To close it, a gap would have to keep its interval.
 
 ## What failed first
 
@@ -31,4 +31,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid it, and both tests failed. They had the host end at three times near the gap's end, and pause there. One of those ends and the pause gave a false page, which is W53.

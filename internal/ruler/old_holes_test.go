@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
@@ -245,5 +246,49 @@ func TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing
 		w.runTo(1900)
 		w.loadSlowly("g", `{record: each, expr: load}`)
 		assert.NotContains(t, w.runTo(8300), "Mean", "a false page")
+	})
+}
+
+// As above, but the gap's last two windows are at 1,580 s and 1,640 s, and y has a point in only one of them.
+func TestASeriesThatMissesTheEndOfAGapDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing.T) {
+	for name, points := range map[string]string{"it ends": `1200-1590=9`, "it pauses": `1200-1570=9 1600-9000=9`} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "W53", "a false page") {
+				return
+			}
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="z"} 1500-9000=1`)
+				for span := range strings.FieldsSeq(`200-1200=-9000 ` + points) {
+					w.send(`load{host="y"} ` + span)
+				}
+				w.load(`{name: g, interval: 1m, rules: [{record: each, expr: load}]}`, 0)
+				w.loadSlowly("reader", `{alert: Mean, expr: 'avg_over_time(each[2h]) > 3'}`)
+				for i, at := range []int{180, 1200, 1480, 1700} {
+					w.runTo(at)
+					w.fail("headroom", i%2 == 0)
+				}
+				w.runTo(1900)
+				w.loadSlowly("g", `{record: each, expr: load}`)
+				assert.NotContains(t, w.runTo(8300), "Mean", "a false page")
+			})
+		})
+	}
+}
+
+// The host is high from 5,000 s on, and the range covers the hole until about 8,200 s.
+func TestAnAlertThatOverwritesALabelIsResolvedWhileItsRangeCoversAHole(t *testing.T) {
+	if knownbug.Open(t, "W54", "a late resolution") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly{host="a",team="x"} 0-5000=1 5000-5600=9`)
+		w.loadSlowly("g", holeRecorders+`, {alert: Adds, expr: 'max_over_time(holed[2h]) < 5', labels: {owner: ops}},`+
+			` {alert: Overwrites, expr: 'max_over_time(holed[2h]) < 5', labels: {team: ops}}`)
+		w.makeHole(300)
+		pages := w.runTo(5500)
+		require.Contains(t, pages, `Adds{host="a", owner="ops", team="x"} resolved`)
+		assert.Contains(t, pages, `Overwrites{host="a", team="ops"} resolved`, "a late resolution")
 	})
 }
