@@ -203,3 +203,33 @@ func TestTransfersThatHangKeepNoneFromASourceThatWorks(t *testing.T) {
 		require.Equal(t, []string{"a"}, c.read(healthy, 2))
 	})
 }
+
+// Node 1 hangs as above. Node 3 never finishes the snapshot of one group, and could send that of another.
+func TestTransfersThatHangKeepNoneFromASourceThatHangsForOneGroup(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		const stuck, healthy = 8, 9
+		c.withShortMemory().bootstrapped(stuck, 1)
+		other := c.start(3, vfstest.NewMemory())
+		require.NoError(t, other.Bootstrap(stuck, []rpc.NodeID{3}))
+		require.NoError(t, other.Bootstrap(healthy, []rpc.NodeID{3}))
+		for g := range multiraft.Group(healthy + 1) {
+			c.write(g, "a")
+		}
+		time.Sleep(time.Minute)
+		c.hangsFor = time.Hour
+		c.hangsOn.Store(c.nodes[1].disk)
+		c.start(2, vfstest.NewMemory())
+		for g := range multiraft.Group(stuck) {
+			c.setTargetVoters(g, 1, 2)
+		}
+		time.Sleep(17 * time.Minute)
+		c.hangsOn.Store(nil)
+		c.writeHangsOn.Store(c.nodes[3].disk)
+		c.setTargetVoters(stuck, 3, 2)
+		time.Sleep(time.Minute)
+		require.Len(t, c.status(3, stuck).Voters, 1)
+		c.setTargetVoters(healthy, 3, 2)
+		c.eventually("the new replica votes", func() bool { return len(c.status(2, healthy).Voters) == 2 })
+		require.Equal(t, []string{"a"}, c.read(healthy, 2))
+	})
+}

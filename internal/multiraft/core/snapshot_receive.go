@@ -88,8 +88,8 @@ func (n *Node) startReceivers() {
 		return
 	}
 	first := n.cfg.Rand.IntN(len(n.replicaList))
-	hung := n.hungSources()
-	for i := 0; i < len(n.replicaList) && n.receivers-len(hung) < maxReceivers; i++ {
+	hung := n.hungReceivers()
+	for i := 0; i < len(n.replicaList) && n.receivers-hung < maxReceivers; i++ {
 		r := n.replicaList[(first+i)%len(n.replicaList)]
 		if !r.needsSnapshot() || (r.outrun() && slices.ContainsFunc(n.replicaList, (*replica).receivesAgain)) {
 			continue
@@ -98,8 +98,8 @@ func (n *Node) startReceivers() {
 		if full && (r.raft != nil || !n.reclaimable[r.group]) {
 			continue
 		}
-		// Transfers that hang take no place from a source that works. One that hangs gets no more than the usual number.
-		if from := r.snapshotSource(); from != 0 && (n.receivers < maxReceivers || !slices.Contains(hung, from)) {
+		// Transfers that hang take no place from those of other sources. No source is asked for more than the usual number.
+		if from := r.snapshotSource(); from != 0 && n.receiversFrom(from) < maxReceivers {
 			delete(n.reclaimable, r.group)
 			n.receivers++
 			r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: n.peer(from), advanced: n.now}
@@ -108,14 +108,23 @@ func (n *Node) startReceivers() {
 	}
 }
 
-// hungSources returns the source of each transfer that has long been waiting for it.
-func (n *Node) hungSources() (sources []rpc.NodeID) {
+// hungReceivers counts the transfers that have long been waiting for their source.
+func (n *Node) hungReceivers() (count int) {
 	for _, r := range n.replicaList {
 		if rx := r.receiver; rx != nil && rx.hung() && !rx.busy && !rx.complete {
-			sources = append(sources, rx.from.id)
+			count++
 		}
 	}
-	return sources
+	return count
+}
+
+func (n *Node) receiversFrom(source rpc.NodeID) (count int) {
+	for _, r := range n.replicaList {
+		if rx := r.receiver; rx != nil && rx.from.id == source {
+			count++
+		}
+	}
+	return count
 }
 
 // outrun reports whether a replica that needs a snapshot has got no further than its last one, which the node's limit held up.
