@@ -79,3 +79,26 @@ func TestANodeWithAWrongClockDropsNoExemplar(t *testing.T) {
 		require.Equal(t, 1, strings.Count(m.call("GET", "/api/v1/query_exemplars?query=traced", "").body, "kept"))
 	})
 }
+
+// No other node can put this one out of service, so it takes a point of a backlog, which is valid by its clock too.
+func TestANodeWithAWrongClockDropsNoExemplarBesideAnOldPoint(t *testing.T) {
+	t.Parallel()
+	n := start(t, 1).Nodes[0]
+	m := team{t, n.URL, "a"}
+	m.must("PUT", "/admin/tenants/a", "{}")
+	n.Stop()
+	const behind = time.Hour
+	require.NoError(t, n.StartWithClock(-behind))
+	s := prompb.TimeSeries{
+		Labels:  []prompb.Label{{Name: "__name__", Value: "traced"}},
+		Samples: []prompb.Sample{{Timestamp: time.Now().Add(-2 * behind).UnixMilli()}},
+	}
+	eventually(t, func(t *assert.CollectT) {
+		taken := post(n.URL, remoteWrite(s), "X-Scope-OrgID", "a")
+		require.Equal(t, http.StatusNoContent, taken.status, taken.body)
+	})
+	s.Exemplars = []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "kept"}}, Timestamp: time.Now().UnixMilli()}}
+	refused := post(n.URL, remoteWrite(s), "X-Scope-OrgID", "a")
+	require.Equal(t, http.StatusServiceUnavailable, refused.status, refused.body)
+	require.Contains(t, refused.body, "clock")
+}

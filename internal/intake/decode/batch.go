@@ -81,8 +81,7 @@ type Builder struct {
 	histograms []model.Histogram
 	data       []byte // of histograms and exemplars
 
-	exemplarPairs                  []pair
-	exemplarTooOld, exemplarTooNew bool
+	exemplarPairs []pair
 
 	open           pendingSeries
 	symbols        [][]byte
@@ -266,12 +265,8 @@ func (b *Builder) Invalidate(format string, args ...any) {
 	b.open.invalid = true
 }
 
-// OutOfBounds reports whether any point was before Rules.MinT, and whether any was after Rules.MaxT. Exemplars count
-// only if there is no valid point. Beside one, it is their time that is wrong and not that of the rules.
-func (b *Builder) OutOfBounds() (tooOld, tooNew bool) {
-	alone := len(b.Series) == 0
-	return b.tooOld || (alone && b.exemplarTooOld), b.tooNew || (alone && b.exemplarTooNew)
-}
+// OutOfBounds reports whether any point or exemplar was before Rules.MinT, and whether any was after Rules.MaxT.
+func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew }
 
 // Undated reports whether any point came without a timestamp, and was given Rules.Now.
 func (b *Builder) Undated() bool { return b.undated }

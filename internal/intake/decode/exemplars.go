@@ -31,8 +31,8 @@ func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 			return
 		}
 	}
-	b.exemplarTooOld = b.exemplarTooOld || t < b.rules.MinT
-	b.exemplarTooNew = b.exemplarTooNew || t > b.rules.MaxT
+	b.tooOld = b.tooOld || t < b.rules.MinT
+	b.tooNew = b.tooNew || t > b.rules.MaxT
 	if t < b.rules.MinT || t > b.rules.MaxT || sortPairs(labels) >= 0 || !b.fits(size) {
 		return
 	}

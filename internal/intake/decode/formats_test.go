@@ -206,8 +206,8 @@ func BenchmarkFormats(b *testing.B) {
 	run("otlp-generated-types-alone", func(body []byte, _ *Builder) error { return proto.Unmarshal(body, new(otlp.MetricsData)) }, asProtobuf)
 }
 
-// An intake whose time is in doubt refuses a request that is out of bounds. An exemplar's wrong time must not cost the points that.
-func TestAnExemplarIsOutOfBoundsOnlyInARequestWithoutPoints(t *testing.T) {
+// An intake whose time is in doubt refuses a request that is out of bounds. A valid point does not show that its time is right.
+func TestAnExemplarIsOutOfBoundsWithOrWithoutAValidPoint(t *testing.T) {
 	for _, at := range []int64{formatRules.MinT - 1, formatRules.MaxT + 1} {
 		for _, points := range [][]prompb.Sample{nil, {{Timestamp: 5}}} {
 			body, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{
@@ -218,8 +218,8 @@ func TestAnExemplarIsOutOfBoundsOnlyInARequestWithoutPoints(t *testing.T) {
 			require.NoError(t, b.Decode(RemoteWrite1, body, formatRules))
 			require.NoError(t, b.Invalid())
 			tooOld, tooNew := b.OutOfBounds()
-			require.Equal(t, points == nil && at < formatRules.MinT, tooOld)
-			require.Equal(t, points == nil && at > formatRules.MaxT, tooNew)
+			require.Equal(t, at < formatRules.MinT, tooOld)
+			require.Equal(t, at > formatRules.MaxT, tooNew)
 		}
 	}
 }
