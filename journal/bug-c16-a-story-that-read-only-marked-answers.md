@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the change, and did not run the story. It only ends marks, so the judge holds more answers to their points and none to less. The story would still pass if those answers came to be marked again for another reason.

@@ -14,7 +14,7 @@ An exemplar that is out of bounds now does too, if its request has no valid poin
 
 ## The tests
 
-`TestANodeWithAWrongClockDropsNoExemplar` in `test/cluster` is the case, and got 204 from a program that lacked the fix. `TestAnExemplarIsOutOfBoundsOnlyInARequestWithoutPoints` in `intake/decode` checks both bounds, with a point and without.
+`TestANodeWithAWrongClockDropsNoExemplar` in `test/cluster` is the case, and got 204 from a program that lacked the fix. A test in `intake/decode` checked both bounds, with a point and without. It is now `TestAnExemplarIsOutOfBoundsWithOrWithoutAValidPoint`.
 
 ## What it cost
 
@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader undid the fix and saw the test in `intake/decode` fail. They ran the first case again, and otherwise only read the code. They found no new bug, but note two things. An exemplar that is too far ahead now counts as a sender's word on the node's time, as such a point does. And the choice above leaves a loss: a node whose clock is far behind still drops a right exemplar if the same request has a point old enough to be valid by that clock.
+A second reader undid the fix and saw the test in `intake/decode` fail. They ran the first case again, and otherwise only read the code. They found no new bug, but note two things. An exemplar that is too far ahead now counts as a sender's word on the node's time, as such a point does. And the choice above leaves a loss: a node whose clock is far behind still drops a right exemplar if the same request has a point old enough to be valid by that clock. That is [D40](bug-d40-an-old-point-hid-a-wrong-clock.md), whose fix ends the exception for a request with a valid point.

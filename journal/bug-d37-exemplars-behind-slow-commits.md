@@ -38,4 +38,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw the three slow cases fail. They ran the packages under the race detector, and otherwise only read the code, for attempts that pile up or outlive their request. They found none: the request's deadline allows three, each ends with its context, and a late one cannot look at the sender's connection. They did not run real processes with slow links.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. They ran the package under the race detector, and otherwise only read the change. They found nothing.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix and saw its test fail. They read the code for transfers without bound, and for any that begin while the node stops, and found neither. A replica has one transfer at most, and none begins at a source that has eight. With two sources that hang, they found that the fix was incomplete, which is [D41](bug-d41-one-hung-transfer-shut-out-its-source.md). Nothing was run on real processes.
