@@ -1,7 +1,7 @@
 # The promise check at version 5
 
 Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md) again, as [last time](promise-check-at-version-4.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
-Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed.
+Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those broke G9, which the table below does not count.
 
 | Of the 132 promises | | |
 |---|---|---|
@@ -208,11 +208,39 @@ One [change to the judge](changed-fault-tests.md#a-delta-just-before-a-loss) was
 | 4a34eaa6 | `--bucket --block-duration 5s --delete --pairs --faults wipe,amnesia,old-disk,hidden-relapse,full-disk,bucket-down,backup,kill --speed 2 --duration 2m` | 530307 | held |
 | 8631deed | `--items --delete --speed 3 --duration 90s` | 530403 | held |
 
+## Fifteen later runs
+
+Another reader who had written none of Tidemark played these on twelve cores, up to twelve at a time, with their disks in memory. The cores' idle time, over 10 s, fell to 10% at the least.
+
+| Commit | Story, or flags of `verify` | Seed | Result |
+|---|---|---|---|
+| 7feed97c | `grow --new-machines --seconds 120` | 540001 | held, but drew no wipe |
+| 7feed97c | `recover --seconds 180` | 540002 | held |
+| 7feed97c | `recover-five --seconds 180` | 540003 | held |
+| 7feed97c | `recover --new-machines --seconds 180` | 540004 | held, but drew no wipe |
+| 7feed97c | `recover-five --new-machines --seconds 180` | 540005 | held |
+| 7feed97c | `storm --seconds 180` | 540006 | held |
+| 7feed97c | `five --seconds 180` | 540007 | held |
+| 7feed97c | `verify --items --delete --varied --speed 2 --duration 3m` | 540011 | **No verdict:** we cut it short while one tenant's rules still waited |
+| 7feed97c | `verify --items --bucket --block-duration 5s --delete --speed 2 --duration 3m` | 540012 | held |
+| 7feed97c | `verify --items --pairs --panels --speed 2 --duration 3m` | 540013 | held |
+| 7feed97c | `verify --scenario balancer-down --speed 2` | 540014 | held |
+| e22ad67d | `storm --new-machines --seconds 120 --faults wipe,kill,isolate,pause` | 540021 | held |
+| e22ad67d | `verify --items --delete --speed 3 --duration 90s` | 540022 | held |
+| e22ad67d | `grow --new-machines --seconds 60 --faults wipe` | 540023 | **Failed, G9:** "a node is not ready 15 s after isolate" |
+| e22ad67d | `recover --new-machines --seconds 60 --faults wipe` | 540024 | held |
+
+**Seed 540023** broke one claim, once, 93.5 s into the run. One node had been isolated for 15 s, from 2 s after the removal of another began. The claim is that a node which is cut off fails `/-/ready`. The cores were about 80% idle.
+The story is probably at fault. `grow` takes the node that it removes out of its list first, so `isolate` leaves the link to that node open, and the isolated node's log says that it reached its three other peers through a relay. So it was not cut off. The story is unchanged and can fail so again, and the run was not repeated.
+
+**Seed 540011** had broken nothing when we stopped it for lack of time, 6 min 43 s after its last fault and before its final read-back. The rules of the tenant that bursts had by then been held for nearly ten minutes, and it had been told of the wait.
+They waited for a roll call, with 12 of 743 series missing and 2 min 6 s left at most. The tenant was also still over `max_series`, with 4,270 series of 3,000, and a sender's refusals kept renewing a second hold. We did not see whether these end.
+
 ## Not checked
 
 - Harborlight's own size, power cuts, real S3, real senders and hours of load.
 - The marks that answers bear after `recover` since the fix of L55. The stories accept the loss as soon as the nodes are back.
 - Work that crashes, a bucket that loses a block or is a copy, floods of handshakes, gaps in recorded series, a load balancer that loses one node, and a step of all clocks. No story has those faults, so their fixes have only their own tests.
-- `--new-machines` with `grow`, `recover-five` and `upgrade`, which wipe a node among other faults.
+- `--new-machines` with `upgrade`, which wipes a node among other faults.
 - Most scenarios of page delay, and most of the exceptions X1 to X30. The list says which.
-- Whatever was changed after 8631deed. The stories that are listed only with an earlier commit were not played on that one either.
+- Whatever was changed after e22ad67d. The stories that are listed only with an earlier commit were not played on that one either. No story sends exemplars: only `verify --items` does.
