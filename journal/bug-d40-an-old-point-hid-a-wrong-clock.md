@@ -28,4 +28,8 @@ The first test had three nodes, as D36's has, and could not show the bug. A node
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and both tests failed. With right clocks, on one node and on three, current points with exemplars an hour ahead or 400 days old always got 204 until a restart. After it they got 503 for 1 s on three nodes and 2 s on one, until the node had compared its clock, while those with good exemplars did not. That is the cost above. No alert rules were run.
+
+Exemplars that were too new could also raise a doubt themselves, and keep it up. That is [D42](bug-d42-exemplars-kept-up-a-doubt.md).
+
+The reversed unit test is right. Its old form asserted the bug, and the new one checks the same four cases exactly.

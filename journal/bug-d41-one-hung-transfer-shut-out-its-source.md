@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and its test failed. With the fix, it and the test of D39 passed three times. Reading the code found no fault. No new case was run.

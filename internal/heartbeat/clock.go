@@ -81,6 +81,10 @@ func (s *steadyClock) voteTooNew(mono int64) (unanimous bool) {
 		s.rejectedSince = mono
 	}
 	s.rejections++
+	return s.allAhead(mono)
+}
+
+func (s *steadyClock) allAhead(mono int64) bool {
 	return s.rejections > manyRejections && mono-s.rejectedSince >= stepTrial
 }
 

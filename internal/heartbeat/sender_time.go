@@ -20,7 +20,18 @@ func (s *Sender) Earliest() time.Time { return s.cfg.Time.Earliest() }
 func (s *Sender) CheckRejection(tooNew bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	allAhead := tooNew && s.time.voteTooNew(s.mono())
+	return s.doubtOfRejection(tooNew, tooNew && s.time.voteTooNew(s.mono()))
+}
+
+// CheckEarlyExemplars is CheckRejection for exemplars that are too new. They have no vote on the time, or wrong ones would keep up the doubt
+// for which they are refused.
+func (s *Sender) CheckEarlyExemplars() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.doubtOfRejection(true, s.time.allAhead(s.mono()))
+}
+
+func (s *Sender) doubtOfRejection(tooNew, allAhead bool) error {
 	unvouched := s.cfg.Time.unvouched.Load() || (len(s.peers) == 1 && s.peers[s.cfg.Network.Self()] != nil)
 	switch t := s.cfg.Time; {
 	case s.skew != 0:

@@ -305,6 +305,9 @@ func (in *Intake) checkTime(b *decode.Builder, r *request) error {
 		if len(b.Series) > 0 {
 			r.watch.Vouches(b.Newest)
 		}
+		if tooNew && !b.PointTooNew() {
+			return in.heartbeats.CheckEarlyExemplars()
+		}
 		return in.heartbeats.CheckRejection(tooNew)
 	}
 	return nil

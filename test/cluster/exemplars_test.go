@@ -102,3 +102,24 @@ func TestANodeWithAWrongClockDropsNoExemplarBesideAnOldPoint(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, refused.status, refused.body)
 	require.Contains(t, refused.body, "clock")
 }
+
+// The node's clock is right. Its only sender has exemplars that are an hour ahead. It sends those alone, and then with a late point.
+func TestExemplarsThatAreTooNewKeepNoPointOutOfANodeWithARightClock(t *testing.T) {
+	t.Parallel()
+	m := team{t, start(t, 1).Nodes[0].URL, "a"}
+	m.must("PUT", "/admin/tenants/a", "{}")
+	s := prompb.TimeSeries{
+		Labels:    []prompb.Label{{Name: "__name__", Value: "traced"}},
+		Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: "early"}}, Timestamp: time.Now().Add(time.Hour).UnixMilli()}},
+	}
+	send := func() answer { return post(m.url, remoteWrite(s), "X-Scope-OrgID", "a") }
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, http.StatusNoContent, send().status) })
+	// A node doubts its clock after more than ten requests that are too new, over 30 s.
+	for sent, began := 0, time.Now(); sent < 12 || time.Since(began) < 31*time.Second; sent++ {
+		send()
+		time.Sleep(100 * time.Millisecond)
+	}
+	s.Samples = []prompb.Sample{{Timestamp: time.Now().Add(-time.Minute).UnixMilli()}}
+	last := send()
+	require.Equal(t, http.StatusNoContent, last.status, last.body)
+}

@@ -81,7 +81,8 @@ type Builder struct {
 	histograms []model.Histogram
 	data       []byte // of histograms and exemplars
 
-	exemplarPairs []pair
+	exemplarPairs  []pair
+	exemplarTooNew bool
 
 	open           pendingSeries
 	symbols        [][]byte
@@ -266,7 +267,10 @@ func (b *Builder) Invalidate(format string, args ...any) {
 }
 
 // OutOfBounds reports whether any point or exemplar was before Rules.MinT, and whether any was after Rules.MaxT.
-func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew }
+func (b *Builder) OutOfBounds() (tooOld, tooNew bool) { return b.tooOld, b.tooNew || b.exemplarTooNew }
+
+// PointTooNew reports whether any point was after Rules.MaxT.
+func (b *Builder) PointTooNew() bool { return b.tooNew }
 
 // Undated reports whether any point came without a timestamp, and was given Rules.Now.
 func (b *Builder) Undated() bool { return b.undated }

@@ -32,7 +32,7 @@ func (b *Builder) Exemplar(t int64, v float64, labels []pair) {
 		}
 	}
 	b.tooOld = b.tooOld || t < b.rules.MinT
-	b.tooNew = b.tooNew || t > b.rules.MaxT
+	b.exemplarTooNew = b.exemplarTooNew || t > b.rules.MaxT
 	if t < b.rules.MinT || t > b.rules.MaxT || sortPairs(labels) >= 0 || !b.fits(size) {
 		return
 	}
