@@ -76,8 +76,8 @@ class Run:
         elif kind in ("isolate", "cut-link", "shatter", "restart-isolated"):
             nodes = c.nodes if kind == "shatter" else [n]
             with self.fault(c, kind, [n, m] if kind == "cut-link" else nodes, majority=kind == "shatter"):
-                for x in nodes:
-                    x.cut([m] if kind == "cut-link" else [y for y in c.nodes if y is not x])
+                for x in nodes:  # A node that is being removed is no longer among c.nodes, but would still relay.
+                    x.cut([m] if kind == "cut-link" else [y for y in c.made if y is not x])
                 if kind == "restart-isolated":
                     n.stop()
                     n.start()
