@@ -280,7 +280,7 @@ func (r *run) perform(ctx context.Context, self string) error {
 	}
 	close(calm)
 	r.enter(ctx, record.Calm)
-	r.settle(ctx, senders)
+	r.settle(ctx, senders, readers)
 	r.enter(ctx, record.Drain)
 	stop()
 	defer time.AfterFunc(r.world.Horizon+time.Minute, giveUp).Stop()
@@ -357,13 +357,16 @@ func (r *run) injectFaults(ctx context.Context) error {
 // settle waits until agents and alerts have caught up. The limit allows for a
 // roll call, for a backlog that drains at twice real time, and for the holds that follow.
 // A run that has failed already waits as long, or alerts that are merely due would be reported beside the real fault.
-func (r *run) settle(ctx context.Context, senders *client.Senders) {
+func (r *run) settle(ctx context.Context, senders *client.Senders, readers *client.Readers) {
 	const rollCall = 10 * time.Minute
 	calm := r.recorder.Now()
 	holds := 4 * r.world.Horizon
 	for r.recorder.Now() < calm+rollCall+holds+2*time.Minute && agents.Sleep(ctx, 500*time.Millisecond) {
 		switch {
 		case senders.Failing() > 0:
+			if r.Delete && r.recorder.Now() > calm+r.world.Horizon {
+				r.makeRoom(ctx, readers)
+			}
 		case r.recorder.caughtUp():
 			return
 		case r.recorder.Now() > calm+r.world.Horizon:
@@ -372,26 +375,50 @@ func (r *run) settle(ctx context.Context, senders *client.Senders) {
 	}
 }
 
-// releaseSurges does what an operator would after rolling a bad deploy back. Its series
-// will never turn up, so if their intake has gone for good, a roll call waits for them in vain.
-func (r *run) releaseSurges(ctx context.Context) {
+// A hold is one reason why a tenant's alerts wait.
+type hold struct{ Reason, Limit, Series string }
+
+// surgeHolds returns the tenant that has surges, and its holds. There are none if no tenant has any, or no node answers.
+func (r *run) surgeHolds(ctx context.Context) (name string, holds []hold) {
 	tenant := r.world.Tenants[len(r.world.Tenants)-1]
 	if !tenant.Noisy {
-		return
+		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
-	defer cancel()
-	type hold struct{ Reason string }
 	var mark struct {
 		HeldBy []hold `json:"held_by"`
 	}
 	body, err := r.nodes.Insist(ctx, http.MethodGet, "/api/v1/watermark", tenant.Name, nil)
-	if err != nil || json.Unmarshal(body, &mark) != nil || len(mark.HeldBy) == 0 ||
-		slices.ContainsFunc(mark.HeldBy, func(h hold) bool { return h.Reason != "roll_call" }) {
+	if err != nil || json.Unmarshal(body, &mark) != nil {
+		return "", nil
+	}
+	return tenant.Name, mark.HeldBy
+}
+
+// releaseSurges does what an operator would after rolling a bad deploy back. Its series
+// will never turn up, so if their intake has gone for good, a roll call waits for them in vain.
+func (r *run) releaseSurges(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	tenant, holds := r.surgeHolds(ctx)
+	if len(holds) == 0 || slices.ContainsFunc(holds, func(h hold) bool { return h.Reason != "roll_call" }) {
 		return
 	}
-	_, err = r.nodes.Insist(ctx, http.MethodPost, "/admin/tenants/"+tenant.Name+"/release", "", nil)
-	r.log.Info("released a roll call", "tenant", tenant.Name, "error", err)
+	_, err := r.nodes.Insist(ctx, http.MethodPost, "/admin/tenants/"+tenant+"/release", "", nil)
+	r.log.Info("released a roll call", "tenant", tenant, "error", err)
+}
+
+// makeRoom lifts max_series, as an operator would, if all that is stuck on it are series that the run itself has deleted.
+// Those are new again, and a surge that has taken their room keeps it for 20 minutes at any speed.
+func (r *run) makeRoom(ctx context.Context, readers *client.Readers) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	tenant, holds := r.surgeHolds(ctx)
+	holds = slices.DeleteFunc(holds, func(h hold) bool { return h.Limit != "max_series" })
+	if len(holds) == 0 || slices.ContainsFunc(holds, func(h hold) bool { return !readers.HasEnded(h.Series) }) {
+		return
+	}
+	_, err := r.nodes.Insist(ctx, http.MethodPut, "/admin/tenants/"+tenant, "", []byte(`{"max_series":0}`))
+	r.log.Info("lifted max_series for a deleted series", "tenant", tenant, "series", holds[0].Series, "error", err)
 }
 
 // watchNodes runs the load balancer's health check. On a cluster elsewhere, a node that fails it counts as faulty.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -42,6 +43,9 @@ func (r *Readers) Delete(ctx context.Context) {
 		id := len(drawn)
 		wg.Go(func() {
 			r.delete(ctx, id, d)
+			r.mu.Lock()
+			r.deleted = append(r.deleted, d)
+			r.mu.Unlock()
 			for _, node := range r.nodes.Members() {
 				look(node, d)
 			}
@@ -50,6 +54,13 @@ func (r *Readers) Delete(ctx context.Context) {
 			look(node, drawn[rand.IntN(len(drawn))])
 		}
 	}
+}
+
+// HasEnded reports whether Delete has taken all of a series, which is given as Tidemark prints it.
+func (r *Readers) HasEnded(series string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.deleted, func(d world.Deletion) bool { return d.Ends(series) })
 }
 
 // drawDeletion draws whole series, or a range that may lie in sealed blocks or reach points that are yet to be sent.

@@ -31,6 +31,9 @@ type Readers struct {
 	nodes *Nodes
 	rec   Recorder
 	fresh chan record.Batch
+
+	mu      sync.Mutex
+	deleted []world.Deletion
 }
 
 // NewReaders returns readers that have yet to Run.

@@ -1,5 +1,10 @@
 package world
 
+import (
+	"fmt"
+	"strings"
+)
+
 // deletableEvery is odd, so that the hosts that lose points have every format and style among them.
 const deletableEvery = 7
 
@@ -11,6 +16,11 @@ type Deletion struct {
 
 // Covers reports whether the deletion's range holds a timestamp.
 func (d Deletion) Covers(t int64) bool { return d.To == 0 || (d.From <= t && t <= d.To) }
+
+// Ends reports whether the deletion takes all of a series, which is given as Tidemark prints it. Its next point makes it a new one.
+func (d Deletion) Ends(series string) bool {
+	return d.To == 0 && strings.HasPrefix(series, fmt.Sprintf(`{__name__=%q, host="%d",`, metricName(d.Metric), d.Host))
+}
 
 // Deletable reports whether points of a host may be deleted. They are never of a metric that rules read.
 func (w *World) Deletable(host int) bool {

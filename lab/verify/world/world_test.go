@@ -180,3 +180,11 @@ func (s *seriesSet) At() storage.Series {
 	series := promql.NewStorageSeries(s.at)
 	return &storage.SeriesEntry{Lset: s.at.Metric, SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator { return series.Iterator(nil) }}
 }
+
+func TestOnlyADeletionWithoutARangeEndsItsOwnSeries(t *testing.T) {
+	const series = `{__name__="verify_m2", host="203", rack="13", region="us-west"}`
+	require.True(t, world.Deletion{Host: 203, Metric: 2}.Ends(series))
+	for _, other := range []world.Deletion{{Host: 20, Metric: 2}, {Host: 203, Metric: 3}, {Host: 203, Metric: 2, From: 1, To: 2}} {
+		require.False(t, other.Ends(series), other)
+	}
+}
