@@ -26,4 +26,7 @@ A rate limit did not show the bug, since it refuses a request before its times a
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader undid the fix, and its test failed with the 503. With the fix it passed. Reading the code found no other way by which an exemplar votes.
+
+A doubt that points have raised still keeps such a sender out. On one node with a right clock, 13 requests had points an hour ahead, and then stopped. From 31 s later, a late point with an exemplar an hour ahead got 503 five times in 32 s.
+One ordinary request ended that, and the next try got 204. It needs a node that stores nothing else meanwhile, and is the recorded cost of [K10](bug-k10-slow-clock-alone.md)'s rule, which this fix has not made worse.

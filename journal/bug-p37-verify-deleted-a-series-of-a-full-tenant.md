@@ -4,7 +4,7 @@ This was a bug of the checker, and not of the server.
 
 ## How it showed
 
-`verify --items --delete --varied --speed 2 --duration 3m` with seed 540011 did not come to rest, [twice](promise-check-at-version-5.md#the-two-runs-that-were-left). Long after the last fault, the rules of the tenant that bursts still waited for a sender that got 503.
+`verify --items --delete --varied --speed 2 --duration 3m` with seed 540011 did not come to rest, [twice](promise-check-at-version-5.md#the-two-runs-that-were-left). Long after the last fault, the rules of the tenant that bursts still waited for a sender that got 503. The second run failed `alerts-stalled` for it.
 
 ## The cause
 

@@ -1125,3 +1125,17 @@ It failed with each of six wrong rules: the old one, keeping every disk that has
 Since [L80](bug-l80-a-copy-at-the-same-addresses.md), `recover` refuses to guess whose deletions the bucket has. So `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` gives it `--repeat-deletions=all`. `TestRecoverRepeatsNoDeletionOfACopyOfTheCluster` requires the refusal, and then gives `none`. Both look for the new wording of the signs of a copy. Their faults, and the points that they demand, are the same.
 
 A second reader agrees. The faults and the counts of points are unchanged, and the old demand that `recover` decide by itself was wrong, since L80 shows that it cannot. With `none`, the second test no longer shows that `recover` tells a copy's deletions apart. But it demands the sign of a copy on each of them and the refusal without a choice, so a `recover` that repeated them unasked would still fail it.
+
+## An isolated node and one that is being removed
+
+The second checker's `isolate`, `restart-isolated` and `shatter` left open the link to a node that was being removed, which then relayed. That is [P35](bug-p35-an-isolated-node-had-a-relay.md). They now cut that link too. No claim, timing, load or draw from the seed changed.
+`grow` no longer meets by chance a node whose only relay is removed.
+
+No second reader has checked this yet.
+
+## A deleted series of a tenant that is full
+
+`verify --delete` demanded that a tenant's alerts catch up by themselves while its own deletion had got a sender stuck on `max_series`, which was never promised. That is [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md).
+After the faults it now lifts that limit, if the holds name no series but those that it has deleted. The load, the faults, the waits and the checks are the same, and every point and page is still owed. A sender that is stuck on any other series, and is named by a hold, keeps the limit in place.
+
+No second reader has checked this yet.

@@ -1,7 +1,7 @@
 # The promise check at version 5
 
 Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md) again, as [last time](promise-check-at-version-4.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
-Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those broke G9, which the table below does not count.
+Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those failed G9 by a fault of its story, and another broke L3 ([P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md)), which the table below does not count.
 
 | Of the 132 promises | | |
 |---|---|---|
@@ -231,10 +231,26 @@ Another reader who had written none of Tidemark played these on twelve cores, up
 | e22ad67d | `recover --new-machines --seconds 60 --faults wipe` | 540024 | held |
 
 **Seed 540023** broke one claim, once, 93.5 s into the run. One node had been isolated for 15 s, from 2 s after the removal of another began. The claim is that a node which is cut off fails `/-/ready`. The cores were about 80% idle.
-The story is probably at fault. `grow` takes the node that it removes out of its list first, so `isolate` leaves the link to that node open, and the isolated node's log says that it reached its three other peers through a relay. So it was not cut off. The story is unchanged and can fail so again, and the run was not repeated.
+The story was at fault, since it left the node a relay. That is [P35](bug-p35-an-isolated-node-had-a-relay.md).
 
 **Seed 540011** had broken nothing when we stopped it for lack of time, 6 min 43 s after its last fault and before its final read-back. The rules of the tenant that bursts had by then been held for nearly ten minutes, and it had been told of the wait.
-They waited for a roll call, with 12 of 743 series missing and 2 min 6 s left at most. The tenant was also still over `max_series`, with 4,270 series of 3,000, and a sender's refusals kept renewing a second hold. We did not see whether these end.
+They waited for a roll call, with 12 of 743 series missing and 2 min 6 s left at most. The tenant was also still over `max_series`, with 4,270 series of 3,000, and a sender's refusals kept renewing a second hold. That run did not show whether these end.
+
+### The two runs that were left
+
+A third reader played both again with the server of 71df85e2, two runs at a time beside other tests, with their disks in memory.
+
+| Story, or flags of `verify` | Seed | Result |
+|---|---|---|
+| `grow --new-machines --seconds 60 --faults wipe`, with P35 mended | 540023 | held, with the same faults |
+| `verify --items --delete --varied --speed 2 --duration 3m`, unchanged | 540011 | **Failed, `alerts-stalled`:** P37. A sender got stuck again, and one still was when the checker's 15 minutes of waiting ran out. We then stopped the run for lack of time, before its read-back |
+| The same, with [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md) mended | 540011 | held |
+
+Both holds of seed 540011 have one cause. The checker had deleted a whole series of a tenant that was full, so its host's next request had a new series and got 503 at every try. The roll call waited for series of the stuck hosts, and ended by itself after its ten minutes.
+The hold for the refusal lasts for as long as the sender is stuck, as it must. In the last run the limit was lifted, and the refusal's hold had gone 18 s later. The checker then released the roll call, as it does after any surge, and every page came.
+With no operator, the hold should end when the burst's series have been idle for 20 to 25 minutes. No run lasted so long, so for that we have only the code and the tests of `internal/intake`.
+
+The first run's 4,270 series of 3,000 are another matter, and a bug of the server: [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md). They were not needed for the holds, since both later runs got stuck at just 3,000.
 
 ## Not checked
 
@@ -243,4 +259,4 @@ They waited for a roll call, with 12 of 743 series missing and 2 min 6 s left at
 - Work that crashes, a bucket that loses a block or is a copy, floods of handshakes, gaps in recorded series, a load balancer that loses one node, and a step of all clocks. No story has those faults, so their fixes have only their own tests.
 - `--new-machines` with `upgrade`, which wipes a node among other faults.
 - Most scenarios of page delay, and most of the exceptions X1 to X30. The list says which.
-- Whatever was changed after e22ad67d. The stories that are listed only with an earlier commit were not played on that one either. No story sends exemplars: only `verify --items` does.
+- Whatever was changed after e22ad67d, but for the three runs just above. The stories that are listed only with an earlier commit were not played on that one either. No story sends exemplars: only `verify --items` does.

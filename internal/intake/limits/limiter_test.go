@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -172,6 +173,25 @@ func TestAnotherQuotaOwnerTakesOver(t *testing.T) {
 		require.Nil(t, w.create(3, numbered("m", 70, 90)))
 		require.NotNil(t, w.create(2, numbered("m", 90, 120)))
 		require.Equal(t, 100, w.total())
+	})
+}
+
+func TestAQuotaOwnerThatTakesOverAgainCountsAnew(t *testing.T) {
+	if knownbug.Open(t, "P36", "series that the tenant has") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		w.frozen = 1
+		require.Nil(t, w.create(3, numbered("m", 0, 5)))
+		w.frozen = 0
+		require.Nil(t, w.create(3, numbered("m", 5, 100)))
+		time.Sleep(20 * time.Second) // All that was granted has long been stored.
+		w.frozen = 1
+		for i := 100; i < 200; i += 5 {
+			w.create(3, numbered("m", i, i+5))
+		}
+		require.Equal(t, 100, w.total(), "series that the tenant has")
 	})
 }
 
