@@ -31,4 +31,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader read the change and [agrees](changed-fault-tests.md#an-isolated-node-and-one-that-is-being-removed): it only cuts more links. That reader neither played the story nor saw the run's logs.

@@ -1131,11 +1131,12 @@ A second reader agrees. The faults and the counts of points are unchanged, and t
 The second checker's `isolate`, `restart-isolated` and `shatter` left open the link to a node that was being removed, which then relayed. That is [P35](bug-p35-an-isolated-node-had-a-relay.md). They now cut that link too. No claim, timing, load or draw from the seed changed.
 `grow` no longer meets by chance a node whose only relay is removed.
 
-No second reader has checked this yet.
+A second reader agrees, from the diff and the journal, and did not play the story again. G9 is about a node that can't reach a majority, and one with a relay can (O8), so the old fault did not set up what its claim assumed. The new one cuts every link that the old one did, and the claim is untouched.
 
 ## A deleted series of a tenant that is full
 
 `verify --delete` demanded that a tenant's alerts catch up by themselves while its own deletion had got a sender stuck on `max_series`, which was never promised. That is [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md).
 After the faults it now lifts that limit, if the holds name no series but those that it has deleted. The load, the faults, the waits and the checks are the same, and every point and page is still owed. A sender that is stuck on any other series, and is named by a hold, keeps the limit in place.
 
-No second reader has checked this yet.
+A second reader agrees, from the code and the documents, and did not run `verify` again. The brief asks only that a write at a limit be refused with a retryable error, and lets alerts be delayed. G16 is for a tenant within its limits, and D3 frees a deleted series' room without keeping it for that series. R16 says that a hold ends by itself, but this sender is alive and its points are only late, so to end its hold would risk a false page. The old demand could therefore fail a correct server.
+A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sender that a hold names with any other series. [Two things go unseen](bug-p37-verify-deleted-a-series-of-a-full-tenant.md#how-it-was-attacked), which the old check could not tell from correct behaviour either.
