@@ -168,4 +168,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 5} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 6} }
