@@ -1,9 +1,10 @@
 # What the bug fixes cost in speed
 
-The fixes were measured on the stand-in in two batches.
+The fixes were measured on the stand-in in batches.
 
 - [The first](#the-first-batch), of cluster version 3, took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
+- [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -120,3 +121,18 @@ This list comes from "What it cost" on the bugs' pages, not from a profile.
 
 They had no faults, no overload, no restart and no pairs of senders. So they say nothing about the later pages of [F13](bug-f13-short-absence-short-wait.md), [F14](bug-f14-failure-at-every-try.md), P14 and H17, P14's counting of series while a node is lost, C7's refusals, or the second reading of a pair with [Q17](bug-q17-flaky-half-counts-extra.md).
 Nor do they cover the floods of handshakes of [X17](bug-x17-throttled-with-a-stranger.md), a restore, a recovery or an upgrade. Each run's steady minute is too short to judge the work on blocks.
+
+## The third batch
+
+*Before* is `18aaf96d` and *after* is `8bdc62b0`, with [the same build and command](#the-method), in turns, three times each. Only these figures were kept.
+
+| Run | Code | Dashboard p99 | Write p99 | Cores | Waited for the host |
+|---|---|---|---|---|---|
+| 1 | before | 39.2 | 81.2 | 4.89 | 457 s |
+| 2 | after | 37.8 | 75.0 | 4.79 | 46 s |
+| 3 | before | 26.0 | 73.4 | 4.16 | 2 s |
+| 4 | after | 28.1 | 73.7 | 4.21 | 7 s |
+| 5 | before | 27.4 | 73.3 | 4.09 | 34 s |
+| 6 | after | 26.4 | 73.8 | 4.26 | 68 s |
+
+The medians went from 27.4 ms to 28.1 for dashboard p99, from 73.4 ms to 73.8 for write p99, and from 4.16 cores to 4.26. Each lies within its old range, which the busy host of run 1 made wide. So a cost of a few percent is not ruled out.

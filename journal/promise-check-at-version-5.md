@@ -5,8 +5,8 @@ Every node was a process of its own. Every story was played at least once, and t
 
 | Of the 132 promises | | |
 |---|---|---|
-| Held | 91 | B2, B3, B4, B7, B8, B14, G3, G5, G8, G9, G12, G13, G14, G15, G17, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O1, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L3, L4, L5, L6, L7. Some only in part, as the list says |
-| Broke in a run | 25 | B1, B5, B6, B10, B11, B12, B13, G1, G2, G4, G6, G7, G10, G18, S2, S8, S9, Q1, R1, R14, P1, D4, D6, O11, A1 |
+| Held | 90 | B2, B3, B4, B7, B8, B14, G3, G5, G8, G9, G12, G13, G14, G15, G17, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O1, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L4, L5, L6, L7. Some only in part, as the list says |
+| Broke in a run | 26 | B1, B5, B6, B10, B11, B12, B13, G1, G2, G4, G6, G7, G10, G18, S2, S8, S9, Q1, R1, R14, P1, D4, D6, O11, A1, L3 |
 | Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 16 | B9, G11, G16, S3, S4, S7, Q3, R5, R8, R12, R16, D1, D8, O3, A4, A9 |
 
 ## What broke
