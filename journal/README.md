@@ -455,6 +455,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D40](bug-d40-an-old-point-hid-a-wrong-clock.md): a node with a wrong clock still dropped an exemplar that came with an old point.
 - [D41](bug-d41-one-hung-transfer-shut-out-its-source.md): while transfers from one node hung, a single one from another kept all the rest of that node's waiting.
 - [D42](bug-d42-exemplars-kept-up-a-doubt.md): exemplars that were too new made a node doubt its right clock, and refuse their sender for good.
+- [D45](bug-d45-a-lagging-listing-stops-sealing.md): a listing that lagged made a leader take its bucket for a wrong one, and stop sealing.
+- [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

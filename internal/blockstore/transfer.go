@@ -345,7 +345,7 @@ func (s *stream) readPiece(id pieceID, p []byte, offset int64) error {
 	return nil
 }
 
-// Objects lists the names that the partition has in the bucket.
+// Objects lists the names that the partition has in the bucket. With some servers the latest are not yet among them.
 func (p *Partition) Objects(ctx context.Context) ([]string, error) {
 	if !p.store.HasBucket() {
 		return nil, errNoBucket
@@ -354,6 +354,16 @@ func (p *Partition) Objects(ctx context.Context) ([]string, error) {
 	defer cancel()
 	names, err := p.store.cfg.Bucket.List(ctx, p.folder())
 	return names, p.store.metrics.request("list", err)
+}
+
+// HasObject reports whether the bucket has a block, of which it reads the last byte. If the bucket does not say, that is an error.
+func (p *Partition) HasObject(ctx context.Context, ref Ref) (bool, error) {
+	b := &Block{Ref: ref, store: p.store, partition: p}
+	_, err := b.readBucket(ctx, b.Size-1, 1)
+	if showsLoss(err) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // WriteRecord stores a small object beside the partition's blocks.
@@ -366,7 +376,7 @@ func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) e
 	return p.store.metrics.request("put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
-// ReadRecord returns what WriteRecord has stored under one of the names that Objects has returned.
+// ReadRecord returns what WriteRecord has stored under a name.
 func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()

@@ -127,7 +127,7 @@ func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byt
 	case !logged.InBucket:
 		return nil, errors.New("it has kept its own files of that time, and seals them again when it leads; restart the leader")
 	}
-	if c.objects, err = c.blocks.Objects(ctx); err != nil {
+	if c.objects, err = c.listBucket(ctx); err != nil {
 		return nil, err
 	}
 	c.follow(logged)

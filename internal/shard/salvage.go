@@ -76,7 +76,7 @@ func (c *compaction) findReplaced() (later *block.List, gone []*block.Meta, err 
 	if !c.served.InBucket {
 		return nil, nil, nil
 	}
-	c.objects, err = c.blocks.Objects(c.ctx)
+	c.objects, err = c.listBucket(c.ctx)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}

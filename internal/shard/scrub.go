@@ -99,7 +99,7 @@ func (sh *Shard) ScrubBucket(ctx context.Context, from, to int64) error {
 		if !lost || sh.isBehind(served) {
 			continue
 		}
-		objects, err := sh.blocks.Objects(ctx)
+		objects, err := sh.listBucket(ctx)
 		if err != nil {
 			return err
 		}

@@ -263,7 +263,7 @@ func (c *compaction) checkBucket() error {
 	if !c.next.InBucket || c.checked {
 		return nil
 	}
-	objects, err := c.blocks.Objects(c.ctx)
+	objects, err := c.listBucket(c.ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
@@ -325,7 +325,7 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	if !served.InBucket {
 		return nil, nil
 	}
-	objects, err := sh.blocks.Objects(ctx)
+	objects, err := sh.listBucket(ctx)
 	if err != nil {
 		return nil, err
 	}

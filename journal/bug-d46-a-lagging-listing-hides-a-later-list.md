@@ -1,0 +1,30 @@
+# D46: a listing that lagged hid the later list from a log that had gone back
+
+## How it showed
+
+We found it by reading the other uses of the listing, after [D45](bug-d45-a-lagging-listing-stops-sealing.md). A partition goes on from an old replica, while the listing still lacks what the lost replicas sealed last. Its leader then kept the list's ID. When the listing caught up, it took the later block for garbage, though that had the only copy of its points.
+This needs a listing that lags for longer than the recovery takes.
+
+## The cause
+
+Only the listing said whether another log had gone further. Since [D10](bug-d10-lagging-listing.md) a restore also reads the object `latest`, but a leader did not.
+
+## The fix
+
+`listBucket` reads `latest` too. If that names a list which the listing lacks, and which can be read, it is added. The leader then takes a new ID, as it does when the listing shows that list.
+
+## The tests
+
+`TestALogThatHasGoneBackTakesANewIDThoughTheListingLacksTheLaterList` found the later block among the garbage without the fix.
+
+## What it cost
+
+One small read with each listing. Until a partition has saved its first list, that read counts in `tidemark_bucket_failures_total`.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+By reading, the listing alone still decides if the read of `latest` fails just then, or if the lost replicas died before they had saved the list.
