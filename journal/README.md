@@ -631,7 +631,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
-- [P34](bug-p34-an-election-marks-a-list-of-rules.md) **(open)**: a list of rules is marked incomplete if the catalog is silent for over a second.
+- [P34](bug-p34-an-election-marks-a-list-of-rules.md): a list of rules was marked incomplete if the catalog was silent for over a second.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md) **(open)**: a quota owner that takes over again within a minute grants series beyond `max_series`.
 - [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md): `verify --delete` got a sender stuck on `max_series`, and waited for it in vain.

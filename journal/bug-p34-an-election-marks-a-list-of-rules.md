@@ -1,6 +1,4 @@
-# P34: a list of rules is marked incomplete if the catalog is silent for over a second
-
-**This bug is open.**
+# P34: a list of rules was marked incomplete if the catalog was silent for over a second
 
 ## How it showed
 
@@ -9,18 +7,27 @@ One `/api/v1/rules` at a sound node gave up after 1.004 s, and was marked. The n
 
 ## The cause
 
-`groups` in `internal/api/rulesapi` gives the catalog one second, which is less than an election can take. [P22](bug-p22-an-election-refused-writes.md) met the same silence after a split, and mended this for writes and settings, but not for these lists.
+`groups` in `internal/api/rulesapi` gave the catalog one second, which is less than an election can take. [P22](bug-p22-an-election-refused-writes.md) met the same silence after a split, and mended this for writes and settings, but not for these lists.
 
 We did not establish why the logs stood still just then. A change of leaders would explain it, but the nodes logged none. About a seventh of the cores' time was idle.
 
-## The fix that is left to try
+## The fix
 
-Have the list use `Catalog.ConfirmPatiently`, as the settings do. In the first 8 s of a real outage it would then wait that long for its marked answer. The fault tests list rules during outages, and there was no time left to run them with that change, so it was not built.
+The lists use `Catalog.ConfirmForAnswer`, which goes by whether most of the catalog's replicas answer on the network. While they do, it waits for up to 6 s. If they fall silent it gives up after 4 s, as a query does. If they were known to be gone already, or a whole attempt of 8 s has just failed, it waits one second, as before.
 
-## The test
+## The tests
 
-`TestAnElectionInTheCatalogMarksNoListOfRules` in `test/cluster` cuts a node off from the catalog for two seconds, and is marked as expected to fail.
+`TestAnElectionInTheCatalogMarksNoListOfRules` in `test/cluster` cuts a node off from the catalog for two seconds. It was marked as expected to fail, and passes. The seed of `storm` was not played again.
+In `internal/cluster/catalog`, `TestAnAnswerWaitsOutAnElection` has an election of 5 s. `TestAnAnswerIsMarkedPromptlyWithoutAMajority` and `TestAMajorityThatNeverElectsDelaysOnlyTheFirstAnswers` bound the wait for a marked answer.
+
+## What it cost
+
+In the first seconds of a real outage a marked list takes 4 s, where it took one. It takes 6 s if the replicas answer but elect nobody, until the first attempt has run for 8 s.
+
+## What failed first
+
+We meant to use `ConfirmPatiently`, as the settings do. By reading, the first list of an outage would then wait 8 s, however long the majority had been gone, where promise Q2 allows one.
 
 ## How it was attacked
 
-There is no fix to attack.
+It has not been yet.

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/localcluster/clustertest"
 )
@@ -105,11 +104,9 @@ func TestAnElectionInTheCatalogRefusesNoWriteAndMarksNoSettings(t *testing.T) {
 	assert.Empty(t, m.must("GET", "/api/v1/status/tenant", "").header.Get("X-Tidemark-Stale"), "the settings are marked")
 }
 
-// The fault is that of the test above. On a slow machine it may be over before the list has waited its second.
+// The fault is that of the test above.
 func TestAnElectionInTheCatalogMarksNoListOfRules(t *testing.T) {
-	if knownbug.OpenByChance(t, "P34", "the list of rules is marked") {
-		return
-	}
+	t.Parallel()
 	node := start(t, 3).Nodes[0]
 	m := team{t, node.URL, "a"}
 	m.must("POST", "/api/v2/write", "load value=1")

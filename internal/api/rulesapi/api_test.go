@@ -39,6 +39,7 @@ type fake struct {
 }
 
 func (f *fake) Sync(context.Context) error                       { return f.err }
+func (f *fake) ConfirmForAnswer(context.Context) bool            { return f.err == nil }
 func (f *fake) Bind(context.Context, []model.Partition) error    { return f.err }
 func (f *fake) BindTenant(context.Context, string) error         { return f.err }
 func (f *fake) RuleRevisions(tenant string) []*catalog.RuleGroup { return f.RuleGroups(tenant) }

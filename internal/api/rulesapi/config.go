@@ -12,7 +12,6 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"time"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
@@ -25,15 +24,12 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
-const (
-	maxNamespaceBytes = 1024
-	// syncTimeout is how long a read of the state waits for the catalog before it makes do with this node's copy.
-	syncTimeout = time.Second
-)
+const maxNamespaceBytes = 1024
 
 // Catalog keeps the definitions.
 type Catalog interface {
 	Sync(ctx context.Context) error
+	ConfirmForAnswer(ctx context.Context) bool
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
 	RuleGroups(tenant string) []*catalog.RuleGroup
@@ -75,9 +71,7 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 
 // groups returns the tenant's groups, and whether the list is sure to be current.
 func (a api) groups(r *http.Request, tenant string) (groups []*catalog.RuleGroup, current bool) {
-	ctx, cancel := context.WithTimeout(r.Context(), syncTimeout)
-	defer cancel()
-	current = a.catalog.Sync(ctx) == nil
+	current = a.catalog.ConfirmForAnswer(r.Context())
 	return a.named(r, tenant), current
 }
 

@@ -30,6 +30,9 @@ const (
 	// Confirm waits for confirmTimeout beyond what the links take. If that was in vain it does not try again for
 	// confirmPause, unless a Sync succeeds.
 	confirmTimeout, confirmPause = 500 * time.Millisecond, 2 * time.Second
+	// ConfirmForAnswer waits for outageWait if there is known to be no majority, for stallWait if it has only just
+	// fallen silent, and for electionWait if it answers. That leaves time for the rest of an answer within ten seconds.
+	outageWait, stallWait, electionWait = time.Second, 4 * time.Second, 6 * time.Second
 
 	snapshotTimeout = 30 * time.Second
 	retryAfter      = 25 * time.Millisecond
@@ -184,6 +187,36 @@ func (c *Catalog) ConfirmPatiently(ctx context.Context) bool {
 		return c.Confirm(ctx)
 	}
 	return c.Sync(ctx) == nil
+}
+
+// ConfirmForAnswer is Confirm for a read that is marked incomplete otherwise. It waits out an election or a stall,
+// but takes no longer than a query does to find that a majority is missing.
+func (c *Catalog) ConfirmForAnswer(ctx context.Context) bool {
+	wait := electionWait
+	if c.inOutage.Load() || !c.reachesMajority() {
+		wait = outageWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for pause := stallWait; clock.Sleep(ctx, pause) && c.reachesMajority(); {
+			pause = retryAfter
+		}
+	}()
+	return c.Sync(ctx) == nil
+}
+
+// reachesMajority reports whether enough of the catalog's replicas answer to make a majority of its voters.
+func (c *Catalog) reachesMajority() bool {
+	p := read(c, func(s *state) Placement { return s.Placements[Group] })
+	reached := 0
+	for _, id := range p.Holders() {
+		if c.cfg.Network.Reachable(id) {
+			reached++
+		}
+	}
+	return reached > len(p.Voters)/2
 }
 
 // JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
