@@ -216,7 +216,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L51](bug-l51-newcomers-are-listed-during-a-joint-change.md): a partition that grew from one replica was listed with three while it still needed the first.
 - [L52](bug-l52-a-stuck-voter-hides-a-replacement.md): one stuck voter of five kept a replacement from ever being listed.
 - [L53](bug-l53-founders-ignore-what-others-remember.md): emptied founders went ahead though their bucket or a seed named a member that they had forgotten.
-- [L54](bug-l54-a-snapshot-that-is-never-written.md) **(open)**: a replica is not filled while the writing of its snapshot hangs on the leader.
+- [L54](bug-l54-a-snapshot-that-is-never-written.md): a replica was not filled while the writing of its snapshot hung on the leader.
 - [L55](bug-l55-a-recovery-leaves-short-answers.md): after `recover`, answers called themselves complete without the lost points.
 - [L56](bug-l56-rules-page-for-lost-points.md) **(open)**: rules page for points that a recovery has lost.
 - [L59](bug-l59-a-clock-set-back-discards-writes.md): a node that began alone discarded its own writes if its clock was set back.

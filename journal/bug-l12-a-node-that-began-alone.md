@@ -41,9 +41,20 @@ Applying the first rule on loopback too was rejected, since a single node could 
 Take a first `tidemark serve` on a new machine, and the return of a grown node on a new machine while its peers are down. Both have the same flags and no file, and get no message. So they do the same. The first must serve complete answers within seconds, and so the second does.
 Likewise, if all the folders of a cluster on one machine are missing at once because a mount is late, that looks the same as their deletion.
 
-`TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites` is expected to fail too. It shows [what L59 has left](bug-l59-a-clock-set-back-discards-writes.md#what-is-left): such a node discards the writes that it took meanwhile.
-
 ## How it was attacked
 
 A second reader started real processes again and again at the same paths, in a network namespace, and found [L35](bug-l35-a-nodes-command-misses-its-state.md) and [L37](bug-l37-a-fresh-start-waits-for-ever.md). With those mended, a cluster also started again with no home folder, a read-only one and a full one.
 The systemd unit, the image and the chart were read, and not run. The last two have nowhere to keep the file.
+
+## The writes of a machine that was restored with its memory
+
+Such a node used to discard the writes that it had taken meanwhile, if it restarted before its cluster reached it. That was [what L59 had left](bug-l59-a-clock-set-back-discards-writes.md#what-is-left): the process goes on under a note that the cluster knows.
+
+**The fix.** A note stood for the beginning of a run, and now there is one for its end. From cluster version 6, a node that is alone hashes the end of its log at the first start after a run with writes, and puts that into the catalog too. A copy from between two runs gives the same hash, and is discarded as before. A disk that went on differently gives one that the cluster has never seen, and is kept.
+If the peers file names members that the disk has forgotten, the machine was not rolled back, and the first note is enough.
+
+**The tests.** `TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites` was marked as expected to fail, and passes unchanged. It restores no real memory. `TestAFirstNodeThatIsReachedLateRejoinsIfItTookNoWrites` and `TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine` reject keeping too many disks.
+
+**What it cost.** A new file, and at such a start a read of up to two segments and one change of the catalog. The catalog's 256 notes now cover 128 runs. A copy that was taken while the node ran alone waits for the operator, if the peers file is gone too. It ends where no run did, just as the restored machine's disk does, and the cluster would have to remember every write to tell them apart.
+
+**What it does not cover.** A disk from before version 6, and a process whose memory and data folder are restored while its folder for state is not. That folder is taken to be part of the machine. This fix has not been attacked yet.

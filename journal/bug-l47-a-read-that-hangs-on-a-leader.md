@@ -29,7 +29,7 @@ A source that takes over 30 s for one chunk loses its transfer, and the file tha
 
 At first only the doubling held back new tries. An only source that always hung had four hung reads after seven minutes, and the same workers trim its log. Hence the limit of two.
 
-A snapshot that hangs while it is written is not helped, which is [L54](bug-l54-a-snapshot-that-is-never-written.md).
+A snapshot that hangs while it is written was not helped, which is [L54](bug-l54-a-snapshot-that-is-never-written.md).
 
 ## How it was attacked
 

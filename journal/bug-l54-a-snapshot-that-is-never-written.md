@@ -1,6 +1,4 @@
-# L54: a replica is not filled while the writing of its snapshot hangs on the leader
-
-**This bug is open.**
+# L54: a replica was not filled while the writing of its snapshot hung on the leader
 
 ## How it showed
 
@@ -8,12 +6,26 @@ The leader's disk hangs on one file of a snapshot, and goes on writing its log. 
 
 ## The cause
 
-A disk counts as stalled only if a write of the log hangs, so the node goes on leading. The replica waits for an offer without a limit, since a large snapshot may take long to write.
+A disk counts as stalled only if a write of the log hangs, so the node goes on leading. The replica waited for an offer without a limit, since a large snapshot may take long to write.
+
+## The fix
+
+Since L47 a replica can leave a source that hangs for another voter. A new replica needs only one thing from the leader for that: an index that comes after all that it could once have acknowledged. It used to learn that from the offer, but the leader knows it before it writes anything.
+So from cluster version 6, the leader answers a repeated request with that index and the voters, in a message of the new kind `PENDING`. After 30 s without an offer, the replica asks another voter that it hears for a snapshot at least that new. If it hears none, it goes on waiting.
+Its patience doubles with each source that it leaves, so a snapshot that is only slow gets done. No leader changes.
 
 ## The tests
 
-`TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader` in `internal/multiraft` is expected to fail. The case was not run on real processes.
+All are in `internal/multiraft`. `TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader` is the first case. It was marked as expected to fail, and passes. `TestAReplicaCatchesUpThoughItsSnapshotIsNeverWrittenOnTheLeader` has a replica with a log, and `TestANewReplicaIsFilledThoughEverySnapshotIsSlowToWrite` rejects leaving every source too soon. The case was not run on real processes.
 
-## What is left, and why
+## What it cost
 
-No fix was built. A new replica cannot turn to a follower before the leader has made an offer, so the leader would have to give up the group, and not take it back. A limit on the time would also move groups whose snapshots are only slow, just when their disks are busiest. The state machine would have to report its progress to tell the two apart.
+A new kind of message. A snapshot that takes over 30 s to write is written again on another voter, and if that takes over 60 s, again on the leader. Until an upgrade is finalized, the replica waits as before.
+
+## What failed first
+
+We first thought that the leader must give up the group, and that the state machine must report its progress to tell a slow write from a hung one. Neither was built.
+
+## How it was attacked
+
+It has not been yet.

@@ -29,7 +29,7 @@ The first idea was to record only the note that the node had when it grew. By re
 
 ## What is left
 
-A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarts first, the writes of that run are discarded, as they were before. That needs the open bug L12 first. `TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites` is marked for it. It restores no real memory, but puts back the note that such a process would have left alone. No fix has been tried.
+A machine that is restored with its memory goes on in the run that it was saved in, under a note that the cluster knows. It keeps its disk if it is reached in that run. If it restarted first, the writes of that run were discarded. [That has been fixed since](bug-l12-a-node-that-began-alone.md#the-writes-of-a-machine-that-was-restored-with-its-memory).
 
 ## How it was attacked
 

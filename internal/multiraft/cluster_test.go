@@ -124,6 +124,8 @@ type cluster struct {
 	hungReads atomic.Int64
 	// writeHangsOn makes the next creation of a snapshot's file on that disk take an hour.
 	writeHangsOn atomic.Pointer[vfs.Faulty]
+	// slowWrites makes every creation of a snapshot's manifest take 100 s.
+	slowWrites atomic.Bool
 	// outdated are the nodes that, from their next start, cannot apply novelEntry.
 	outdated []rpc.NodeID
 	// gone is the ID of a node that will never come back.
@@ -169,6 +171,9 @@ func (s fileLimitFS) Create(name string) (vfs.File, error) {
 	}
 	if disk := s.c.writeHangsOn.Load(); s.FS == disk && strings.HasPrefix(name, "groups/") && s.c.writeHangsOn.CompareAndSwap(disk, nil) {
 		time.Sleep(time.Hour)
+	}
+	if s.c.slowWrites.Load() && strings.Contains(name, "manifest") {
+		time.Sleep(100 * time.Second)
 	}
 	return s.FS.Create(name)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -144,15 +143,47 @@ func TestASourceThatIsOnlySlowGetsDone(t *testing.T) {
 
 // The leader's log is written as ever, so its disk does not count as stalled.
 func TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader(t *testing.T) {
-	if knownbug.Open(t, "L54", "waited in vain until the new replica votes") {
-		return
-	}
 	scenario(t, func(t *testing.T, c *cluster) {
 		c.writeHangsOn.Store(c.withShortMemory().bootstrapped(1, 1, 2, 3).withSavedEntry().disk)
 		c.start(4, vfstest.NewMemory())
 		c.setTargetVoters(0, c.leader(0).id, c.leader(0).id%3+1, 4)
 		time.Sleep(10 * time.Minute)
 		c.eventually("the new replica votes", func() bool { return slices.Contains(c.status(4, 0).Voters, 4) })
+	})
+}
+
+func TestAReplicaCatchesUpThoughItsSnapshotIsNeverWrittenOnTheLeader(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(1, 1, 2, 3)
+		c.cutLink(1, 3)
+		c.cutLink(2, 3)
+		time.Sleep(10 * time.Second)
+		c.write(0, strings.Repeat("x", 20<<10))
+		time.Sleep(time.Minute)
+		leader := c.leader(0)
+		c.writeHangsOn.Store(leader.disk)
+		c.write(0, "a")
+		c.mu.Lock()
+		clear(c.cut)
+		c.mu.Unlock()
+		c.eventually("it has caught up", func() bool { return c.status(3, 0).Applied == c.status(leader.id, 0).Applied })
+		require.Nil(t, c.writeHangsOn.Load(), "a write has hung")
+		require.Equal(t, c.read(0, leader.id), c.read(0, 3))
+	})
+}
+
+func TestANewReplicaIsFilledThoughEverySnapshotIsSlowToWrite(t *testing.T) {
+	scenario(t, func(t *testing.T, c *cluster) {
+		c.withShortMemory().bootstrapped(2, 1, 2)
+		c.start(3, vfstest.NewMemory())
+		c.setTargetVoters(1, 1, 2, 3) // So it hears from both.
+		c.setTargetVoters(0, 1, 2)
+		c.withSavedEntry()
+		c.slowWrites.Store(true)
+		c.setTargetVoters(0, 1, 2, 3)
+		time.Sleep(10 * time.Minute)
+		c.eventually("the new replica votes", func() bool { return len(c.status(3, 0).Voters) == 3 })
+		require.Equal(t, []string{"a"}, c.read(0, 3))
 	})
 }
 

@@ -127,10 +127,14 @@ const (
 	TrailingWatermarks Version = 4
 	// LastingReleases has a partition remember each tenant's last release for good.
 	LastingReleases Version = 4
+	// PendingSnapshots has the source of a snapshot that is not yet written say which other snapshot would do.
+	PendingSnapshots Version = 6
 	// Reinstatement lets a disk that was replaced take its place back, while a group still counts on it.
 	Reinstatement Version = 3
 	// NotedLoneWrites has the catalog note each run in which its only member takes writes.
 	NotedLoneWrites Version = 5
+	// EndedLoneWrites has it also note how the log ended in each such run.
+	EndedLoneWrites Version = 6
 	// CheckedDrains has the catalog itself refuse a drain or a removal that would leave too few nodes.
 	CheckedDrains Version = 3
 	// RecentDeletions has the catalog keep each deletion until every replica has it, and a recovery repeat it.

@@ -30,6 +30,10 @@ const (
 type loneWrites struct {
 	mu    sync.Mutex
 	taken atomic.Bool
+	// end is the note of how the last earlier run with such writes ended, or 0.
+	end int64
+	// sameMachine says that the peers file names members which the disk has forgotten, so only the disk has been put back.
+	sameMachine bool
 }
 
 // recordLoneWrites wraps the routes that change data. The first time that one is used while the node is its
@@ -77,6 +81,38 @@ func (n *node) recordLoneWrite() error {
 	return nil
 }
 
+// findEndOfLoneWrites must run before the log is opened. A machine that is restored with its memory goes on under a note that
+// its cluster knows, so only the end of the log tells the writes that it then takes from those that the cluster has.
+func (n *node) findEndOfLoneWrites(saved *catalog.Snapshot) {
+	if saved == nil || !saved.Alone(n.self.ID) || saved.Versions.Current < release.EndedLoneWrites {
+		return
+	}
+	// After an error, the disk would only be kept where it could have been discarded.
+	n.lone.end, _ = n.dir.EndOfLoneWrites()
+}
+
+// noteEndOfLoneWrites puts that note into the catalog, so that a copy of the disk from between the two runs can be discarded.
+func (n *node) noteEndOfLoneWrites(ctx context.Context) error {
+	for n.lone.end != 0 && !n.catalog.NotedLoneWrites(n.lone.end) && ctx.Err() == nil {
+		if n.catalog.Apply(ctx, catalog.Change{NoteLoneWrites: n.lone.end}) != nil {
+			clock.Sleep(ctx, noteTimeout)
+		}
+	}
+	return nil
+}
+
+// mayHaveStrayWrites reports whether the real cluster of a displaced node may lack writes that the node has acknowledged.
+func (n *node) mayHaveStrayWrites(d *bootstrap.Displaced) bool {
+	run, err := n.dir.WroteAlone()
+	if err != nil || n.lone.taken.Load() || d.MayLack(n.self.ID, run) {
+		return true
+	}
+	if run == 0 || n.lone.sameMachine || d.Mine.Versions.Current < release.EndedLoneWrites {
+		return false
+	}
+	return !slices.Contains(d.Theirs.LoneWrites, n.lone.end)
+}
+
 func (n *node) alone() bool { return len(n.catalog.Members()) == 1 }
 
 // warnOfMissingJoin tells the operator, once the cluster has grown, that only the flags are sure to outlive this disk.
@@ -122,13 +158,8 @@ func (n *node) openOnceVerified(ctx context.Context) error {
 // handleDisplacement prepares the disk of a displaced node for the restart that follows. If the node has nothing
 // that its real cluster lacks, it will join that cluster as a new node. Otherwise the disk is kept as it is, and
 // the process waits for an operator.
-func (p *process) handleDisplacement(d *bootstrap.Displaced, address string, wroteSinceStart bool) error {
-	id, err := p.dir.Identity()
-	if err != nil {
-		return err
-	}
-	wroteAlone, err := p.dir.WroteAlone()
-	if err != nil || wroteSinceStart || d.MayLack(id, wroteAlone) {
+func (p *process) handleDisplacement(d *bootstrap.Displaced, address string, strayWrites bool) error {
+	if strayWrites {
 		return p.dir.SaveDisplaced(datadir.Displacement{Address: address, Witness: d.Witness})
 	}
 	p.cfg.Logger.Warn("rejoining as a new node; this disk has nothing that the cluster lacks", "why", d)

@@ -269,7 +269,7 @@ func (p *process) runNode(ctx context.Context) error {
 	n := &node{process: p, self: self, copied: datadir.IsCopy(p.cfg.Data)}
 	err = n.serve(ctx, listener)
 	if d, ok := errors.AsType[*bootstrap.Displaced](err); ok {
-		return cmp.Or(p.handleDisplacement(d, self.Peer, n.lone.taken.Load()), errDisplaced)
+		return cmp.Or(p.handleDisplacement(d, self.Peer, n.mayHaveStrayWrites(d)), errDisplaced)
 	}
 	return err
 }
@@ -318,7 +318,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
 	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin,
-		n.followDiskCheck, n.stopIfDuplicate, n.lookForNeighbours, follow)
+		n.followDiskCheck, n.stopIfDuplicate, n.lookForNeighbours, n.noteEndOfLoneWrites, follow)
 	return n.run(ctx)
 }
 
@@ -337,6 +337,7 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 			return balancer.InitialCluster(members, n.cfg.Partitions, n.cfg.Replicas)
 		},
 	}
+	n.findEndOfLoneWrites(saved)
 	n.offerRoster(&cfg)
 	n.awaitForgottenPeers(ctx, &cfg)
 	if saved == nil && n.dir.HasDiscarded() {

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -235,10 +234,24 @@ func TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites(t *testing.T) {
 // Such a machine goes on in the run that it was saved in, and so makes no new note before it takes writes.
 func TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
-		return
-	}
 	requireStrayWritesKept(t, func(beforeGrowth int64) int64 { return beforeGrowth })
+}
+
+// A copy of a running node's disk ends where no run did, here in a torn write. The peers file shows that no memory came back with it.
+func TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine(t *testing.T) {
+	t.Parallel()
+	c := growFromOne(t)
+	formerID := c.first.ID()
+	c.first.Kill()
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	segments, err := filepath.Glob(filepath.Join(c.first.Data, "node/log/wal/*.wal"))
+	require.NoError(t, err)
+	last := slices.Max(segments)
+	whole, err := os.ReadFile(last)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(last, append(whole, 1), 0o600))
+	require.NoError(t, c.first.Start())
+	c.awaitRejoin(t, formerID)
 }
 
 // requireStrayWritesKept has the first node take a write on its old disk, and restart before its cluster reaches it. noted returns

@@ -44,8 +44,8 @@ type Snapshot struct {
 	Fence uint64 `json:"fence,omitempty"`
 	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
 	SaveMarks []uint64 `json:"save_marks,omitempty"`
-	// LoneWrites has a note for each of the latest runs in which the cluster's only member took writes, the oldest first.
-	// A disk whose own note is not among them may have writes that the cluster has never seen.
+	// LoneWrites has a note for each of the latest runs in which the cluster's only member took writes, the oldest first,
+	// and one for how each of those ended. A disk whose own notes are not among them may have writes that the cluster has never seen.
 	LoneWrites []int64 `json:"lone_writes,omitempty"`
 	// UnconfirmedRetentions says that a recovery may have forgotten longer retentions, and that nobody has set the template's since.
 	UnconfirmedRetentions bool `json:"unconfirmed_retentions,omitempty"`

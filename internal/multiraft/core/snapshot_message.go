@@ -14,7 +14,7 @@ func decodeTransfer(body []byte) (*corepb.Transfer, error) {
 	if err := proto.Unmarshal(body, msg); err != nil {
 		return nil, err
 	}
-	if msg.Kind < corepb.Transfer_REQUEST || msg.Kind > corepb.Transfer_KEEPALIVE {
+	if msg.Kind < corepb.Transfer_REQUEST || msg.Kind > corepb.Transfer_PENDING {
 		return nil, fmt.Errorf("a snapshot transfer message of unknown kind %d", msg.Kind)
 	}
 	return msg, nil
@@ -39,7 +39,7 @@ func (n *Node) ReceiveBulk(from rpc.NodeID, body []byte) {
 	}
 	r := n.replicas[Group(msg.Group)]
 	switch msg.Kind {
-	case corepb.Transfer_OFFER, corepb.Transfer_CHUNK, corepb.Transfer_REFUSE:
+	case corepb.Transfer_OFFER, corepb.Transfer_PENDING, corepb.Transfer_CHUNK, corepb.Transfer_REFUSE:
 		if r != nil && r.receiver != nil && r.receiver.id == msg.Id {
 			r.receiver.receive(msg)
 		}

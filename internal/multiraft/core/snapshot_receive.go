@@ -30,6 +30,8 @@ type snapshotReceiver struct {
 	id       uint64
 	from     *peerState
 	download *snapshot.Download
+	// pending is what the source has said would do instead of a snapshot that it has yet to write, or nil.
+	pending *snapshot.Manifest
 	// givenUp is the index of the snapshot whose source hung, once another voter has taken its place, or else 0.
 	givenUp uint64
 
@@ -57,7 +59,7 @@ func (n *Node) tickReceivers() {
 			r.abortReceive()
 		case rx.hung() && rx.givenUp == 0 && r.leader != 0 && r.leader != rx.from.id:
 			r.abortReceive()
-		case n.now-rx.advanced >= receiveHungTicks<<r.hangs && (rx.download != nil || rx.givenUp != 0):
+		case n.now-rx.advanced >= receiveHungTicks<<r.hangs && (rx.download != nil || rx.givenUp != 0 || len(rx.standIns()) > 0):
 			rx.leaveSource()
 		case rx.throttled || n.now-rx.asked >= receiveRetryTicks:
 			rx.request()
@@ -135,25 +137,39 @@ func (r *replica) receivesAgain() bool { return r.receiver != nil && r.outrun() 
 
 func (rx *snapshotReceiver) hung() bool { return rx.r.n.now-rx.advanced >= receiveHungTicks }
 
-// leaveSource gives up a source whose read hangs, and asks another voter. If there is none, or that one hangs too, the
+// expected returns the manifest that the source has offered or announced, or nil if it has done neither.
+func (rx *snapshotReceiver) expected() *snapshot.Manifest {
+	if rx.download != nil {
+		return &rx.download.Manifest
+	}
+	return rx.pending
+}
+
+// standIns returns the voters that could take the place of the first source.
+func (rx *snapshotReceiver) standIns() []rpc.NodeID {
+	n, expected := rx.r.n, rx.expected()
+	if rx.givenUp != 0 || expected == nil {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(expected.Members.Voters), func(id rpc.NodeID) bool {
+		return id == n.cfg.Self || id == rx.from.id || !n.isActive(n.peer(id))
+	})
+}
+
+// leaveSource gives up a source whose write or read hangs, and asks another voter. If there is none, or that one hangs too, the
 // transfer ends, and the next begins at the leader. Each time the replica waits twice as long, so that a source which is
 // only slow gets done.
 func (rx *snapshotReceiver) leaveSource() {
 	r, n := rx.r, rx.r.n
 	r.hangs = min(r.hangs+1, maxHangs)
-	var others []rpc.NodeID
-	if rx.givenUp == 0 {
-		others = slices.DeleteFunc(slices.Clone(rx.download.Manifest.Members.Voters), func(id rpc.NodeID) bool {
-			return id == n.cfg.Self || id == rx.from.id || !n.isActive(n.peer(id))
-		})
-	}
+	others := rx.standIns()
 	if len(others) == 0 {
 		r.abortReceive()
 		return
 	}
 	rx.release()
 	next := n.peer(others[n.cfg.Rand.IntN(len(others))])
-	r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: next, givenUp: rx.download.Manifest.Index, advanced: n.now}
+	r.receiver = &snapshotReceiver{r: r, id: n.cfg.Rand.Uint64(), from: next, givenUp: rx.expected().Index, advanced: n.now}
 	r.receiver.request()
 	r.markDirty()
 }
@@ -219,6 +235,10 @@ func (rx *snapshotReceiver) receive(msg *corepb.Transfer) {
 	case rx.busy || rx.complete:
 	case msg.Kind == corepb.Transfer_REFUSE:
 		r.abortReceive()
+	case msg.Kind == corepb.Transfer_PENDING:
+		if pending, err := snapshot.Decode(msg.Data); err == nil {
+			rx.pending = &pending
+		}
 	case msg.Kind == corepb.Transfer_OFFER && rx.download == nil && r.raft == nil && r.n.health&diskFull != 0:
 		r.makeRoom() // There may be none even to begin the download.
 		r.abortReceive()

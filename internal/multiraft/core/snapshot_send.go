@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/multiraft/core/corepb"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -28,8 +29,10 @@ type snapshotSender struct {
 	to         rpc.NodeID
 	transferID uint64
 	manifest   *snapshot.Manifest // nil until it is written
-	used       ticks
-	reading    bool
+	// pending has the voters and an index that is as good as the snapshot's, while that waits to be written.
+	pending *snapshot.Manifest
+	used    ticks
+	reading bool
 	// ahead is what the last read fetched beyond its chunk, and begins at aheadOffset of the file aheadFile.
 	ahead       []byte
 	aheadFile   uint64
@@ -59,6 +62,8 @@ func (n *Node) serveSnapshot(to rpc.NodeID, r *replica, msg *corepb.Transfer) {
 		s.begin(msg.Kind == corepb.Transfer_REQUEST_INITIAL)
 	case s == nil:
 		n.sendTransfer(to, &corepb.Transfer{Kind: corepb.Transfer_REFUSE, Group: msg.Group, Id: msg.Id})
+	case s.pending != nil && n.cfg.allows(release.PendingSnapshots):
+		s.send(&corepb.Transfer{Kind: corepb.Transfer_PENDING, Data: s.pending.Encode()})
 	case s.manifest == nil:
 	case ask:
 		s.send(&corepb.Transfer{Kind: corepb.Transfer_OFFER, Data: s.manifest.Encode()})
@@ -91,7 +96,9 @@ func (s *snapshotSender) begin(throughLog bool) {
 			s.refuse()
 			return
 		}
+		s.pending = &snapshot.Manifest{Index: r.commit, Members: r.members}
 		r.afterSnapshot(func(manifest snapshot.Manifest, err error) {
+			s.pending = nil
 			if err != nil {
 				s.refuse()
 				return

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -38,6 +41,35 @@ func Scan(fsys vfs.FS, visit Visitor) error {
 	l := &Log{fs: fsys}
 	_, err := l.scan(&scanner{visit: visit})
 	return errors.Join(err, l.Close())
+}
+
+// Fingerprint returns a hash of how the log in fsys ends, and changes nothing. It covers two segments, since the last may be empty.
+func Fingerprint(fsys vfs.FS) (uint64, error) {
+	starts, err := listSegments(fsys)
+	if err != nil {
+		return 0, err
+	}
+	sum := xxh3.New()
+	for _, start := range starts[max(0, len(starts)-2):] {
+		_, _ = sum.WriteString(segmentName(start))
+		if err := copySegment(sum, fsys, start); err != nil {
+			return 0, err
+		}
+	}
+	return sum.Sum64(), nil
+}
+
+func copySegment(to io.Writer, fsys vfs.FS, start Offset) error {
+	file, err := fsys.Open(segmentName(start))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err == nil {
+		_, err = io.Copy(to, io.NewSectionReader(file, 0, size))
+	}
+	return err
 }
 
 // scan opens every segment, and visits its records.

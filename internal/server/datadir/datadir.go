@@ -37,6 +37,7 @@ const (
 	lostFile       = nodeDir + "/lost"
 	originsFile    = nodeDir + "/origins"
 	wroteAloneFile = nodeDir + "/wrote-alone"
+	loneEndFile    = nodeDir + "/wrote-alone-end"
 	displacedFile  = nodeDir + "/displaced"
 	bucketFile     = nodeDir + "/bucket"
 	timeFile       = "time"
@@ -194,8 +195,35 @@ func (d Dir) WroteAlone() (at int64, err error) {
 	return at, err
 }
 
-// SaveWroteAlone sets what WroteAlone returns.
-func (d Dir) SaveWroteAlone(at int64) error { return d.save(wroteAloneFile, at) }
+// SaveWroteAlone sets what WroteAlone returns, for a run that has yet to end.
+func (d Dir) SaveWroteAlone(at int64) error {
+	if err := d.FS.RemoveAll(loneEndFile); err != nil {
+		return err
+	}
+	return d.save(wroteAloneFile, at)
+}
+
+// EndOfLoneWrites returns a second note for the run that WroteAlone names, which stands for all that the log held when that run
+// ended, or 0 if there was no such run. The first call after that run must come before the log is opened again. Its result is kept.
+func (d Dir) EndOfLoneWrites() (int64, error) {
+	run, err := d.WroteAlone()
+	if err != nil || run == 0 {
+		return 0, err
+	}
+	var saved struct {
+		Run int64 `json:"run"`
+		End int64 `json:"end"`
+	}
+	if err := d.load(loneEndFile, &saved); err == nil && saved.Run == run {
+		return saved.End, nil
+	}
+	sum, err := multiraft.Fingerprint(vfs.Sub(d.FS, logDir))
+	if err != nil {
+		return 0, err
+	}
+	saved.Run, saved.End = run, int64(sum>>1)|1
+	return saved.End, d.save(loneEndFile, saved)
+}
 
 // ProvenTime returns a time that the node has run through, in Unix milliseconds, or 0 if none has been saved.
 func (d Dir) ProvenTime() (at int64, err error) {

@@ -44,21 +44,25 @@ const (
 	Transfer_BAD_CHECKSUM Transfer_Kind = 8
 	// The receiver is busy with its own disk, and still wants the files and the log after them.
 	Transfer_KEEPALIVE Transfer_Kind = 9
+	// The sender answers a repeated request while its snapshot is not yet written. The data is a manifest
+	// without files, which has the voters, and an index from which on any voter's snapshot would do instead.
+	Transfer_PENDING Transfer_Kind = 10
 )
 
 // Enum value maps for Transfer_Kind.
 var (
 	Transfer_Kind_name = map[int32]string{
-		0: "KIND_UNSPECIFIED",
-		1: "REQUEST",
-		2: "REQUEST_INITIAL",
-		3: "OFFER",
-		4: "READ",
-		5: "CHUNK",
-		6: "REFUSE",
-		7: "RELEASE",
-		8: "BAD_CHECKSUM",
-		9: "KEEPALIVE",
+		0:  "KIND_UNSPECIFIED",
+		1:  "REQUEST",
+		2:  "REQUEST_INITIAL",
+		3:  "OFFER",
+		4:  "READ",
+		5:  "CHUNK",
+		6:  "REFUSE",
+		7:  "RELEASE",
+		8:  "BAD_CHECKSUM",
+		9:  "KEEPALIVE",
+		10: "PENDING",
 	}
 	Transfer_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -71,6 +75,7 @@ var (
 		"RELEASE":          7,
 		"BAD_CHECKSUM":     8,
 		"KEEPALIVE":        9,
+		"PENDING":          10,
 	}
 )
 
@@ -116,7 +121,7 @@ type Transfer struct {
 	File uint64 `protobuf:"varint,5,opt,name=file,proto3" json:"file,omitempty"`
 	// For READ and CHUNK, the offset in that file.
 	Offset uint64 `protobuf:"varint,6,opt,name=offset,proto3" json:"offset,omitempty"`
-	// For OFFER and CHUNK, the payload.
+	// For OFFER, PENDING and CHUNK, the payload.
 	Data          []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -205,7 +210,7 @@ var File_internal_multiraft_core_corepb_core_proto protoreflect.FileDescriptor
 
 const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\n" +
-	")internal/multiraft/core/corepb/core.proto\x12\x17tidemark.multiraft.core\"\xe4\x02\n" +
+	")internal/multiraft/core/corepb/core.proto\x12\x17tidemark.multiraft.core\"\xf1\x02\n" +
 	"\bTransfer\x12:\n" +
 	"\x04kind\x18\x01 \x01(\x0e2&.tidemark.multiraft.core.Transfer.KindR\x04kind\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x0e\n" +
@@ -213,7 +218,7 @@ const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\x12\x12\n" +
 	"\x04file\x18\x05 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06offset\x18\x06 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\"\x98\x01\n" +
+	"\x04data\x18\a \x01(\fR\x04data\"\xa5\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aREQUEST\x10\x01\x12\x13\n" +
@@ -225,7 +230,9 @@ const file_internal_multiraft_core_corepb_core_proto_rawDesc = "" +
 	"\x06REFUSE\x10\x06\x12\v\n" +
 	"\aRELEASE\x10\a\x12\x10\n" +
 	"\fBAD_CHECKSUM\x10\b\x12\r\n" +
-	"\tKEEPALIVE\x10\tB@Z>github.com/harborlight/tidemark/internal/multiraft/core/corepbb\x06proto3"
+	"\tKEEPALIVE\x10\t\x12\v\n" +
+	"\aPENDING\x10\n" +
+	"B@Z>github.com/harborlight/tidemark/internal/multiraft/core/corepbb\x06proto3"
 
 var (
 	file_internal_multiraft_core_corepb_core_proto_rawDescOnce sync.Once
