@@ -207,7 +207,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L42](bug-l42-two-former-clusters.md): an emptied node knew only one of the clusters that had had its peers' addresses.
 - [L43](bug-l43-own-folder-taken-for-a-peers.md): a node took its own empty folder for a peer's.
 - [L44](bug-l44-a-founder-misses-later-members.md): a lone founder went ahead without the members that joined in its absence.
-- [L45](bug-l45-containers-take-each-other-for-emptied.md) **(open)**: containers that share a host name and a folder for state take each other for emptied, unless they have run side by side.
+- [L45](bug-l45-containers-take-each-other-for-emptied.md) **(open)**: containers that share a host name and a folder for state take each other for emptied, unless they have run side by side or have volumes.
 - [L46](bug-l46-a-full-disk-makes-no-room.md): a disk that was full to its headroom never refilled after its data was put aside.
 - [L47](bug-l47-a-read-that-hangs-on-a-leader.md): a replica did not catch up while one read of its snapshot hung on the leader.
 - [L48](bug-l48-a-returned-peer-still-counts-as-gone.md): a node that still waited for one peer went on counting another as gone after its return.

@@ -28,13 +28,16 @@ Five writes a second of 85 bytes, with no sync. The systemd unit has a second fo
 
 A counter in `/dev/shm`, which is lost at every reboot.
 
+Later we built a sync of the progress file after each write of the log, before anything is acknowledged. Three real nodes took 364 to 446 writes a second from one client with it, and 326 to 447 without, so this disk showed no cost in speed.
+But every write then depends on the folder for state, which is in the home folder, and which nodes may share over a network. We made the three progress files hang, by putting named pipes in their place. In three runs of three, a write then got 503 after 8 s, where it gets 204 within 6 ms now. One failed file server would stop the cluster, so this was dropped.
+
 ## What is left, and why
 
 `TestAVolumeSavedAsANodeLeftLosesNothing` in `internal/multiraft` has no such file, and is expected to fail. So it is for a pod of the Helm chart, and for a virtual machine that is restored with all its disks.
 
 Suppose that all three nodes lose power at the moment of the snapshot, and the third stays down. The first two then start from the very same bytes on all their disks, and exchange the very same messages, as after the rollback. After the power cut they are a live majority with all that was acknowledged, and must answer within ten seconds. So any rule that lets them do that also lets the rollback go on.
 
-The file also misses a rollback of only the last third of a second before the node ended, or of what its machine had not yet written out when it lost power. A sync before each acknowledgement would close that, and double the syncs of every write. That was not tried.
+The file also misses a rollback of only the last third of a second before the node ended, or of what its machine had not yet written out when it lost power. Only waiting for the file before each acknowledgement closes that, and [that failed](#what-failed-first). A wait with a limit, which we did not build, would leave the gap whenever the limit is reached, and still double the syncs of every write.
 
 ## How it was attacked
 

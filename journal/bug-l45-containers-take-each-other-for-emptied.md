@@ -14,15 +14,19 @@ The node looks at the path in a peer's file, and a folder that it cannot see loo
 
 The two can be told apart while the peer runs. Every 5 seconds a node looks for the folders of the members that claim its machine, until it has judged each once. One that answers as a member while its folder is missing is noted in the peers file as out of sight, and never counts as emptied. Without such a note nothing changes, so a local cluster whose folders are deleted still starts afresh.
 
+That left peers which had not run side by side for 5 seconds. So a peers file now also says where the file system of its data folder is mounted. Deleting a folder leaves that mount point. If the reader has nothing mounted there, it cannot see the volume, and the peer does not count as emptied. This is a path, which a reboot does not change.
+
 ## The tests
 
 `TestAPeerThatRanOutOfSightDoesNotCountAsEmptied` in `internal/server/datadir` covers the note. The case was run by hand on three real processes with a mount namespace each, which no test does. The wiped founder went ahead without the fix. With it, it waits, and founds once its peers have answered that they are empty. Without namespaces it goes ahead, also if the peers' folders were deleted while they ran.
+
+`TestAPeerWhoseVolumeIsNotMountedHereDoesNotCountAsEmptied` covers the mount point. By hand, two peers got a mount namespace and a volume each, and all three nodes were killed within 3 s of the first start. The wiped founder served alone without this part, and waits with it.
 
 `TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied` is expected to fail, and shows what is left.
 
 ## What it cost
 
-Such containers wait for each other as separate machines do. So does a node for a neighbour whose folder alone was deleted under it, while it went on answering, before the node first looked. The peers file has a new field, and a node with peers on other machines lists its folder for state every 5 seconds for each of them.
+Such containers wait for each other as separate machines do. So does a node for a neighbour whose folder alone was deleted under it, while it went on answering, before the node first looked. And so does a node for one whose volume has been unmounted for good. The peers file has two new fields, and a node with peers on other machines lists its folder for state every 5 seconds for each of them.
 
 ## What failed first
 
@@ -35,4 +39,7 @@ By reading, a note is dropped once a new member at that address is seen, or the 
 
 ## What is left, and why
 
-A peer that the node has never seen running still counts as emptied: one that joined in its absence, or less than 5 seconds before either stopped. Never trusting such a peer's missing folder would bring back [L37](bug-l37-a-fresh-start-waits-for-ever.md) for a cluster that ran only briefly.
+A peer that the node has never seen running still counts as emptied if its data is on a mount point that the node has too, such as each container's own root. That is one that joined in its absence, or less than 5 seconds before either stopped.
+
+Take two machines on which a cluster has run for a moment. On one, all the folders are deleted. On the other, the node's folder is lost, and the peers' are in containers that are down. The node finds the same peers files, the same mount points and nothing at the peers' paths, and nobody answers. On the first it must start afresh, or [L37](bug-l37-a-fresh-start-waits-for-ever.md) is back, so it does on the second.
+The files could differ only by naming the container. Its name is the host name, which these share. We tried the number of its mount namespace by hand: a namespace that was made after a peer had ended got that peer's number, 4026532431, in both of two runs. So it fails just when the peer is down.

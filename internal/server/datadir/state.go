@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -23,6 +24,8 @@ type Peers struct {
 	Data    string          `json:"data"`
 	Address string          `json:"address"`
 	Cluster catalog.Cluster `json:"cluster"`
+	// Volume is where the file system that holds Data is mounted. It is empty if that is not known.
+	Volume string `json:"volume,omitempty"`
 	// Members has the peer addresses of the other members, as they were at a Version of the catalog.
 	Version uint64                `json:"version,omitempty"`
 	Members map[rpc.NodeID]string `json:"members"`
@@ -87,11 +90,23 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 	if err := s.dir().FS.MkdirAll("."); err != nil {
 		return err
 	}
-	p := Peers{Host: s.host, Data: s.data, Address: s.address, Cluster: cluster, Version: version, Members: members}
+	p := Peers{Host: s.host, Data: s.data, Volume: volumeOf(s.data), Address: s.address, Cluster: cluster, Version: version, Members: members}
 	if was, err := s.Peers(); err == nil && was.Cluster.ID == cluster.ID {
 		p.OutOfSight = was.OutOfSight
 	}
 	return s.dir().save(s.name(peersKind), p)
+}
+
+// volumeOf returns the topmost folder of a path that is on the same file system as its end, or "" if one cannot be examined.
+func volumeOf(path string) string {
+	var here, above syscall.Stat_t
+	for syscall.Stat(path, &here) == nil && syscall.Stat(filepath.Dir(path), &above) == nil {
+		if here.Dev != above.Dev || path == filepath.Dir(path) {
+			return path
+		}
+		path = filepath.Dir(path)
+	}
+	return ""
 }
 
 // LookFor reports whether a peers file says that a member of the cluster runs at an address on this machine, and if so, whether
@@ -147,7 +162,8 @@ func (s State) LaterMembers(own Peers) []string {
 // Emptied reports whether another address has been served from this machine, and none of the data folders that it was
 // served from belongs to the cluster any more. A file or folder that cannot be read proves nothing, and nor does the
 // file of another machine that shares the user's home. Nor does this node's own folder: another container may have one at that path,
-// or the address may have been this node's before it went to a peer. Nor does a folder that could not be seen even while its node ran.
+// or the address may have been this node's before it went to a peer. Nor does a folder that could not be seen even while its node ran,
+// or one whose volume is not mounted here.
 func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 	if own, _ := s.Peers(); own.Cluster.ID == cluster && slices.Contains(own.OutOfSight, address) {
 		return false
@@ -163,6 +179,9 @@ func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 		}
 		if p.Host != s.host || p.Data == s.data {
 			continue
+		}
+		if p.Volume != "" && volumeOf(p.Volume) != p.Volume {
+			return false
 		}
 		dir := Dir{FS: vfs.OS(p.Data)}
 		saved, err := dir.Catalog()

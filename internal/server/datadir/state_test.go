@@ -89,7 +89,31 @@ func TestAPeerThatRanOutOfSightDoesNotCountAsEmptied(t *testing.T) {
 	require.True(t, own.Emptied(peer.address, cluster.ID), "it had come into sight")
 }
 
-// Two containers share a host name and a folder for state, and neither sees the other's volume. The node has not seen its peer run.
+// A folder that is no mount point stands in for a volume that is mounted only in the peer's container.
+func TestAPeerWhoseVolumeIsNotMountedHereDoesNotCountAsEmptied(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	own, err := StateOf(t.TempDir(), "10.0.0.1:9500")
+	require.NoError(t, err)
+	volume := t.TempDir()
+	peer, err := StateOf(filepath.Join(volume, "data"), "10.0.0.2:9500")
+	require.NoError(t, err)
+	require.NoError(t, os.Mkdir(peer.data, 0o755))
+	cluster := catalog.Cluster{ID: 7}
+	require.NoError(t, peer.SavePeers(cluster, 1, map[rpc.NodeID]string{1: own.address}))
+	require.NoError(t, os.Remove(peer.data))
+	require.True(t, own.Emptied(peer.address, cluster.ID), "its folder has been deleted from a volume that is in sight")
+
+	saved, err := peer.Peers()
+	require.NoError(t, err)
+	require.NotEmpty(t, saved.Volume)
+	for _, saved.Volume = range []string{volume, filepath.Join(volume, "missing")} {
+		require.NoError(t, peer.dir().save(peer.name(peersKind), saved))
+		require.False(t, own.Emptied(peer.address, cluster.ID), saved.Volume)
+	}
+}
+
+// Two containers share a host name and a folder for state, and neither sees the other's data, which is on no mount of its own.
+// The node has not seen its peer run.
 func TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied(t *testing.T) {
 	if knownbug.Open(t, "L45", "the peer still has its data") {
 		return
