@@ -400,15 +400,15 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
 - [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) (open): a breach never pages if it ends while the alert's range covers a hole.
 - [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
-- [W45](bug-w45-a-second-gap-replaces-the-first.md) (open): a second gap replaces the first, and a reader with an offset of days pages for that.
+- [W45](bug-w45-a-second-gap-replaces-the-first.md): a second gap replaces the first, and a reader with an offset of days pages for that.
 - [W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md): recording rules passed a gap on for a month, or dropped it after an hour.
 - [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
 - [W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md): series that were left out blinded the alerts of others for their whole range.
-- [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) (open): a gap is dropped too soon between groups that read each other.
+- [W49](bug-w49-a-gap-between-groups-that-read-each-other.md): a gap is dropped too soon between groups that read each other.
 - [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md): dropped gaps took the room of every tenant's rules, for good.
 - [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md): a gap could be written to the catalog before the upgrade was finalized.
 - [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
-- [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md) (open): a series that misses the end of a gap can seem whole.
+- [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that misses the end of a gap can seem whole.
 - [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) (open): an alert that overwrites a label resolves late while its range covers a hole.
 
 ### Storage, backups and imports

@@ -34,7 +34,7 @@ We know from the code of two more ways to lose one. A catalog that `recover` rev
 
 Nothing that was built. To let the new rule take over the gap was ruled out beforehand: nothing orders its first window before the old rule's end, and to make the old group wait for that could deadlock with a successor that reads it.
 
-This page also told of a second gap that replaces the first. That is still open, as [W45](bug-w45-a-second-gap-replaces-the-first.md).
+This page also told of a second gap that replaces the first. That became [W45](bug-w45-a-second-gap-replaces-the-first.md).
 
 ## How it was attacked
 

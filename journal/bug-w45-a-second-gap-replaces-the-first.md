@@ -1,22 +1,29 @@
 # W45: a second gap replaces the first, and a reader with an offset of days pages for that
 
-**This bug is open.**
-
-## How it shows
+## How it showed
 
 A recording rule was set aside for a while, and again 25 hours later. An alert that read it with an offset of 27 hours paged when it came to the first hole. A range without an offset is safe, since it covers the second hole for longer than the first.
 
 ## The cause
 
-A rule's state has room for one gap. Within a day a second extends the first, and after that it replaces it.
+A rule's state had room for one gap. Within a day a second extended the first, and after that it replaced it.
 
-## The test
+## The fix
 
-`TestAHoleIsRememberedThoughAnotherFollowsADayLater`, in `internal/ruler/rules`. The simulated world of `ruler` showed the page itself, but takes over a minute for those 27 hours.
+A recording rule's gap now carries up to seven earlier ones, and every reader looks at each: in its own group, in other groups, in an early pass, and in the catalog once the rule has gone.
+None is ever forgotten. When there is no room, the oldest two become one that also spans the time between them. A rewind drops only those that end in the future.
 
-## Why it is open
+## The tests
 
-No fix has been built. Always to extend the gap would end the false page. But then every later hole would blind a reader with an offset of a week for that whole week, where it is now blind for as long as the hole lasted.
+`TestAHoleIsRememberedThoughAnotherFollowsADayLater`, in `internal/ruler/rules`, is the first case, and also demands that the time between the holes is judged. The simulated world of `ruler` showed the page itself, but takes over a minute for those 27 hours, so we did not run that again.
+`TestTheOldestHolesAreJoinedAndNoneIsForgotten` has 21 holes, `TestEarlierGapsOutlastASnapshotAndARewind` is the rule state's part, and `TestAGapHasItsOldFormatUntilTheUpgradeIsFinalized` has the older cluster version.
 
-The catalog keeps gaps since [W44's fix](bug-w44-a-gap-is-forgotten.md). A group's leader could hand it each gap that has ended, and extend a gap only until the catalog has it.
-That needs the catalog's gaps to expire first, or a tenant that is often at `max_series` would fill its bound with them.
+## What it cost
+
+A format, from cluster version 6. Until the upgrade is finalized the bug is as it was. A window that extends a gap logs the earlier ones again, at about 35 bytes each, and each takes its own place among the catalog's dropped gaps.
+
+After more than eight holes, a reader whose offset reaches back between the oldest ones neither fires nor resolves there, and shows an error. With holes a day apart that takes an offset of over a week.
+
+## What failed first
+
+Nothing that was built. Always to extend the gap would have ended the false page too, but every later hole would then blind a reader with an offset of a week for that whole week.

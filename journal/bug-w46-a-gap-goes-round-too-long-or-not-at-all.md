@@ -19,7 +19,7 @@ Only the ranges with which recording rules read recorded metrics count. Within a
 
 ## What it cost
 
-A search of the group's rules in each window, for a recorder that reads an old gap of a later one. A real circle still goes on for as long as the longest range that does count. Between groups nothing shows a real circle, which is [W49](bug-w49-a-gap-between-groups-that-read-each-other.md).
+A search of the group's rules in each window, for a recorder that reads an old gap of a later one. A real circle still goes on for as long as the longest range that does count. Between groups nothing showed a real circle, which was [W49](bug-w49-a-gap-between-groups-that-read-each-other.md).
 
 ## What failed first
 

@@ -1,20 +1,32 @@
 # W49: a gap is dropped too soon between groups that read each other
 
-**This bug is open.**
-
-## How it shows
+## How it showed
 
 We found it by attacking [W39's fix](bug-w39-a-long-range-sees-an-old-hole.md). One group recorded a range of two hours over a hole. A second recorded that again, and the first had an alert on the result. An hour after the hole the second stopped passing the gap on, and the alert paged.
 
 ## The cause
 
-Recording rules that read each other would hand a gap round for ever. So between groups that read each other, it is passed on only for an hour plus the longest range of the reader's recording rules. Here the long range was in the other group, and no rule read its own output at all.
+Recording rules that read each other would hand a gap round for ever. So between groups that read each other, it was passed on only for an hour plus the longest range of the reader's recording rules. Here the long range was in the other group, and no rule read its own output at all.
+
+Working on it, we found a second way. Even in a real circle the limit ran from the hole itself, though a long range in another group could still be feeding the circle with wrong values.
+
+## The fix
+
+Circles are now found among rules, whatever their groups. The summary in the catalog does not show them, so a leader that has or reads a gap parses the groups of its cycle, once for each revision.
+A gap that does not go round a circle is passed on without a limit.
+
+A gap also notes when its rule last read one from outside its circle, and the rules of the circle hand that time on. They stop an hour, plus the longest range with which they read each other, after it. A circle cannot renew that time itself, so it still ends.
 
 ## The test
 
-`TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther`, in `internal/ruler`.
+`TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther`, in `internal/ruler`, has the first case, the range in the other group, and a real circle that the range feeds, between two groups and within one. In each every rule must resume.
+`TestRulesThatReadEachOtherGetOverAHole` is unchanged.
 
-## Why it is open
+## What it cost
 
-No fix has been built. [W46's fix](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md) looks for a real circle among the rules of one group. Of another group, a leader knows only what it reads as a whole, without the rules or their ranges.
-That summary would need both, which changes its format in the catalog. Without any limit, a real circle would blind its alerts for good.
+The field `fed` of a gap, from cluster version 6. Until the upgrade is finalized the second way is as it was. A node keeps the names and selectors of the recording rules that it has parsed for this.
+A circle blinds its alerts for up to an hour longer than it did, if a range of its own group feeds it.
+
+## What failed first
+
+Nothing.

@@ -157,6 +157,8 @@ const (
 	PatientLosses Version = 4
 	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.
 	DroppedGaps Version = 5
+	// GapHistories has a recording rule keep its earlier gaps too, each with its interval and with when it was last fed.
+	GapHistories Version = 6
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.

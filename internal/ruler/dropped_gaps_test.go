@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -97,6 +98,24 @@ func TestNoGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
 		assert.Empty(t, w.superseded)
 		assert.Empty(t, w.dropped)
 		assert.Empty(t, w.nodes[0].replicas[0].state.Group(1).Gaps())
+	})
+}
+
+func TestAGapHasItsOldFormatUntilTheUpgradeIsFinalized(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		synctest.Wait()
+		for _, n := range w.nodes {
+			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.GapHistories - 1 }
+		}
+		w.send(`costly{host="a"} 0-1300=1`)
+		w.loadSlowly("g", holeRecorders+`, {record: again, expr: holed}`)
+		w.makeHole(300)
+		gaps := w.nodes[0].replicas[0].state.Group(1).Gaps()
+		assert.Len(t, gaps, 2)
+		for _, gap := range gaps {
+			assert.Equal(t, rulestate.Gap{From: gap.From, To: gap.To, Cause: gap.Cause}, gap, "a node of the last release cannot decode that")
+		}
 	})
 }
 

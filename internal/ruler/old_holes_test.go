@@ -183,20 +183,33 @@ func TestSeriesThatWereLeftOutHoldNoAlertOfAnotherForItsWholeRange(t *testing.T)
 	})
 }
 
-// No rule reads its own output, but each group reads the other.
+// Each group reads the other. Only in the last two cases does a rule read its own output too, and the range feeds their circle.
 func TestAnOldHoleIsPassedOnBetweenGroupsThatReadEachOther(t *testing.T) {
-	if knownbug.Open(t, "W49", "a false page") {
-		return
+	const few, alert = `{record: few, expr: '` + fewPoints + `'}`, `{alert: False, expr: again}`
+	const circle = `{record: back, expr: 'few or (again unless again)'}`
+	for name, groups := range map[string][3]string{
+		"from the range":   {few + ", " + alert, `{record: again, expr: few}`},
+		"to the range":     {`{record: again, expr: few}, ` + alert, few},
+		"round a circle":   {few + ", " + circle + ", " + alert, `{record: again, expr: back}`},
+		"within one group": {few, `{record: unrelated, expr: load}`, `{record: again, expr: back}, ` + circle + ", " + alert},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-12500=1`)
+				w.send(`costly{host="a"} 0-12500=1`)
+				w.loadSlowly("g", holeRecorders+", "+groups[0])
+				w.loadSlowly("other", groups[1])
+				if groups[2] != "" {
+					w.loadSlowly("third", groups[2])
+				}
+				w.makeHole(300)
+				assert.NotContains(t, w.runTo(12400), "False", "a false page")
+				assert.NotContains(t, w.status(), "fails", "it never resumes")
+			})
+		})
 	}
-	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="a"} 0-5500=1`)
-		w.send(`costly{host="a"} 0-5500=1`)
-		w.loadSlowly("g", holeRecorders+`, {record: few, expr: '`+fewPoints+`'}, {alert: False, expr: again}`)
-		w.loadSlowly("other", `{record: again, expr: few}`)
-		w.makeHole(300)
-		assert.NotContains(t, w.runTo(5400), "False", "a false page")
-	})
 }
 
 // Both hosts are low, but a is high from 5,000 s to 5,300 s. Host gone stops in the hole, where the range begins from 7,500 s on.
@@ -253,9 +266,6 @@ func TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing
 func TestASeriesThatMissesTheEndOfAGapDoesNotSeemWholeOnceItsRecorderIsSlower(t *testing.T) {
 	for name, points := range map[string]string{"it ends": `1200-1590=9`, "it pauses": `1200-1570=9 1600-9000=9`} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "W53", "a false page") {
-				return
-			}
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, "http://a")
 				w.send(`load{host="z"} 1500-9000=1`)

@@ -13,6 +13,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -224,7 +225,7 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
-	s.work.window.SetDependencyGaps(append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...))
+	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
@@ -266,6 +267,16 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		}
 	}
 	return nil
+}
+
+// showGaps tells the step's window what it needs to deal with gaps.
+func (s *step) showGaps(state *rulestate.Group) {
+	gaps := append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...)
+	s.work.window.SetDependencyGaps(gaps)
+	s.work.window.SetGapHistories(s.cfg.allows(release.GapHistories))
+	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
+		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
+	}
 }
 
 // awaitDependencies fails while a group that feeds this one owes it a window. Otherwise

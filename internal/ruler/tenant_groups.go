@@ -18,6 +18,10 @@ type tenantGroups struct {
 	sources      []*catalog.RuleGroup
 	entries      map[uint64]*groupEntry
 	graph        func() *rules.Graph
+
+	circlesMu sync.Mutex
+	// circles has one function for all the groups of a cycle, once one of them has asked.
+	circles map[uint64]func() *rules.Circles
 }
 
 // A groupEntry is the revisions of a group. It is shared by every version of the catalog that has the same.
@@ -31,6 +35,9 @@ type groupEntry struct {
 
 	redefinedKnown sync.Once
 	redefined      []rules.ShortOutput
+
+	recordersKnown sync.Once
+	recorders      []rules.Recorder
 
 	mu sync.Mutex
 	// first and next are the most that is known of the group's progress. They never go back:
@@ -55,7 +62,7 @@ func (l *tenantQueue) groupsAt(c Catalog, p Processors) *tenantGroups {
 }
 
 func newTenantGroups(sources []*catalog.RuleGroup, previous *tenantGroups, p Processors) *tenantGroups {
-	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources))}
+	b := &tenantGroups{sources: sources, entries: make(map[uint64]*groupEntry, len(sources)), circles: map[uint64]func() *rules.Circles{}}
 	for id, listed := range byGroup(sources) {
 		var e *groupEntry
 		if previous != nil {
@@ -104,6 +111,39 @@ func (e *groupEntry) knownRedefined(p Processors) []rules.ShortOutput {
 		}
 	})
 	return e.redefined
+}
+
+// knownRecorders has those of every revision.
+func (e *groupEntry) knownRecorders(p Processors) []rules.Recorder {
+	e.recordersKnown.Do(func() {
+		for _, source := range e.revisions {
+			if g, _ := parse(p, source); g != nil { // A revision that is not valid records nothing.
+				e.recorders = append(e.recorders, g.Recorders(source.Created)...)
+			}
+		}
+	})
+	return e.recorders
+}
+
+// circlesOf returns the circles that a group's recording rules could be in. It parses the groups of its cycle, since flows do not show them.
+func (b *tenantGroups) circlesOf(id uint64, p Processors) *rules.Circles {
+	b.circlesMu.Lock()
+	if b.circles[id] == nil {
+		cycle := b.graph().Cycle(id)
+		find := sync.OnceValue(func() *rules.Circles {
+			var recorders []rules.Recorder
+			for _, member := range cycle {
+				recorders = append(recorders, b.entries[member].knownRecorders(p)...)
+			}
+			return rules.NewCircles(recorders)
+		})
+		for _, member := range cycle {
+			b.circles[member] = find
+		}
+	}
+	find := b.circles[id]
+	b.circlesMu.Unlock()
+	return find()
 }
 
 // shareParsed spares the graph its work on a group that its own job has parsed.

@@ -155,14 +155,20 @@ func (d *decoder) change(m *rulestatepb.Change) Change {
 }
 
 func (g Gap) toProto() *rulestatepb.Gap {
-	if g == (Gap{}) {
+	if g.IsZero() {
 		return nil
 	}
-	return &rulestatepb.Gap{From: g.From, To: g.To, Cause: g.Cause}
+	return &rulestatepb.Gap{
+		From: g.From, To: g.To, Cause: g.Cause, Interval: g.Interval, Revision: g.Revision, Fed: g.Fed, Earlier: codec.Convert(g.Earlier, Gap.toProto),
+	}
 }
 
 func gapFromProto(m *rulestatepb.Gap) Gap {
-	return Gap{From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause()}
+	g := Gap{From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause(), Interval: m.GetInterval(), Revision: m.GetRevision(), Fed: m.GetFed()}
+	for _, earlier := range m.GetEarlier() {
+		g.Earlier = append(g.Earlier, gapFromProto(earlier))
+	}
+	return g
 }
 
 func (a Alert) toProto() *rulestatepb.Alert {

@@ -138,7 +138,9 @@ func (a Advance) apply(s *State) bool {
 			if i, ok := g.find(c.Rule); ok {
 				r := &g.Rules[i]
 				r.Error = c.Error
-				r.Gap = cmp.Or(c.Gap, r.Gap)
+				if !c.Gap.IsZero() {
+					r.Gap = c.Gap
+				}
 				r.Alerts = s.changeAlerts(&g, r, c)
 				r.Outputs = changeOutputs(r.Outputs, c)
 			}
@@ -221,9 +223,7 @@ func (w Rewind) apply(s *State) bool {
 		r := &g.Rules[i]
 		s.adopt(&g, r, math.MaxInt64)
 		r.First = min(r.First, w.Next)
-		if r.Gap.To > w.At {
-			r.Gap = Gap{}
-		}
+		r.Gap = r.Gap.endedBy(w.At)
 		var c Change
 		for _, a := range r.Alerts {
 			if max(a.ActiveAt, a.FiredAt) > w.At {

@@ -36,10 +36,12 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 	f := g.flows[id]
 	derived := g.readsRules(f.reads)
 	for i, name := range f.records {
-		if gap, ok := gaps[f.keys[i]]; ok {
-			dropped = append(dropped, DroppedGap{
-				Metric: name, From: gap.From, To: gap.To, Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
-			})
+		if latest, ok := gaps[f.keys[i]]; ok {
+			for gap := range latest.All {
+				dropped = append(dropped, DroppedGap{
+					Metric: name, From: gap.From, To: gap.To, Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
+				})
+			}
 		}
 	}
 	return dropped

@@ -23,15 +23,18 @@ const (
 	longestHold = time.Hour
 	// gapMemory is how long a gap is extended rather than replaced, for the sake of readers that are behind.
 	gapMemory = 24 * time.Hour
+	// maxEarlierGaps bounds those that a rule keeps beside its latest. With a day between each two, an offset of a week sees each apart.
+	maxEarlierGaps = 7
 )
 
 // A ShortOutput is a rule that has a gap, as other rules need to know it.
 type ShortOutput struct {
-	group     uint64
+	rule      rulestate.RuleID
 	name      string
 	recording bool
 	interval  time.Duration
-	gap       rulestate.Gap
+	// gap is one of the rule's, without its Earlier.
+	gap rulestate.Gap
 	// derived says that the rule may read others, so that what it did store may be wrong.
 	derived bool
 	// dropped says that the rule has left its group, so that the graph may not know its metric for a recorded one.
@@ -50,7 +53,10 @@ func (o ShortOutput) isWorseThan(other ShortOutput) bool {
 
 // ownOutput names the gap of one of the window's own rules.
 func (w *Window) ownOutput(r *Rule, gap rulestate.Gap) ShortOutput {
-	return ShortOutput{group: w.state.ID, name: r.Name, recording: r.Recording, interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(r.reads)}
+	return ShortOutput{
+		rule: rulestate.RuleID{Group: w.state.ID, Key: r.Key}, name: r.Name, recording: r.Recording,
+		interval: w.group.Interval, gap: gap, derived: w.out.graph.readsRules(r.reads),
+	}
 }
 
 // ShortOutputs names the gaps of a group's rules.
@@ -61,8 +67,12 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 	f := g.flows[id]
 	derived := g.readsRules(f.reads)
 	for i, name := range slices.Concat(f.records, f.alerts) {
-		if gap, ok := gaps[f.keys[i]]; ok {
-			short = append(short, ShortOutput{group: id, name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived})
+		if latest, ok := gaps[f.keys[i]]; ok {
+			for gap := range latest.All {
+				short = append(short, ShortOutput{
+					rule: rulestate.RuleID{Group: id, Key: f.keys[i]}, name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived,
+				})
+			}
 		}
 	}
 	return short
@@ -119,16 +129,47 @@ func (s selector) sees(name string, recording bool) bool {
 // SetDependencyGaps tells the window of the gaps in the other groups whose output it may read, and of those that have been dropped.
 func (w *Window) SetDependencyGaps(short []ShortOutput) { w.dependencyGaps = short }
 
+// SetGapHistories tells the window whether it may write what release.GapHistories has added to a gap.
+func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
+
 // noteGap adds this window to a rule's gap. cause is the latest window in which series were left out.
 func (w *Window) noteGap(r *Rule, cause int64) {
 	at := w.state.Next
 	gap, known := w.gaps[r]
-	if !known || at-gap.To > gapMemory.Milliseconds() {
+	ended := !known || at-gap.To > gapMemory.Milliseconds()
+	// An earlier leader may have learnt of the cluster version before this one.
+	if r.Recording && (w.gapHistories || gap.Interval != 0) {
+		// Readers count a series' points in a gap, so its windows must be evenly spaced. An edit may have changed that for a while.
+		interval := w.group.Interval.Milliseconds()
+		if ended || gap.Interval != interval || (gap.Revision != w.state.Revision && at-gap.To > interval) {
+			gap = rulestate.Gap{From: at, Interval: interval, Earlier: asEarlier(gap)}
+		}
+		gap.Revision = w.state.Revision
+	} else if ended {
 		gap = rulestate.Gap{From: at}
 	}
 	gap.To = at
 	gap.Cause = max(gap.Cause, cause)
 	w.gaps[r] = gap
+}
+
+// asEarlier returns the Earlier of the gap that follows one. None is forgotten: beyond the bound, the oldest two become one.
+func asEarlier(gap rulestate.Gap) []rulestate.Gap {
+	if gap.IsZero() {
+		return nil
+	}
+	all := slices.Collect(gap.All)
+	if len(all) <= maxEarlierGaps {
+		return all
+	}
+	first, second := all[0], all[1]
+	joined := rulestate.Gap{From: first.From, To: second.To, Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
+	// These two causes would tell readers that all of it only lacks series, or lacks nothing.
+	if joined.Cause == joined.To || joined.Cause == joined.To-longestHold.Milliseconds() {
+		joined.Cause--
+	}
+	all[1] = joined
+	return all[1:]
 }
 
 // checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own. A rule that
@@ -148,10 +189,13 @@ func (w *Window) checkInputs(r *Rule) (suspended bool, _ error) {
 	for _, o := range w.dependencyGaps {
 		consider(o)
 	}
-	for writer, gap := range w.gaps {
-		// A rule that reads its own output is not held for having been held.
-		if writer != r || gap.To == gap.Cause {
-			consider(w.ownOutput(writer, gap))
+	for writer, latest := range w.gaps {
+		o := w.ownOutput(writer, latest)
+		for o.gap = range latest.All {
+			// A rule that reads its own output is not held for having been held.
+			if writer != r || o.gap.Cause == latest.To {
+				consider(o)
+			}
 		}
 	}
 	if worst.name == "" {

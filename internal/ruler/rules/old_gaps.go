@@ -72,15 +72,25 @@ type seenGap struct {
 // checkOldGaps also returns the error to show, if the rule reads any.
 func (w *Window) checkOldGaps(r *Rule) (old oldGaps, _ error) {
 	var worst ShortOutput
-	reach := sync.OnceValue(w.recordersReach)
-	consider := func(o ShortOutput, mayReadBack func() bool) {
+	var fed int64
+	id := rulestate.RuleID{Group: w.state.ID, Key: r.Key}
+	patience := sync.OnceValue(func() time.Duration { return w.patienceOf(id) })
+	consider := func(o ShortOutput, closesCircle func() bool) {
 		for i, s := range r.reads {
 			f := o.flawIn(s, w.state.Next)
-			if f == flawless || o.affects(s, w.state.Next) {
+			if f == flawless {
+				continue
+			}
+			// Recording rules that read each other would hand a gap round for ever. Only one from outside their circle keeps it going.
+			since := w.state.Next
+			if r.Recording && w.circles.joins(id, o.rule) {
+				since = max(o.gap.Cause, o.gap.Fed)
+			}
+			fed = max(fed, since)
+			if o.affects(s, w.state.Next) {
 				continue // A recent gap has been dealt with by checkInputs.
 			}
-			// Recording rules that read each other would hand a gap round for ever.
-			if r.Recording && o.gap.Cause < w.state.Next-(longestHold+reach()).Milliseconds() && mayReadBack() {
+			if since < w.state.Next && since < w.state.Next-patience().Milliseconds() && closesCircle() {
 				continue
 			}
 			if old.flaws == nil {
@@ -94,38 +104,49 @@ func (w *Window) checkOldGaps(r *Rule) (old oldGaps, _ error) {
 		}
 	}
 	for _, o := range w.dependencyGaps {
-		consider(o, func() bool { return w.out.graph.inSameCycle(w.state.ID, o.group) })
+		consider(o, func() bool { return true })
 	}
-	for writer, gap := range w.gaps {
-		if writer != r {
-			// In any circle within a group, some rule reads one that comes after it.
-			consider(w.ownOutput(writer, gap), func() bool { return slices.Index(w.group.Rules, writer) > w.done && w.passesGap(r, writer) })
+	for writer, latest := range w.gaps {
+		if writer == r {
+			continue
 		}
-	}
-	if old.flaws == nil {
-		return old, nil
+		o := w.ownOutput(writer, latest)
+		for o.gap = range latest.All {
+			// In any circle within a group, some rule reads one that comes after it.
+			consider(o, func() bool { return slices.Index(w.group.Rules, writer) > w.done })
+		}
 	}
 	outcome := "its alerts fire and resolve only if the gap cannot be the reason; a shorter range ends that sooner"
 	if r.Recording {
-		w.noteGap(r, worst.gap.Cause)
+		if old.flaws != nil {
+			w.noteGap(r, worst.gap.Cause)
+		}
+		w.noteFed(r, fed)
 		outcome = "what it records may be wrong"
+	}
+	if old.flaws == nil {
+		return old, nil
 	}
 	return old, faultf("the output of %s has a gap since %s, after a rule was set aside, a block was lost or max_series was reached, so while this rule reads that time, %s",
 		clipTo(worst.name, maxErrorBytes/2), time.UnixMilli(worst.gap.From).UTC().Format(time.RFC3339), outcome)
 }
 
-// passesGap reports whether one recording rule of the group feeds another, directly or through those that have gaps.
-func (w *Window) passesGap(from, to *Rule) bool {
-	reached := map[*Rule]bool{from: true}
-	for queue := []*Rule{from}; len(queue) > 0 && !reached[to]; queue = queue[1:] {
-		for r := range w.gaps {
-			if r.Recording && !reached[r] && slices.ContainsFunc(r.reads, func(s selector) bool { return s.sees(queue[0].Name, true) }) {
-				reached[r] = true
-				queue = append(queue, r)
-			}
-		}
+// noteFed raises the Fed of a rule's gap, if this window is in it.
+func (w *Window) noteFed(r *Rule, fed int64) {
+	if gap := w.gaps[r]; w.gapHistories && gap.To == w.state.Next {
+		gap.Fed = max(gap.Fed, fed)
+		w.gaps[r] = gap
 	}
-	return reached[to]
+}
+
+// patienceOf returns for how long a rule's circle passes a gap round after it was last fed.
+func (w *Window) patienceOf(id rulestate.RuleID) time.Duration {
+	reach := w.circles.reach(id)
+	if !w.gapHistories {
+		// No gap says when it was fed, and any range of the group may have been doing that.
+		reach = max(reach, w.recordersReach())
+	}
+	return longestHold + reach
 }
 
 // recordersReach returns how far back the group's recording rules read what rules have recorded.
@@ -154,11 +175,11 @@ func (old oldGaps) ofWholeSeries(r *Rule, window int64) (bounds, error) {
 	var whole parser.Expr
 	counts := map[string]bool{}
 	for _, o := range old.seen {
-		interval := o.interval.Milliseconds()
+		interval := cmp.Or(o.gap.Interval, o.interval.Milliseconds())
 		oldest, _ := r.reads[o.selector].times(window)
 		windows := (o.gap.To-max(o.gap.From, oldest-interval))/interval + 1
 		v := selectors[o.selector]
-		// The recorder may have had a shorter interval then, so that a part of the gap has as many points. Its last window shows that.
+		// If the gap does not say its interval, that may have been shorter, so that a part of it has as many points. Its last window shows that.
 		for _, n := range []int64{windows, 1} {
 			text := fmt.Sprintf("count_over_time(%s[%dms] @ %.3f) == %d",
 				&parser.VectorSelector{Name: v.Name, LabelMatchers: v.LabelMatchers}, n*interval, float64(o.gap.To)/1000, n)

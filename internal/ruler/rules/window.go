@@ -92,6 +92,8 @@ type Window struct {
 	// gaps are those of the group's own rules, with what this window has added.
 	gaps           map[*Rule]rulestate.Gap
 	dependencyGaps []ShortOutput
+	gapHistories   bool
+	circles        *Circles
 	unrecorded     []string
 	succession     Succession
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.

@@ -586,10 +586,16 @@ func (x *Change) GetGap() *Gap {
 
 // A Gap spans the windows in which a rule's output lacked series.
 type Gap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
-	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
-	Cause         int64                  `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	From  int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To    int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Cause int64                  `protobuf:"varint,3,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The rest is from cluster version 6.
+	Interval int64  `protobuf:"varint,4,opt,name=interval,proto3" json:"interval,omitempty"`
+	Revision uint64 `protobuf:"varint,5,opt,name=revision,proto3" json:"revision,omitempty"`
+	Fed      int64  `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`
+	// These have no earlier ones of their own.
+	Earlier       []*Gap `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +649,34 @@ func (x *Gap) GetCause() int64 {
 		return x.Cause
 	}
 	return 0
+}
+
+func (x *Gap) GetInterval() int64 {
+	if x != nil {
+		return x.Interval
+	}
+	return 0
+}
+
+func (x *Gap) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Gap) GetFed() int64 {
+	if x != nil {
+		return x.Fed
+	}
+	return 0
+}
+
+func (x *Gap) GetEarlier() []*Gap {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
 }
 
 type Alert struct {
@@ -2015,11 +2049,15 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04drop\x18\x04 \x03(\fR\x04drop\x12\x1a\n" +
 	"\bappeared\x18\x05 \x03(\fR\bappeared\x12\x1a\n" +
 	"\bvanished\x18\x06 \x03(\fR\bvanished\x12)\n" +
-	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"?\n" +
+	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xbc\x01\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\x03R\x05cause\"\xc2\x01\n" +
+	"\x05cause\x18\x03 \x01(\x03R\x05cause\x12\x1a\n" +
+	"\binterval\x18\x04 \x01(\x03R\binterval\x12\x1a\n" +
+	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x10\n" +
+	"\x03fed\x18\x06 \x01(\x03R\x03fed\x121\n" +
+	"\aearlier\x18\a \x03(\v2\x17.tidemark.rulestate.GapR\aearlier\"\xc2\x01\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12\x14\n" +
@@ -2185,24 +2223,25 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	4,  // 11: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
 	6,  // 12: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
 	5,  // 13: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	8,  // 14: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	6,  // 15: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	10, // 16: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	16, // 17: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	19, // 18: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	21, // 19: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	16, // 20: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	20, // 21: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	10, // 22: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	6,  // 23: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 24: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 25: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	22, // 26: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	5,  // 14: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	8,  // 15: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	6,  // 16: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	10, // 17: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	16, // 18: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	19, // 19: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	21, // 20: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	16, // 21: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	20, // 22: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	10, // 23: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	6,  // 24: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	8,  // 25: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	5,  // 26: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	22, // 27: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
