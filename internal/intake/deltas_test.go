@@ -1,14 +1,18 @@
 package intake_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -48,5 +52,83 @@ func TestOnlyOneOfSomeDeltasThatRaceIsAcknowledged(t *testing.T) {
 		})
 		require.Len(t, acknowledged, 1)
 		c.expect("team", 1, acknowledged...)
+	})
+}
+
+// An otlpDelta is a point of the sum named requests. Its times are in nanoseconds.
+type otlpDelta struct {
+	host      string
+	start, at int64
+	value     int
+}
+
+func (c *cluster) export(tenant string, deltas ...otlpDelta) response {
+	var points []string
+	for _, d := range deltas {
+		points = append(points, fmt.Sprintf(`{"attributes": [{"key": "host", "value": {"stringValue": %q}}],
+			"startTimeUnixNano": "%d", "timeUnixNano": "%d", "asInt": %d}`, d.host, d.start, d.at, d.value))
+	}
+	r := httptest.NewRequest(http.MethodPost, "/v1/metrics", strings.NewReader(`{"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "requests",
+		"sum": {"aggregationTemporality": 1, "isMonotonic": true, "dataPoints": [`+strings.Join(points, ",")+`]}}]}]}]}`))
+	r.Header.Set("Content-Type", "application/json")
+	w := httptest.NewRecorder()
+	for _, route := range writeapi.Routes(c.intake) {
+		if route.Pattern == "POST /v1/metrics" {
+			route.Serve(w, r, tenant)
+		}
+	}
+	return response{ResponseRecorder: w}
+}
+
+// Processes that have the same labels, as the workers of one server do, now and then export in the same millisecond.
+func TestAnEqualDeltaOfAnotherStreamIsRefusedAndARetryIsNot(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().Truncate(time.Millisecond).UnixNano()
+		first := otlpDelta{"a", at - 60e9, at, 1}
+		c.export("team", first).is(t, 200, "")
+		c.export("team", otlpDelta{"a", at - 60e9, at + 5, 1}).is(t, 400, "another delta")
+		c.export("team", otlpDelta{"b", at - 30e9, at, 1}, otlpDelta{"a", at - 30e9, at, 1}).is(t, 400, `host=\"a\"`)
+		c.export("team", first).is(t, 200, "")
+		c.expect("team", 2, 1)
+
+		// A Collector may batch a retry with later points, and in another order.
+		one, other, later := otlpDelta{"a", 1, at + 1e6, 1}, otlpDelta{"a", 2, at + 1e6, 1}, otlpDelta{"a", 3, at + 2e6, 1}
+		c.export("other", one, other).is(t, 200, "")
+		c.export("other", later, other, first, one).is(t, 200, "")
+		c.export("other", later).is(t, 200, "")
+		c.expect("other", 1, 1, 2, 1)
+
+		// Nothing is lost with a delta of 0.
+		c.export("idle", otlpDelta{"a", 1, at, 0}).is(t, 200, "")
+		c.export("idle", otlpDelta{"a", 2, at, 0}).is(t, 200, "")
+	})
+}
+
+func TestADeltaThatWasRefusedForItsValueDoesNotGetARetryRefused(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().UnixNano()
+		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
+		c.change(func() {
+			for p, leader := range c.leaders {
+				c.leaders[p] = leader%3 + 1
+			}
+		})
+		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 400, "another delta")
+		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
+	})
+}
+
+func TestOnlyOneOfSomeEqualDeltasThatRaceIsAcknowledged(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at, acknowledged := time.Now().UnixNano(), 0
+		c.crowd(20, func(i int) response {
+			r := c.export("team", otlpDelta{"a", int64(i), at, 1})
+			if r.Code != http.StatusBadRequest {
+				c.change(func() { acknowledged++ })
+			}
+			return r
+		})
+		require.Equal(t, 1, acknowledged)
+		c.expect("team", 1, 1)
 	})
 }

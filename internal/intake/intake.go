@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -513,7 +514,10 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		return ctx.Err() != nil
 	}
 	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp = nil }()
+	defer func() { j.request.GivenUp, j.origins = nil, nil }()
+	if len(j.builder.Origins) > 0 && in.writer.clusterVersion() >= release.DeltaOrigins {
+		j.origins = j.builder.Origins
+	}
 	r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {

@@ -85,7 +85,10 @@ func New(cfg Config) *Service {
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
 		Unknown: s.unknownSeries, ClusterVersion: cfg.Replicas.ClusterVersion,
 	})
-	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder, stamps: cfg.Replicas.TakesStamps}
+	s.writer = &Writer{
+		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder,
+		stamps: cfg.Replicas.TakesStamps, clusterVersion: cfg.Replicas.ClusterVersion,
+	}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
 		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, CatalogVersion: cfg.Catalog.Version,
 		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,

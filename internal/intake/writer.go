@@ -10,10 +10,12 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/intake/decode"
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -44,6 +46,8 @@ type Writer struct {
 	writes    pools[write]
 	// stamps reports whether batches may have stamps.
 	stamps func() bool
+	// clusterVersion says whether they may have origins.
+	clusterVersion func() release.Version
 }
 
 // Write stores series that were made inside the cluster. Their Labels must be set, and they are not changed. Such a
@@ -126,6 +130,8 @@ type write struct {
 	sender  model.SenderTag
 	// stamp is encoded, and goes before each batch.
 	stamp []byte
+	// origins is set while a request with deltas is being delivered, if its leaders take those.
+	origins decode.Origins
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
 	stillInUse bool
@@ -290,9 +296,37 @@ func (job *write) send(item *forward.Item, series []model.Series, encode encoder
 	for i := range series {
 		size += maxEncodedSize(&series[i])
 	}
+	if len(job.origins) > 0 {
+		job.encoded = forward.AppendOrigins(job.encoded, job.originsOf(item))
+	}
 	job.encoded = encode(append(codec.Double(job.encoded, len(job.stamp)+size), job.stamp...), job.tenant.ID, job.tenant.Layout.ShardSize(), job.sender, series)
 	item.Batch = job.encoded[start:]
 	job.outgoing = append(job.outgoing, item)
+}
+
+// originsOf returns those of the deltas in an item's batch, which lacks the omitted series.
+func (job *write) originsOf(item *forward.Item) (origins []forward.Origin) {
+	position := 0
+	add := func(s *model.Series, t int64) {
+		if hash := job.origins.Of(s.Labels, t); hash != 0 {
+			origins = append(origins, forward.Origin{Series: position, T: t, Hash: hash})
+		}
+	}
+	for i := job.spans[item.Tag].start; i < job.spans[item.Tag].end; i++ {
+		if job.states[i] == omitted {
+			continue
+		}
+		if s := &job.sorted[i]; s.ID.IsDelta() {
+			for _, p := range s.Points {
+				add(s, p.T)
+			}
+			for _, h := range s.Histograms {
+				add(s, h.T)
+			}
+		}
+		position++
+	}
+	return origins
 }
 
 // resolveUnknown deals with the series that leaders did not know. Each one is either sent again with its labels, or,

@@ -163,6 +163,8 @@ const (
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.
 	RecordedRecoveries Version = 5
+	// DeltaOrigins has an intake send a hash of each OTLP delta's exact times, by which its leader tells it from a retry.
+	DeltaOrigins Version = 6
 	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.
 	NamedScans Version = 5
 )

@@ -69,6 +69,8 @@ type Builder struct {
 	Exemplars []model.Exemplar
 	// Metadata is the request's metric metadata. Unlike the series, it points into the request's body.
 	Metadata []model.Metadata
+	// Origins is empty unless the request has deltas of OTLP.
+	Origins Origins
 	// Oldest and Newest bound the timestamps in Series, unless it is empty.
 	Oldest, Newest int64
 	// BreaksSettings says that something was left out which other settings of the tenant might allow.
@@ -80,6 +82,9 @@ type Builder struct {
 	points     []model.Point
 	histograms []model.Histogram
 	data       []byte // of histograms and exemplars
+
+	// origins is empty, or has that of each of Series until they have their final labels.
+	origins []uint32
 
 	exemplarPairs  []pair
 	exemplarTooNew bool
@@ -131,13 +136,14 @@ func (b *Builder) Decode(decode Decoder, body []byte, rules Rules) error {
 		return err
 	}
 	b.nameHalves()
+	b.indexOrigins()
 	return b.err
 }
 
 // dropScratch lets go of what only decoding needs. A Builder is held until its request is answered, and is charged by Size,
 // which leaves out the lists of one series' labels. Where the limits allow it, those may be megabytes long.
 func (b *Builder) dropScratch() {
-	b.scratch = 0
+	b.scratch, b.origins = 0, nil
 	if cap(b.open.pairs) > 2*mostKeptPairs {
 		b.open.pairs = nil
 	}
@@ -163,7 +169,7 @@ func (b *Builder) fits(more int) bool {
 
 // Size is the memory that b's contents take, in bytes.
 func (b *Builder) Size() int {
-	return len(b.labels) + len(b.data) + b.scratch +
+	return len(b.labels) + len(b.data) + b.scratch + 4*len(b.origins) + bytesPerOrigin*len(b.Origins) +
 		len(b.symbols)*int(unsafe.Sizeof([]byte{})) +
 		len(b.Metadata)*int(unsafe.Sizeof(model.Metadata{})) +
 		len(b.Exemplars)*int(unsafe.Sizeof(model.Exemplar{})) +

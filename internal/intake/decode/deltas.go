@@ -33,35 +33,85 @@ func (d *otlpDecoder) resourceMetricsOnce(message []byte) error {
 	return nil
 }
 
+// Origins tells a delta from an equal one of another stream, by a hash of its start time and of its time in nanoseconds.
+// A retry has the same.
+type Origins map[deltaKey]uint32
+
+const bytesPerOrigin = 64
+
+// A deltaKey names a series and a millisecond.
+type deltaKey struct {
+	labels xxh3.Uint128
+	t      int64
+}
+
+// Of returns the origin of a series' delta at t. It is 0 if that is not known, or if the delta changes nothing.
+func (o Origins) Of(l model.Labels, t int64) uint32 { return o[deltaKey{xxh3.Hash128(l), t}] }
+
+// keyOf takes a series that has one point or one histogram.
+func keyOf(s model.Series) deltaKey {
+	if len(s.Points) > 0 {
+		return deltaKey{xxh3.Hash128(s.Labels), s.Points[0].T}
+	}
+	return deltaKey{xxh3.Hash128(s.Labels), s.Histograms[0].T}
+}
+
+// end closes a series of the current point, and notes its origin.
+func (d *otlpDecoder) end() {
+	b := d.b
+	n := len(b.Series)
+	b.End()
+	if !d.delta || len(b.Series) == n {
+		return
+	}
+	b.origins = append(b.origins, make([]uint32, n+1-len(b.origins))...)
+	if s := b.Series[n]; !isStale(s) && !isZero(s) {
+		b.origins[n] = uint32(xxh3.Hash(d.nanoseconds[:]))
+	}
+}
+
+func isZero(s model.Series) bool {
+	if len(s.Points) > 0 {
+		return s.Points[0].V == 0
+	}
+	return model.HistogramCount(s.Histograms[0].Data) == 0
+}
+
+// indexOrigins fills Origins, in the room that addUpDeltas has asked for.
+func (b *Builder) indexOrigins() {
+	if len(b.origins) == 0 {
+		return
+	}
+	b.Origins = Origins{}
+	for i, origin := range b.origins {
+		if origin != 0 {
+			b.Origins[keyOf(b.Series[i])] = origin
+		}
+	}
+}
+
 // addUpDeltas makes one point of the deltas that have the same labels and millisecond, as those of streams do that
 // differ only in what is not stored. A shard would keep just the first. A retry gives the same sums, so it is harmless.
 //
 // Each of b's series must have one point or one histogram, as those of OTLP do.
 func (b *Builder) addUpDeltas() error {
-	type key struct {
-		labels xxh3.Uint128
-		t      int64
-	}
 	const bytesPerKey = 80
 	if !b.fits(bytesPerKey * len(b.Series)) {
 		return b.err
 	}
-	first := map[key]int{}
+	first := map[deltaKey]int{}
 	kept := b.Series[:0]
-	for _, s := range b.Series {
+	origins := make([]uint32, len(b.Series)) // beside kept
+	for n, s := range b.Series {
 		if string(s.Labels.Get(model.TemporalityLabel)) != model.Delta {
 			kept = append(kept, s)
 			continue
 		}
-		k := key{labels: xxh3.Hash128(s.Labels)}
-		if len(s.Points) > 0 {
-			k.t = s.Points[0].T
-		} else {
-			k.t = s.Histograms[0].T
-		}
+		k := keyOf(s)
 		i, seen := first[k]
 		if !seen {
-			first[k] = len(kept)
+			i = len(kept)
+			first[k] = i
 			kept = append(kept, s)
 		} else if err := b.addDelta(&kept[i], s); err != nil {
 			b.Reject("series %.300s: %v", s.Labels.String(), err)
@@ -69,8 +119,11 @@ func (b *Builder) addUpDeltas() error {
 		if b.err != nil {
 			return b.err
 		}
+		if n < len(b.origins) {
+			origins[i] += b.origins[n] // A sum does not depend on the order of the streams.
+		}
 	}
-	b.Series = kept
+	b.Series, b.origins = kept, origins[:len(kept)]
 	return nil
 }
 

@@ -22,12 +22,15 @@ type pointLayout struct{ attributes, flags, exemplars uint64 }
 func (d *otlpDecoder) readPoint(message []byte, layout pointLayout, own func(f fields) error) error {
 	const noRecordedValue = 1
 	d.point.reset()
-	d.t, d.stale = 0, false
+	d.t, d.stale, d.nanoseconds = 0, false, [16]byte{}
 	d.exemplars = d.exemplars[:0]
 	f := fields{rest: message}
 	for f.next() {
 		switch f.tag {
+		case 2<<3 | wireFixed64:
+			binary.LittleEndian.PutUint64(d.nanoseconds[:8], f.number)
 		case 3<<3 | wireFixed64:
+			binary.LittleEndian.PutUint64(d.nanoseconds[8:], f.number)
 			d.t = int64(f.number / 1e6)
 		case layout.attributes<<3 | wireBytes:
 			f.check(d.point.add(f.bytes, d.b))
@@ -76,7 +79,7 @@ func (d *otlpDecoder) float(suffix string, label []byte, bound, v float64) {
 		v = math.Float64frombits(value.StaleNaN)
 	}
 	d.b.Point(d.t, v)
-	d.b.End()
+	d.end()
 }
 
 func (d *otlpDecoder) refuse(why string) {
@@ -249,7 +252,7 @@ func (d *otlpDecoder) exponentialPoint(message []byte) error {
 			d.b.Histogram(d.t, h.ToFloat(nil).Compact(2))
 		}
 		d.giveExemplars(math.Inf(1))
-		d.b.End()
+		d.end()
 	}
 	return err
 }

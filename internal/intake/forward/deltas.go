@@ -46,6 +46,9 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 	}
 	forgottenMaxT := replica.Watermark().Clock() - (limits.SeriesIdle - limits.MaxAhead).Milliseconds()
 	positions, err := replica.Shard().ConflictingDeltas(ctx, p.Tenant, p.Series, forgottenMaxT)
+	if err == nil {
+		positions = h.origins.addConflicts(positions, &p, t.origins)
+	}
 	switch {
 	case err != nil:
 		// This is not called unavailable, because that would hold up the other tenants' batches.

@@ -60,6 +60,7 @@ type AppendHandler struct {
 	creation *scheduler.Queue
 	// readingBack counts the batches whose deltas are being read back.
 	readingBack *scheduler.Queue
+	origins     originMemory
 	scratch     sync.Pool
 	entries     prometheus.Counter
 	bytes       prometheus.Counter
@@ -181,7 +182,8 @@ type admittedBatch struct {
 	// creation is held only if newSeries is not zero.
 	creation scheduler.Permit
 	// deltas is a copy of the batch, if it must be read back.
-	deltas []byte
+	deltas  []byte
+	origins []Origin
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -232,7 +234,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		}
 		data := m.batches[i]
 		t, ack := h.admit(replica, m.class, data, s)
-		t.position = i
+		t.position, t.origins = i, m.origins[i]
 		if ack != nil {
 			r.add(i, *ack)
 			continue

@@ -101,6 +101,8 @@ type message struct {
 	linger     time.Duration // how long the leader should wait for other messages
 	partitions []model.Partition
 	batches    [][]byte
+	// origins has those of each batch that came with some, by its position.
+	origins map[int][]Origin
 }
 
 func (m *message) decode(body []byte) error {
@@ -117,7 +119,14 @@ func (m *message) decode(body []byte) error {
 	m.batches = make([][]byte, n)
 	for i := range n {
 		m.partitions[i] = model.Partition(r.Uvarint())
-		m.batches[i] = r.Bytes()
+		origins, batch := cutOrigins(r.Bytes())
+		m.batches[i] = batch
+		if len(origins) > 0 {
+			if m.origins == nil {
+				m.origins = map[int][]Origin{}
+			}
+			m.origins[i] = origins
+		}
 	}
 	return r.Finish()
 }
