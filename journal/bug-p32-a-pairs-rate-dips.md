@@ -1,6 +1,6 @@
 # P32: a pair's `rate` over a short range dips when one half takes over from the other
 
-**This bug is open.**
+**Part of this bug is [open](#what-is-still-open).**
 
 ## How it showed
 
@@ -22,17 +22,48 @@ Over a minute, it is more than 1% too low for up to 19 s in all, in stretches th
 PromQL extends a rate to the edge of its window only if the nearest point is within 1.1 average gaps of that edge. Otherwise it takes the series to begin or end there, and adds half a gap.
 A change of half makes one gap short, which is the extra point of [Q17](bug-q17-flaky-half-counts-extra.md). That lowers the average, so an ordinary distance to the edge passes for the series' end. From twelve intervals on, one short gap lowers it by less than that tenth.
 
-## What was tried
+## What failed first
 
 We looked for another choice of points, in a model of that arithmetic. Of the five points of each half around a change we tried all 1,024 subsets, with a range of four intervals and the halves a fifth, a third and a half of an interval apart. The best subsets still dipped to 0.83, 0.85 and 0.85.
 Leaving the extra point out makes a gap of over 1.1 intervals, and a window whose edge falls in that gap dips for the same reason. It would also bring back [Q6](bug-q6-pair-has-no-rate.md). Moving points to other times was built for Q17, and made rates wrong.
 
-So the merge cannot mend it. One fix is left to try, and was not built: `rate`, `increase` and `delta` could judge the edges of a pair's window by the halves' own interval. The merge would have to hand that to `query/kernel` and to Prometheus's engine, which has no place for it, and the result would differ from what Prometheus computes from the same points.
+So the merge cannot mend it.
 
-## The test
+## The fix
 
-`TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver` in `internal/query` is marked as expected to fail. It gets 0.756. The story `pairs` fails for its rule `Rate` whenever a window meets a dip.
+The merge now also says where it has changed halves after less than an interval, and what the halves' interval is there. We call that a *takeover*. In a window that has one, `rate`, `increase` and `delta` take the average gap to be no less than that interval. Every other window is computed as before, and no point is changed.
+
+The nodes' kernels get the takeovers with the points. For Prometheus's engine they [travel with the points](../docs/formats/query.md#halves-of-pairs), and its three functions are wrapped, as they are for deltas. Native histograms are corrected in both. It all begins at cluster version 6, so that every node gives the same answer.
+
+The table has the lowest and highest `rate` of the same counter, every half second while the preferred half goes and comes back. It covers eight offsets from 0.5 to 14.5 s.
+
+| The clocks differ by | | `[30s]` | `[45s]` | `[1m]` | `[2m]` |
+|---|---|---|---|---|---|
+| Nothing | Before | 0.03 to 1 | 0.52 to 1 | 0.68 to 1 | 0.86 to 1 |
+| | After | 0.03 to 1 | 1 | 1 | 1 |
+| 1.5 s | Before | 0.03 to 1.14 | 0.52 to 1.10 | 0.68 to 1.05 | 0.91 to 1.02 |
+| | After | 0.03 to 1.14 | 0.90 to 1.10 | 0.95 to 1.05 | 0.98 to 1.02 |
+| 7 s | Before | 0.03 to 1.64 | 0.55 to 1.45 | 0.69 to 1.23 | 0.90 to 1.08 |
+| | After | 0.03 to 1.64 | 0.55 to 1.45 | 0.77 to 1.23 | 0.90 to 1.08 |
+
+What remains with wrong clocks over three intervals or more is their difference, divided by the time between the window's first and last points.
+
+## The tests
+
+`TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver` in `internal/query` is the first case. It was marked as failing with 0.756, and now passes. `TestAPairsRateIsEvenAcrossEachChangeOfHalf` has both changes, histograms, the engine and reshardings. `TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs` requires the same bits from both, whatever the range, in random histories. Two more check a series that really ends, and cluster version 5.
+
+## What it cost
+
+In a window with a takeover, the result is not what Prometheus computes from the same points, so a remote reader still sees the dip. A series that has a takeover in a query's range loses the kernel's fastest loop, and each takeover adds about 9 bytes to its points. We did not time either. With clocks 7 s apart, slightly more moments are over a tenth off than before, 1,517 and not 1,478 of 11,208 over a minute, since the dip had cancelled some that are too high.
+
+## What is still open
+
+A window whose points are less than an interval apart still dips. A range of two intervals has such a window for as long as the short gap is, as `TestAPairsRateOverTwoIntervalsDoesNotDip` shows.
+
+We built the fix for those too, by taking the last condition out of `kernel.pairInterval`. With true clocks `[30s]` was then exactly 1. But the window's whole rise is between two points of different halves, so their clocks' difference is stretched over all of it. With 1.5 s the highest rate rose from 1.14 to 1.75, and with 7 s from 1.64 to 2.75. That is a new false page for a rate that is too high, which is the more common alert, so we left the condition in. The two points cannot tell a wrong clock from a burst.
+
+At an interval of over ten minutes the merge does not know the interval from the points that it has read, and lists no takeovers.
 
 ## How it was attacked
 
-There is no fix to attack. No second reader has checked the search.
+The first version missed `histogram_count(rate(…))`, for which the engine wraps its series, and the test with histograms found that. No second reader has attacked the fix, or checked the search.

@@ -17,6 +17,11 @@ type Point struct {
 	V float64
 }
 
+// A Takeover is a point of a pair of senders that follows one of the other half after less than their scrape interval.
+type Takeover struct {
+	T, Interval int64
+}
+
 // Series is some of the points of one series, in any order.
 type Series struct {
 	ID SeriesID

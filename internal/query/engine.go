@@ -136,6 +136,7 @@ func New(cfg Config) *Engine {
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Guard: cfg.Guard, Self: cfg.Network.Self(),
+		UsesTakeovers: func() bool { return cfg.ClusterVersion() >= release.PairTakeovers },
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t

@@ -264,9 +264,6 @@ func TestAPairHasARateInARollingRestartThoughItsClocksDiffer(t *testing.T) {
 
 // Both clocks are right, and the other half misses nothing. Either half alone has a rate of exactly 1 at every moment.
 func TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver(t *testing.T) {
-	if knownbug.Open(t, "P32", "the lowest rate") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)

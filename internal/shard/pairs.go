@@ -287,6 +287,7 @@ type PairMerger struct {
 	points  []pair.Point
 	markers []int64
 	halves  []pair.Series
+	ends    []int // of each half in values
 	merger  pair.Merger
 }
 
@@ -296,6 +297,7 @@ func (m *PairMerger) Begin(l model.Labels, now int64) {
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
 	m.halves = m.halves[:0]
+	m.ends = m.ends[:0]
 	m.merger.Now = now
 	m.merger.Up = string(l.Get(model.MetricName)) == pair.UpMetric
 }
@@ -329,6 +331,7 @@ func (m *PairMerger) Add(s *Samples) (bytes int) {
 		slices.Sort(half.Markers)
 	}
 	m.halves = append(m.halves, half)
+	m.ends = append(m.ends, m.values.Len())
 	return bytes + bytesPerPoint*(1+len(half.Points)+len(half.Markers))
 }
 
@@ -357,4 +360,31 @@ func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {
 	into.Skipped = into.Skipped[:0]
 	into.take(&points)
 	into.Disputed = m.merger.Disputed(minT, maxT)
+	if !onlyLatest {
+		into.Takeovers = m.appendTakeovers(into.Takeovers, merged.Points, minT, maxT)
+	}
+}
+
+// appendTakeovers appends those of some merged points that lie between two times.
+func (m *PairMerger) appendTakeovers(dst []model.Takeover, merged []pair.Point, minT, maxT int64) []model.Takeover {
+	half := 0
+	for i, p := range merged {
+		if p.Index < m.ends[half] && (half == 0 || p.Index >= m.ends[half-1]) {
+			continue
+		}
+		former := half
+		half, _ = slices.BinarySearch(m.ends, p.Index+1)
+		if i == 0 || p.T < minT || p.T > maxT {
+			continue
+		}
+		// A half that misses scrapes seems slower than it is, so the shorter interval counts.
+		interval, known := m.merger.Interval(former, merged[i-1].T)
+		if own, ok := m.merger.Interval(half, p.T); ok && (!known || own < interval) {
+			interval, known = own, true
+		}
+		if known && p.T-merged[i-1].T < interval {
+			dst = append(dst, model.Takeover{T: p.T, Interval: interval})
+		}
+	}
+	return dst
 }

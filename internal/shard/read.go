@@ -22,6 +22,8 @@ type Samples struct {
 	Skipped []int64
 	// Disputed says that the series is merged from halves which have different values for one time.
 	Disputed bool
+	// Takeovers are in order. Only a series that is merged from halves has any.
+	Takeovers []model.Takeover
 	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
 	Room func(bytes int) error
 }
@@ -145,6 +147,7 @@ func (s *Samples) Trim() {
 
 func (s *Samples) take(p *chunk.Points) {
 	s.Disputed = false
+	s.Takeovers = s.Takeovers[:0]
 	s.T = p.T
 	s.V = p.V
 	s.Histograms = s.Histograms[:0]

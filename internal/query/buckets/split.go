@@ -52,7 +52,7 @@ func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *
 
 // Split applies the window to a series' points, which have their hints of counter resets. It calls yield with
 // each row of the result and with the two labels to add to it. Both last only until yield returns.
-func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, yield func(model.Labels, []float64) error) error {
+func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, takeovers []model.Takeover, yield func(model.Labels, []float64) error) error {
 	s.layouts = s.layouts[:0]
 	s.parts = s.parts[:0]
 	clear(s.numbers)
@@ -72,6 +72,7 @@ func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, yield func
 		helper.Out = out[:0]
 		var err error
 		if len(out) > 0 {
+			kernel.StretchAcrossTakeover(out[0].H, s.window, end, matrix[0].Histograms, takeovers)
 			err = s.add(step, out[0].H)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // The Funcs that take a series' newest point, for its value or its time.
@@ -102,6 +104,8 @@ type WindowEvaluator struct {
 	rising  int
 	bounds  []bounds // for each step, unless the window extrapolates
 	effort  int
+
+	takeovers []model.Takeover // empty, unless the series is a pair's
 
 	indexes    []int32
 	prefixes   [][2]float64

@@ -157,6 +157,17 @@ func (w *Worker) AddDownsampled(ctx context.Context, t []int64, v []float64, ski
 		return 0, nil
 	}
 	w.effort, err = w.window.EvaluateDownsampled(t, v, skipped, w.row)
+	return w.addEvaluated(ctx, err, labels)
+}
+
+// AddPair is AddPoints for a series that has takeovers.
+func (w *Worker) AddPair(ctx context.Context, t []int64, v []float64, takeovers []model.Takeover, labels func() model.Labels) (effort int, err error) {
+	w.effort, err = w.window.EvaluatePair(t, v, takeovers, w.row)
+	return w.addEvaluated(ctx, err, labels)
+}
+
+// addEvaluated goes on with the row that the window has filled, unless that has failed with err.
+func (w *Worker) addEvaluated(ctx context.Context, err error, labels func() model.Labels) (effort int, _ error) {
 	if err != nil || kernel.Empty(w.row) {
 		return w.effort, err
 	}

@@ -14,9 +14,10 @@ import (
 // changes, so for such a series the three functions of counters add them up. The engine treats these functions
 // specially by name, so they are replaced in its table, and the expression stays as it is.
 func init() {
-	promql.FunctionCalls["increase"] = orForDeltas(promql.FunctionCalls["increase"], promql.FunctionCalls["sum_over_time"])
-	promql.FunctionCalls["rate"] = orForDeltas(promql.FunctionCalls["rate"], deltaRate)
+	promql.FunctionCalls["increase"] = orForDeltas(acrossTakeovers("increase"), promql.FunctionCalls["sum_over_time"])
+	promql.FunctionCalls["rate"] = orForDeltas(acrossTakeovers("rate"), deltaRate)
 	promql.FunctionCalls["irate"] = orForDeltas(promql.FunctionCalls["irate"], deltaInstantRate)
+	promql.FunctionCalls["delta"] = acrossTakeovers("delta")
 }
 
 func orForDeltas(usual, forDeltas promql.FunctionCall) promql.FunctionCall {

@@ -40,7 +40,7 @@ func emptied(reuse chunkenc.Iterator) *iterator {
 
 func (it *iterator) decode(parts []part) {
 	for _, p := range parts {
-		r := codec.NewReader(p.points)
+		r := codec.NewReader(p.points())
 		var t int64
 		for range r.Count(9) {
 			t += int64(r.Uvarint())

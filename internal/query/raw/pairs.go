@@ -131,7 +131,7 @@ func (d *decoder) decode(parts ...part) error {
 	d.floats.Reset()
 	d.samples.Histograms = d.samples.Histograms[:0]
 	for _, p := range parts {
-		r := codec.NewReader(p.points)
+		r := codec.NewReader(p.points())
 		var t int64
 		for range r.Count(9) {
 			t += int64(r.Uvarint())
@@ -144,6 +144,7 @@ func (d *decoder) decode(parts ...part) error {
 			return err
 		}
 	}
+	d.samples.Takeovers = readTakeovers(d.samples.Takeovers[:0], parts)
 	d.floats.Normalize()
 	d.samples.T, d.samples.V = d.floats.T, d.floats.V
 	slices.SortFunc(d.samples.Histograms, func(a, b model.Histogram) int { return cmp.Compare(a.T, b.T) })
@@ -156,5 +157,6 @@ func (d *decoder) drop(minT, maxT int64) {
 	from, _ := slices.BinarySearch(s.T, minT)
 	to, _ := slices.BinarySearch(s.T, maxT+1)
 	s.T, s.V = slices.Delete(s.T, from, to), slices.Delete(s.V, from, to)
+	s.Takeovers = slices.DeleteFunc(s.Takeovers, func(o model.Takeover) bool { return minT <= o.T && o.T <= maxT })
 	s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return minT <= h.T && h.T <= maxT })
 }

@@ -30,6 +30,7 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 	sizeAt := len(batch)
 	batch = append(batch, 0, 0, 0, 0)
 
+	batch = appendTakeovers(batch, s.Takeovers)
 	batch = codec.AppendCount(slices.Grow(batch, (BytesPerPoint+1)*len(s.T)), len(s.T))
 	var last int64
 	for i, t := range s.T {
@@ -48,14 +49,17 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 type stored struct {
 	labels labels.Labels
 	parts  []part
+	// takeovers is that of all the series that were joined with this one. It is nil if they have none.
+	takeovers takeoversByLabels
 }
 
 type part struct {
 	labels model.Labels
-	points []byte
+	// body has its takeovers, if there are any, and then its points.
+	body []byte
 }
 
-func readPart(r *codec.Reader) part { return part{labels: r.Bytes(), points: r.Take(int(r.Uint32()))} }
+func readPart(r *codec.Reader) part { return part{labels: r.Bytes(), body: r.Take(int(r.Uint32()))} }
 
 // Join returns the series of some batches, which it keeps, sorted by their labels.
 func Join(batches [][]byte) ([]storage.Series, error) {
@@ -71,12 +75,18 @@ func Join(batches [][]byte) ([]storage.Series, error) {
 	}
 	slices.SortFunc(parts, func(a, b part) int { return a.labels.Compare(b.labels) })
 	joined := make([]storage.Series, 0, len(parts))
+	var takeovers takeoversByLabels
+	if slices.ContainsFunc(parts, part.hasTakeovers) {
+		takeovers = takeoversByLabels{}
+	}
 	for len(parts) > 0 {
 		n := 1
 		for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
 			n++
 		}
-		joined = append(joined, &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n]})
+		s := &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n], takeovers: takeovers}
+		takeovers.add(s)
+		joined = append(joined, s)
 		parts = parts[n:]
 	}
 	return joined, nil
@@ -143,11 +153,11 @@ func Measure(batches [][]byte, rows []kernel.Row) Size {
 	for _, batch := range batches {
 		size.Bytes += len(batch)
 		for r := codec.NewReader(batch); r.Len() > 0 && r.Err() == nil; {
-			l := r.Bytes()
-			points := codec.NewReader(r.Take(int(r.Uint32())))
+			p := readPart(r)
+			points := codec.NewReader(p.points())
 			size.LongestPart = max(size.LongestPart, points.Len())
 			floats := points.Count(9)
-			add(l, floats)
+			add(p.labels, floats)
 			for range floats {
 				points.Uvarint()
 				points.Float()

@@ -45,6 +45,7 @@ func TestHalvesAreJoinedBeforeResetsAreLookedFor(t *testing.T) {
 
 func FuzzJoin(f *testing.F) {
 	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Histograms: []model.Histogram{counted(3, 1, 0), counted(4, 2, 0)}}))
+	f.Add(raw.Append(nil, name, &shard.Samples{T: []int64{1, 2}, V: []float64{3, 4}, Takeovers: []model.Takeover{{T: 2, Interval: 5}}}))
 	f.Fuzz(func(t *testing.T, batch []byte) {
 		joined, _ := raw.Join([][]byte{batch})
 		for _, s := range joined {

@@ -57,6 +57,7 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
+	w.x.withholdTakeovers(samples)
 	if c.set.ID(c.index).IsDelta() {
 		if len(samples.Histograms) > 0 {
 			return 0, kernel.ErrNeedsEngine
@@ -66,6 +67,9 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if len(samples.Histograms) > 0 {
 		return w.visitHistograms(ctx, samples, c.labels())
 	}
+	if len(samples.Takeovers) > 0 {
+		return w.AddPair(ctx, samples.T, samples.V, samples.Takeovers, c.labels)
+	}
 	if len(samples.Skipped) > 0 {
 		w.x.downsampled.Store(true)
 		if w.estimator != nil {
@@ -74,6 +78,13 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 		}
 	}
 	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
+}
+
+// withholdTakeovers drops a series' takeovers while some node may not know of them, so that all give the same answer.
+func (x *execution) withholdTakeovers(samples *shard.Samples) {
+	if len(samples.Takeovers) > 0 && !x.cfg.UsesTakeovers() {
+		samples.Takeovers = nil
+	}
 }
 
 func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Samples, l model.Labels) (effort int, err error) {
@@ -94,5 +105,5 @@ func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Sa
 	if err != nil {
 		return 0, err
 	}
-	return w.AddHistograms(ctx, points, l)
+	return w.AddHistograms(ctx, points, samples.Takeovers, l)
 }

@@ -144,6 +144,13 @@ func (m *Merger) Disputed(minT, maxT int64) bool {
 	return slices.ContainsFunc(m.disputes, func(t int64) bool { return minT <= t && t <= maxT })
 }
 
+// Interval is the scrape interval that a half of the last merge has at t, if the points around show one. NeedsMore then
+// takes those into account.
+func (m *Merger) Interval(half int, t int64) (_ int64, known bool) {
+	points := m.stored[half].Points
+	return m.intervalAround(points, countUntil(points, t)-1, t)
+}
+
 // fillGaps adds all the points of the first of two halves, and those of the second that stand in for missing ones.
 func (m *Merger) fillGaps(halves []Series) {
 	preferred, other := halves[0].Points, halves[1].Points

@@ -1,0 +1,110 @@
+package query_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// sendHistograms writes native histograms whose count rises by one a second.
+func (p pairedNode) sendHistograms(metric, host, half string, times ...float64) {
+	s := model.Series{Labels: model.FromStrings("__name__", metric, "host", host, model.HalfLabel, half)}
+	for _, at := range times {
+		h := &histogram.FloatHistogram{Count: risingCounter(at), ZeroCount: risingCounter(at)}
+		s.Histograms = append(s.Histograms, model.Histogram{T: afterEpoch(at), Data: model.AppendHistogram(nil, h)})
+	}
+	p.Write("t", s)
+}
+
+// withAnOutage has the scrapes of a half that is away from 300 s until 600 s.
+func withAnOutage() []float64 {
+	return append(scrapeTimes(15, 0, 300), scrapeTimes(15, 600, 1200)...)
+}
+
+// A selector that meets a native histogram is left to Prometheus's engine, unless it is in a sum of rates.
+func TestAPairsRateIsEvenAcrossEachChangeOfHalf(t *testing.T) {
+	// The points that are near a resharding are merged by the coordinator, and those of the last are so only in part.
+	for _, resharded := range []float64{0, 310, 2163} {
+		p := newPairedNode(t)
+		if resharded > 0 {
+			p.Reshard("t", tenant.Span{From: afterEpoch(resharded), ShardSize: 16})
+		}
+		offsets := []float64{0.5, 1, 4, 7.5, 13, 14.5}
+		for _, offset := range offsets {
+			p.send("n", fmt.Sprint(offset), p.preferred, risingCounter, withAnOutage()...)
+			p.send("n", fmt.Sprint(offset), p.other, risingCounter, scrapeTimes(15, offset, 1200)...)
+			p.sendHistograms("wait", fmt.Sprint("h", offset), p.preferred, withAnOutage()...)
+			p.sendHistograms("wait", fmt.Sprint("h", offset), p.other, scrapeTimes(15, offset, 1200)...)
+		}
+		for _, expr := range []string{
+			`rate(n[%ds])`, `increase(n[%ds] offset 20s) / %[1]d`, `delta(n[%ds]) / %[1]d`,
+			`rate({__name__=~"n|wait"}[%ds] offset 20s) > -1`, `histogram_count(rate(wait[%ds]))`, `histogram_count(sum by (host) (rate(wait[%ds])))`,
+		} {
+			for _, seconds := range []int{45, 60, 120} {
+				expr := fmt.Sprintf(expr, seconds)
+				values := p.graph(expr, 290, 749, 1)
+				require.Len(t, values, 460*len(offsets), expr)
+				for at, bits := range values {
+					require.InDelta(t, 1, math.Float64frombits(bits), 1e-6, "%s for %s, resharded at %v", expr, at, resharded)
+				}
+			}
+		}
+	}
+}
+
+func TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs(t *testing.T) {
+	r := rand.New(rand.NewPCG(3, 4))
+	p := newPairedNode(t)
+	for host := range 20 {
+		p.sendHistory(r, fmt.Sprint(host), 15, (r.Float64()-0.5)*15)
+		p.sendDisorder(r, fmt.Sprint("disorder", host), 15, []string{"a", "b", "c"})
+	}
+	p.sendHistograms("wait", "h", "a", 100)
+	for _, function := range []string{"rate", "increase", "delta"} {
+		whole := p.graph(function+`(n[1m])`, 0, 1500, 7)
+		require.Equal(t, whole, p.graph(function+`({__name__=~"n|wait"}[1m])`, 0, 1500, 7), function)
+		for at := 0.0; at < 1500; at += 49 {
+			require.Subset(t, whole, p.graph(function+`(n[1m])`, at, at, 1), "%s at %v", function, at)
+		}
+	}
+}
+
+// The halves' interval must not carry a series that has ended further than one server's would be carried.
+func TestAPairThatEndsSoonAfterATakeoverIsNotCarriedOn(t *testing.T) {
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 334)...)
+	require.InDelta(t, 334-260+7.5, p.at(`increase(n[2m])`, 380)[0], 1e-6)
+}
+
+func TestTakeoversWaitForTheClusterVersion(t *testing.T) {
+	p := newPairedNode(t)
+	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Version: release.PairTakeovers - 1})
+	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
+	p.sendHistograms("wait", "other", "a", 300)
+	for _, selector := range []string{`n`, `{__name__=~"n|wait"}`} {
+		require.InDelta(t, 0.756, p.at(`min_over_time(rate(`+selector+`[1m])[8m:1s])`, 600)[0], 0.01, selector)
+	}
+}
+
+func TestAPairsRateOverTwoIntervalsDoesNotDip(t *testing.T) {
+	if knownbug.Open(t, "P32", "the lowest rate") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
+	require.InDelta(t, 1, p.at(`min_over_time(rate(n[30s])[8m:1s])`, 600)[0], 0.01, "the lowest rate over two intervals")
+}
