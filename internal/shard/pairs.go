@@ -21,7 +21,7 @@ import (
 // merges their points as they are read.
 
 // margins are those with which a pair.Merger may ask for the halves.
-var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach, pair.History, pair.Past}
+var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach, pair.History}
 
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
@@ -60,7 +60,7 @@ func (f *finder) pairFilter() (func(model.SeriesID) bool, error) {
 func (s *Store) selectPairs(ctx context.Context, sel Selection, hasLived func(model.SeriesID) bool) (*Set, error) {
 	wide := sel
 	wide.wantsEvicted = hasLived
-	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.Past)
+	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.History)
 	wide.MaxSeries = 0
 	f, err := s.findSeries(ctx, wide)
 	if err != nil {
@@ -237,8 +237,6 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 		switch {
 		case margin < pair.Reach && pr.merger.NeedsMore(readFrom, readTo):
 			margin = pair.Reach
-		case margin >= pair.Reach && margin < pair.Past && pr.merger.NeedsPast(minT, set.f.sel.MaxT):
-			margin = pair.Past
 		case margin == pair.Reach && pr.merger.NeedsHistory(minT, set.f.sel.MaxT):
 			margin = pair.History
 		default:

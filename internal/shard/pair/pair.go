@@ -38,8 +38,6 @@ const (
 	Reach = 2 * Far
 	// History is how far the merge looks back from a point that stands alone. It is the longest interval that it can see.
 	History = 2 * Reach
-	// Past is how far it looks back from a point that has no neighbour within History either.
-	Past = 25 * 3600_000
 
 	// unknown is the interval of points that are too few to show one. Where one is needed, usualInterval is assumed.
 	unknown       = Reach + 1
@@ -77,8 +75,6 @@ type Merger struct {
 	far []int64
 	// historic has the times from which it looked back further than Reach.
 	historic []int64
-	// lone has the times from which it looked back further than History.
-	lone []int64
 	// hidden and places are made when they are first needed, which a healthy pair with a short interval never does.
 	hidden map[Point]bool
 	places []place
@@ -96,7 +92,6 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.markers = m.markers[:0]
 	m.far = m.far[:0]
 	m.historic = m.historic[:0]
-	m.lone = m.lone[:0]
 	m.hidden, m.places = nil, nil
 	m.disputes = m.disputes[:0]
 	m.stored = halves

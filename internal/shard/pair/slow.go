@@ -50,9 +50,6 @@ func (m *Merger) hideSlowRepeats() {
 			if isAlone && !(m.Up && isFailure(p)) && m.isAboutToBeRepeated(p.T) {
 				m.hide(p)
 			}
-			if isAlone && (i == 0 || p.T-own[i-1].T > History) && !m.Up && m.repeatsASlowScrape(p.T) {
-				m.hide(p)
-			}
 		}
 	}
 }
@@ -109,22 +106,4 @@ func (m *Merger) confirmsAFailure(t int64, preferred, own []Point) bool {
 	}
 	excuse, excused := own[len(own)-1], preferred[len(preferred)-1]
 	return !isFailure(excuse) && isFailure(excused) && t-excuse.T <= Reach && excuse.T <= excused.T && t-excused.T > shortInterval
-}
-
-// NeedsPast is NeedsHistory for a margin of Past.
-func (m *Merger) NeedsPast(minT, maxT int64) bool {
-	return slices.ContainsFunc(m.lone, func(t int64) bool { return minT <= t && t <= maxT })
-}
-
-// repeatsASlowScrape reports whether two halves have taken turns at one interval until t, and the point at t is the
-// later of two near ones. It looks only back, so no cached step depends on it.
-func (m *Merger) repeatsASlowScrape(t int64) bool {
-	m.lone = append(m.lone, t)
-	until := placesWithin(m.successPlaces(), t-Past, t)
-	if len(until) < 4 {
-		return false
-	}
-	first, second, third, own := until[len(until)-4], until[len(until)-3], until[len(until)-2], until[len(until)-1]
-	takeTurns := first.half == third.half && second.half == own.half && third.half != own.half
-	return takeTurns && isAbout(third.t-first.t, own.t-second.t) && own.t-third.t < third.t-second.t
 }
