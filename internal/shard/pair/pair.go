@@ -193,7 +193,7 @@ func (m *Merger) withoutFailures(halves []Series) []Series {
 		for i, p := range half.Points {
 			if isFailure(p) {
 				interval, known := m.intervalAround(half.Points, i, p.T)
-				if m.isExcused(n, p.T, interval) || m.isDisproved(n, i) {
+				if m.isExcused(n, p.T, interval) {
 					if m.hasSuccessAt(p.T) {
 						m.disputes = append(m.disputes, p.T)
 					}

@@ -107,19 +107,3 @@ func (m *Merger) confirmsAFailure(t int64, preferred, own []Point) bool {
 	excuse, excused := own[len(own)-1], preferred[len(preferred)-1]
 	return !isFailure(excuse) && isFailure(excused) && t-excuse.T <= Reach && excuse.T <= excused.T && t-excused.T > shortInterval
 }
-
-// isDisproved reports whether another half's last scrape reached the target during the run of failures that has the ith
-// point of half n.
-func (m *Merger) isDisproved(n, i int) bool {
-	own := m.stored[n].Points
-	t := own[i].T
-	m.far = append(m.far, t)
-	for i > 0 && isFailure(own[i-1]) && t-own[i-1].T <= Far {
-		i--
-	}
-	return slices.ContainsFunc(m.spells.before(t), func(o int) bool {
-		up := m.stored[o].Points
-		last := countUntil(up, t) - 1
-		return o != n && last >= 0 && !isFailure(up[last]) && up[last].T > own[i].T
-	})
-}
