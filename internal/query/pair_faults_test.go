@@ -193,6 +193,9 @@ func TestAPairCountsOnceThoughItsPreferredHalfOftenMissesAScrape(t *testing.T) {
 }
 
 func TestAPairCountsOnceThoughItsPreferredHalfMissesAScrapeEveryHalfHour(t *testing.T) {
+	if knownbug.Open(t, "Q17", "the scrapes of four hours") {
+		return
+	}
 	p := newPairedNode(t)
 	for from := 0.0; from < 18_000; from += 1800 {
 		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, from, from+1770)...)

@@ -19,25 +19,7 @@ import (
 func (s *WindowEvaluator) EvaluatePair(t []int64, v []float64, takeovers []model.Takeover, row []float64) (effort int, err error) {
 	s.takeovers = takeovers
 	defer func() { s.takeovers = nil }()
-	if s.window.Func != "count_over_time" && s.window.Func != "sum_over_time" {
-		return s.Evaluate(t, v, row)
-	}
-	// A change to the other half and back adds a point, so every second takeover of a window is left out.
-	effort, err = s.Evaluate(t, v, row)
-	for step := range row {
-		end, seen := s.grid.At(step)-s.window.Offset, 0
-		for _, o := range takeovers {
-			if o.T <= end-s.window.Range || o.T > end {
-				continue
-			}
-			if seen++; seen%2 == 0 && s.window.Func == "count_over_time" {
-				row[step]--
-			} else if seen%2 == 0 {
-				row[step] -= s.v[sort.Search(len(s.t), func(i int) bool { return s.t[i] >= o.T })]
-			}
-		}
-	}
-	return effort, err
+	return s.Evaluate(t, v, row)
 }
 
 // pairInterval is the interval of the first takeover between a window's first and last points, or 0 if there is none.
