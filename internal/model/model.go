@@ -20,9 +20,6 @@ type Point struct {
 // A Takeover is a point of a pair of senders that follows one of the other half after less than their scrape interval.
 type Takeover struct {
 	T, Interval int64
-	// Gap and Rise are from the point before, if that is over an interval earlier.
-	Gap  int64
-	Rise float64
 }
 
 // Series is some of the points of one series, in any order.

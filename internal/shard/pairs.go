@@ -374,7 +374,7 @@ func (m *PairMerger) appendTakeovers(dst []model.Takeover, merged []pair.Point, 
 		}
 		former := half
 		half, _ = slices.BinarySearch(m.ends, p.Index+1)
-		if i == 0 || p.T < minT || merged[i-1].T > maxT {
+		if i == 0 || p.T < minT || p.T > maxT {
 			continue
 		}
 		// A half that misses scrapes seems slower than it is, so the shorter interval counts.
@@ -384,8 +384,6 @@ func (m *PairMerger) appendTakeovers(dst []model.Takeover, merged []pair.Point, 
 		}
 		if known && p.T-merged[i-1].T < interval {
 			dst = append(dst, model.Takeover{T: p.T, Interval: interval})
-		} else if gap := p.T - merged[i-1].T; known && gap > interval && gap <= interval*8/5 {
-			dst = append(dst, model.Takeover{T: p.T, Interval: interval, Gap: gap, Rise: p.V - merged[i-1].V})
 		}
 	}
 	return dst

@@ -69,11 +69,6 @@ func (s *WindowEvaluator) extrapolateEvery(w *regularWindows, i int, resets []in
 		lo, hi = indexAfter(t, lo, end-width), indexAfter(t, hi, end)
 		if hi-lo < 2 {
 			row[i] = Absent()
-			for _, o := range s.takeovers {
-				if hi-lo == 1 && o.Gap > 0 && o.Rise >= 0 && width >= 2*o.Interval && (t[lo] == o.T || t[lo] == o.T-o.Gap) {
-					row[i] = o.Rise * float64(width) / float64(o.Gap) / w.per
-				}
-			}
 			continue
 		}
 		for int(resets[0]) <= lo {
