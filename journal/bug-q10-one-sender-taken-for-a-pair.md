@@ -46,4 +46,4 @@ We tried both halves in one request, as a gateway would send them, with the same
 
 A second reader ran the first case again, and it passed. With a request for each series, all got 204 and `sum` was 1 in place of 903. By reading, a restore kept only one of these series, which was [Q15](bug-q15-restore-drops-a-half.md).
 
-The entry in `infos` is newer. A second reader found that `up` never got it, which was [Q21](bug-q21-a-hidden-failure-was-not-told.md). By reading, histograms get it only if their counts differ. They found no fault in the proof.
+The entry in `infos` is newer. A second reader found that `up` never got it, which was [Q21](bug-q21-a-hidden-failure-was-not-told.md). By reading, histograms get it only if their counts differ. They found no fault in the proof. We read it again once OTLP deltas had got [origins](bug-y9-deltas-of-one-series.md#equal-deltas). Nothing of that kind helps here, since the two histories' requests are the same to the byte, and come from the same address.

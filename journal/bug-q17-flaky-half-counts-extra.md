@@ -42,6 +42,8 @@ No choice among the points that were sent can mend all of it. Let each half miss
 
 That leaves points that nobody sent, and we built that too, in `f58ed331`. The points that stand in for a short outage were moved to the times of the missed scrapes, and the one too many was left out. The marked test passed, with 960 points and not 968. But with halves 7 s apart, a counter that rises by exactly 1 a second had an `irate` from 0.53 to 1.47, and a `rate` over a minute of up to 1.16, where both had been exactly 1. That is a false page for a count that was under 1% too high. It also failed three tests in `internal/shard/pair`, one of them that no point of an uneven series is hidden. We took it back. Interpolating would keep that rate, but would give a gauge values that it never had, such as an `up` or a status code between two others, so we did not build it.
 
+Since the fix of [P32](bug-p32-a-pairs-rate-dips.md), a function knows where the halves change, so the point can be left out of counts and sums alone, and `rate` keeps it. We built that for the nodes' kernels, in `ec98c8bf`: `count_over_time` and `sum_over_time` skipped the point of every second takeover in their window. The marked test passed. But the skipped point is a measurement too. For a gauge that was 1 at the preferred half's first scrape after an outage and 0 otherwise, `max_over_time` was 1 and `sum_over_time` was 0, so an alert on that sum would never page. And of 4,772 measurements that targets had stamped themselves, of which each half got four in five, it counted 4,722, where the merge alone counts 4,761. Correcting only the count would let a sum divided by a count exceed the highest value. We took it back.
+
 ## How it was attacked
 
 A second reader ran 1,500 random histories each at 15 s and at a minute, with true and with skewed clocks, in which either half missed nothing and the other came and went. None had a reset, a stale marker or a 0 of `up`, and with true clocks none had a gap of over an interval. The most points for 200 scrapes were 207, where the old merge had 271.

@@ -51,7 +51,18 @@ So it traded one false page for another, since a rule looks back only five minut
 
 No merge can be right in both cases. If the fast half fails between two good scrapes of the slow one, the stored points are the same whether the target was down or only that half had lost it. To page is false in one history, and not to page misses an outage in the other. With one interval that doubt lasts for one scrape, which the operator has chosen. Here it lasts for up to an hour, and we show what the only half that looked has seen.
 
-One narrower thing is left to try. Once the slow half has reached the target during the fast one's run of failures, the rest of that run could be excused. That would shorten a false page and not prevent it, and `absent(up)` would fire in its place.
+We built one narrower thing as well, in `3a9c7b3e`. Once the slow half has reached the target during the fast one's run of failures, the rest of that run is excused, for up to a quarter of an hour. We played 40 other outages for each row in the same way, and watched until a minute after each. No real outage was missed, with the attempt or without.
+
+| The slow half's interval | Outage | False pages of `up == 0` | Their mean length in seconds | False pages of `absent(up)` |
+|---|---|---|---|---|
+| 10 minutes | 7 minutes | 40, 38 | 176, 170 | 10, 10 |
+| 10 minutes | 25 minutes | 40, 38 | 645, 199 | 40, 40 |
+| 30 minutes | 7 minutes | 40, 40 | 419, 414 | 0, 1 |
+| 30 minutes | 25 minutes | 40, 40 | 1,499, 1,210 | 0, 25 |
+| An hour | 7 minutes | 40, 40 | 420, 419 | 0, 0 |
+| An hour | 25 minutes | 40, 40 | 1,500, 1,353 | 0, 14 |
+
+It prevented 4 of 240 false pages, and caused 40 new ones. It also failed `TestAHalfThatMissesScrapesIsNotTakenForASlowerOne`, in which a half of an ordinary pair dies and its last success then hid all the other's failures. We took it back.
 
 ## How it was attacked
 

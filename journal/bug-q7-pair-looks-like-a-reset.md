@@ -32,7 +32,11 @@ Nothing.
 
 That hole is a wrong answer, which one healthy server would not give. `TestAPairHasARateInARollingRestartThoughItsClocksDiffer` in `internal/query` shows it in the first case's history.
 
-No choice among the points that were sent can close it. There the interval is 15 s. One half's last points are at 344 and 359 s, and the other's first at 360 and 375, and the value at 360 is lower than that at 359. With both of those the counter is reset. Without the one at 359 the gap is from 344 to 360, and without the one at 360 it is from 359 to 375. Either is 16 s, so some window of 30 s has a single point. Changing a time or a value would close it, by returning a point that nobody sent. And it cannot be left to `rate` to overlook a fall between two halves, since its input is one series, as is that of Prometheus's engine and of a remote reader.
+No choice among the points that were sent can close it. There the interval is 15 s. One half's last points are at 344 and 359 s, and the other's first at 360 and 375, and the value at 360 is lower than that at 359. With both of those the counter is reset. Without the one at 359 the gap is from 344 to 360, and without the one at 360 it is from 359 to 375. Either is 16 s, so some window of 30 s has a single point. Changing a time or a value would close it, by returning a point that nobody sent. Nor would it help to have `rate` overlook a fall between two halves. The window that ends at 374 s has only the points at 359 and 360, and no rate can be had from those.
+
+A rate can be had from points outside the window, since the fix of [P32](bug-p32-a-pairs-rate-dips.md) tells `rate` where the halves change. We built that for the nodes' kernels, in `ce820a14`: a window with one point beside such a gap took the slope across the gap. The marked test passed. In four histories with clocks 1.5 to 7 s apart it filled all 44 missing steps, with rates as low as their neighbours', from 0.91 down to 0.56.
+
+We took it back. Where the gap follows the window's point, the rate needs a point after the range. A reader's margins, and the time after which a cached step has settled, only make sure of the points inside the range, so an answer could depend on the range that was asked for. We know that by reading, and have no history that shows it. The attempt also failed `TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs`, since it lacked the engine's part. Finishing it means widening all those margins by an interval, for a range of two intervals that P32 would still leave as low as 0.03 at a takeover. That is left to try.
 
 ## How it was attacked
 

@@ -38,7 +38,11 @@ A pair with an interval of over an hour counts twice, as `TestAPairThatScrapesEv
 
 We built a margin that follows the series, in `37f54b76`: only a point that stands alone read 25 hours back, and half of that ahead. The marked test passed, and so did all others in `internal/query`. But the cache and the coordinator must choose their margins before they have seen any series, so pairs that scrape every 15 s paid for it. A panel of six hours reused none of its 361 steps, where it had reused 328. And `sum(rate(n[5m]))` over ten series was refused for its memory on a node with 4 MiB for queries, ten minutes after a resharding and still six hours after it, where it had been answered. A rule that is refused pages nobody, which is worse than this bug, so we took it back.
 
-Looking only back would not do. The other half's scrape can be half an interval later, and a point that is left out before that has come leaves a gap if that half has died. What is left to try is to store the longest interval of each tenant's pairs, so that only such a tenant pays.
+We then built one that looks only back, in `862a2a2d`. It leaves out the later of two near points, so a half that dies leaves no gap, and neither the cache nor the seam of a resharding needs a wider margin. The marked test passed, and so did those of hourly pairs and of a pair's memory. But a series' partners are found before any point is read, so every query of a pair had to search the index 25 hours back. For 200 pairs that scrape every minute, each of which is replaced after two hours, reading the last five minutes took 2.6 to 2.8 ms in three runs, where it had taken 1.3 to 1.4. Every rule of a pair also came to need a day of blocks, and [waits while one that it needs is lost](bug-d15-lost-block-stops-a-group.md). It did not mend `up`, or the scrapes after a resharding. So we took that back too.
+
+Searching only when a point stands alone would not spare them, since the first point of every new series does.
+
+Storing the longest interval of each tenant's pairs would make only such a tenant pay. We did not build it. A shard cannot learn that interval as points come, because it forgets a series after 20 idle minutes, and applying an entry may not read the disk. So each scrape of a slow pair is a new series to it. That leaves a tenant's setting, which would change nothing until it is set, or learning the interval when a day's blocks are merged, until when the pair would count twice. Neither has been tried.
 
 ## How it was attacked
 
