@@ -231,7 +231,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md) **(open)**: the sole survivor of a recovery answers 503 to a change of retention.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.
 - [L66](bug-l66-a-backup-finds-no-replica.md): a backup asked no holder of a moving partition whose nodes had missed one status poll.
-- [L75](bug-l75-a-backup-drops-the-mark.md) **(open)**: a backup drops the mark of a recovery.
+- [L75](bug-l75-a-backup-drops-the-mark.md): a backup dropped the mark of a recovery.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
 - [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.

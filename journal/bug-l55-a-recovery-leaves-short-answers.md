@@ -43,7 +43,7 @@ The resharding and a backup were not held up. Rules are the only other callers o
 
 It found four things.
 
-- A backup leaves the mark behind, which is [L75](bug-l75-a-backup-drops-the-mark.md).
+- A backup left the mark behind, which is [L75](bug-l75-a-backup-drops-the-mark.md).
 - `recover-reset` no longer checked what a restore fills in, which is [C16](bug-c16-a-story-that-read-only-marked-answers.md).
 - No test failed without the guard of the cache. `TestARefreshedPanelStaysMarkedForARecovery` now does.
 - `tidemark export` is a remote read, so it keeps trying until the loss is accepted, or for 30 minutes. Its error names the setting. The guide now says so, and that a tenant's own value hides that of `_default`.

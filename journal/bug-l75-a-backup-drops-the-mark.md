@@ -1,6 +1,6 @@
-# L75: a backup drops the mark of a recovery
+# L75: a backup dropped the mark of a recovery
 
-**This bug is open.** It is what is left of [L55](bug-l55-a-recovery-leaves-short-answers.md), and was found by attacking that fix.
+It is what was left of [L55](bug-l55-a-recovery-leaves-short-answers.md), and was found by attacking that fix.
 
 ## How it showed
 
@@ -8,13 +8,32 @@ A partition was reset, and nobody accepted the loss, so its tenant's answers wer
 
 ## The cause
 
-The time of a recovery is kept by the partition. A restore sends points, settings and documents to a cluster of any shape, and nothing that it can send sets that time.
+The time of a recovery is kept by the partition. A restore sends points, settings and documents to a cluster of any shape, and nothing that it could send set that time.
 
-## What is left to try
+## The fix
 
-No fix has been built. Recording the recovery in the new cluster's partitions would mark other tenants too. A time in the tenant's settings, which a restore sets and the engine treats as a recovery, would not.
-That is a new setting. A restore from the bucket would also need the time to be saved there.
+Recording the recovery in the new cluster's partitions would have marked other tenants too. So the time goes into a setting of the tenant, `restored_loss_at`, which the engine treats as a recovery of all the tenant's partitions.
+The same `loss_accepted_until` ends it. Being a setting, it is in the next backup too.
+
+A restore learns the time from each archive's snapshot, which had it already. A backup of one tenant has no snapshots, so its manifest now has the time, and for `restore --from-bucket` so have the partition's documents.
+The restore sets the mark only if the source had not accepted the loss, and never lowers one that is there. It adds none for the recoveries of the very cluster that it restores into, whose partitions have theirs.
+If the new cluster's defaults accept losses of that time, the tenant gets the source's `loss_accepted_until` as its own, or the mark would be hidden from the start.
+
+A node with an old catalog errs towards the mark of a recovery, but would have missed this one. So the setting is bound as a retention is ([P23](bug-p23-expired-points-in-an-election.md)): most voters of the tenant's first partition have it before the restore ends,
+and a probe tells a node that it is behind. One that then cannot reach the catalog learns from those voters that it lacks a mark, and marks its answers.
+
+An export needed nothing. It is a remote read, which fails while either kind of mark stands.
 
 ## The tests
 
-`TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted`, a slow test in `test/cluster`, shows it, and is marked as expected to fail.
+`TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted`, a slow test in `test/cluster`, is the first case, which failed before the fix. It now also restores one tenant into a cluster that has accepted its own losses, a backup of the restored cluster, and the bucket.
+`recovery_test.go` in `query` holds both kinds of mark to the same bounds, and `TestACopyThatLacksARestoredLossCannotVouchForAnAnswer` in `catalog` has the node that is behind. One older test now [accepts the loss](changed-fault-tests.md#a-restore-brings-the-mark-of-a-reset) first.
+
+## What it cost
+
+Cluster version 6, for the setting and three fields of JSON. A restore that has a mark to bring into an earlier cluster says so and exits with 3. Before that version is finalized in the source, only a full backup has the time.
+The restored tenant's history is marked, and its remote reads fail, until somebody accepts the loss there. The mark names all its partitions, since the series have been spread anew.
+
+## How it was attacked
+
+No second reader has attacked it yet.

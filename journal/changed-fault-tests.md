@@ -1140,3 +1140,8 @@ After the faults it now lifts that limit, if the holds name no series but those 
 
 A second reader agrees, from the code and the documents, and did not run `verify` again. The brief asks only that a write at a limit be refused with a retryable error, and lets alerts be delayed. G16 is for a tenant within its limits, and D3 frees a deleted series' room without keeping it for that series. R16 says that a hold ends by itself, but this sender is alive and its points are only late, so to end its hold would risk a false page. The old demand could therefore fail a correct server.
 A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sender that a hold names with any other series. [Two things go unseen](bug-p37-verify-deleted-a-series-of-a-full-tenant.md#how-it-was-attacked), which the old check could not tell from correct behaviour either.
+
+## A restore brings the mark of a reset
+
+Since [L75](bug-l75-a-backup-drops-the-mark.md), a cluster that is restored from one with an unaccepted loss marks its answers too. `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne` resets a partition, restores the bucket into a new cluster, and demands a complete answer there.
+It now accepts the loss in the new cluster first. Its faults, and the points that it demands and forbids, are the same. A second reader has yet to check this.

@@ -82,6 +82,8 @@ type Archive struct {
 	Lost []string `json:"lost,omitempty"`
 	// Dashboards has, in a backup of one tenant, the JSON of its dashboards in this partition, by id.
 	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`
+	// RecoveredAt is, in a backup of one tenant, the time of the partition's latest recovery. It needs release.RestoredLosses.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
 
 // baseName is the name of a partition's file, without its extension.
@@ -202,7 +204,11 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store
 		if !mayHold(p, t) {
 			return Archive{}, nil
 		}
-		return copyExtract(ctx, s, p, m.newTag(), t, to)
+		a, err := copyExtract(ctx, s, p, m.newTag(), t, to)
+		if m.Catalog.Versions.Current < release.RestoredLosses {
+			a.RecoveredAt = 0
+		}
+		return a, err
 	})
 	if err != nil {
 		return err

@@ -86,17 +86,22 @@ type holdings struct {
 	generations map[string]uint64
 	withOrigin  bool
 	hasBlocks   bool
+	recoveredAt int64
 }
 
 func (h holdings) equal(other holdings) bool {
 	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
-		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin && h.hasBlocks == other.hasBlocks
+		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin && h.hasBlocks == other.hasBlocks &&
+		h.recoveredAt == other.recoveredAt
 }
 
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
 		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins, hasBlocks: r.Shard().HasBlocksInBucket(),
+	}
+	if s.Catalog.Versions().Current >= release.RestoredLosses {
+		h.recoveredAt = r.RecoveredAt()
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {
@@ -212,7 +217,7 @@ func (s DocumentSaver) stillWanted(orphans documents) documents {
 
 func (h holdings) documents(life uint64) (documents, error) {
 	docs := newDocuments(life)
-	docs.HasBlocks = h.hasBlocks
+	docs.HasBlocks, docs.RecoveredAt = h.hasBlocks, h.recoveredAt
 	maps.Copy(docs.Origin.Generations, h.generations)
 	for d, id := range h.dashboards {
 		text, err := dashboard.JSON(d)

@@ -255,6 +255,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 	// Every partition saves its documents, even if it has none.
 	docs, err := readDocuments(ctx, r.from, documentsRecord(cluster, p))
 	if err == nil {
+		r.noteRecovery(users, docs.RecoveredAt)
 		err = r.replayDocuments(ctx, docs, users)
 	}
 	if err := r.goOn(err, "any dashboards and silences in partition %d", p); err != nil {

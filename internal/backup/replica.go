@@ -41,6 +41,8 @@ type tempReplica struct {
 	// lost are the blocks that the folder lacks.
 	lost  []shard.LostBlock
 	close func()
+	// recoveredAt is the time of the partition's latest recovery, or 0.
+	recoveredAt int64
 }
 
 // newTempReplica has fill put a replica's files into a temporary folder, and open it.
@@ -78,6 +80,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 			return nil, err
 		}
 		r.dashboards = machine.(*partition.Replica).Dashboards()
+		r.recoveredAt = machine.(*partition.Replica).RecoveredAt()
 		r.lost = machine.(*partition.Replica).Shard().SkipRemoteBlocks()
 		return machine.Close, nil
 	})

@@ -46,6 +46,8 @@ type restore struct {
 	retentions map[string]time.Duration
 	// tooOld counts each tenant's points that are beyond that retention.
 	tooOld map[string]int64
+	// recoveredAt has, by tenant, the time of the latest recovery of its partitions in the source.
+	recoveredAt map[string]int64
 }
 
 // Restore sends a backup's settings, points and rules to a cluster: those of some tenants, or with none named, of all.
@@ -122,6 +124,7 @@ func (r *restore) plan(only []string) (err error) {
 	r.configured = map[string]bool{}
 	r.retentions = map[string]time.Duration{}
 	r.tooOld = map[string]int64{}
+	r.recoveredAt = map[string]int64{}
 	r.catalog, err = catalog.New(catalog.Config{}, r.Catalog)
 	if err != nil {
 		return err
@@ -181,6 +184,9 @@ func (r *restore) begin(ctx context.Context, t *tenant.Tenant) error {
 }
 
 func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
+	if err := r.goOn(r.restoreMark(ctx, t), "the mark on the answers of tenant %s, which lack what a recovery has lost", t.ID); err != nil {
+		return err
+	}
 	// The silences must be in place before any rule can fire.
 	if err := r.goOn(r.restorePager(ctx, t.ID), "the pager of tenant %s", t.ID); err != nil {
 		return err
@@ -200,6 +206,7 @@ func (r *restore) finish(ctx context.Context, t *tenant.Tenant) error {
 func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition, users []*tenant.Tenant) error {
 	a := r.Archives[p]
 	if r.Tenant != "" {
+		r.noteRecovery(users, a.RecoveredAt)
 		for _, name := range a.Lost {
 			r.leaveOut("block %s of partition %d, which was lost before the backup was taken", name, p)
 		}
@@ -225,6 +232,7 @@ func (r *restore) replayFile(ctx context.Context, from Store, p model.Partition,
 // replayReplica also closes the replica, whose contents are as of some time.
 func (r *restore) replayReplica(ctx context.Context, replica *tempReplica, users []*tenant.Tenant, asOf time.Time) error {
 	defer replica.Close()
+	r.noteRecovery(users, replica.recoveredAt)
 	for _, t := range users {
 		for _, b := range replica.lostOf(t) {
 			r.leaveOut("the points of tenant %s from %s to %s in block %s of partition %d, which is missing or damaged",

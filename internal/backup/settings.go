@@ -26,11 +26,12 @@ func writeLimits() []string {
 // settingsHere are those of a tenant, or the defaults, in the cluster that is restored into.
 type settingsHere struct {
 	tenant.Settings
+	UID        string   `json:"uid"`
 	Overridden []string `json:"overridden"`
 }
 
 // replacedBy returns the changes that leave only the backup's overrides. They spare the shard size,
-// which cannot be lowered, and the retention, since a shorter one would delete points.
+// which cannot be lowered, and the retention, since a shorter one would delete points. The mark of a loss is left to restoreMark.
 func (here settingsHere) replacedBy(backup tenant.Overrides) tenant.Overrides {
 	changes := backup.Merge(nil)
 	for _, name := range here.Overridden {
@@ -38,6 +39,7 @@ func (here settingsHere) replacedBy(backup tenant.Overrides) tenant.Overrides {
 			changes[name] = json.RawMessage("null")
 		}
 	}
+	delete(changes, "restored_loss_at")
 	return changes
 }
 

@@ -78,7 +78,7 @@ type read struct {
 	hasPairs bool
 	// moved is the part of stats.Series that may have been counted twice. See scan.ExceedsSeries.
 	moved int64
-	// recoveries are those that the nodes have reported.
+	// recoveries are those that the nodes have reported, and that of a restored loss.
 	recoveries []scan.Recovery
 	// selectors are the matchers of each task so far.
 	selectors [][]*labels.Matcher
@@ -184,6 +184,7 @@ func (r *read) fetchWithLagging(ctx context.Context, tasks []scan.Task) (_, lagg
 		r.selectors = append(r.selectors, tasks[i].Matchers)
 		if r.tenant != nil {
 			r.confirmRetention(ctx, tasks[i].MinT)
+			r.noteRestoredLoss(tasks[i].MinT)
 		}
 	}
 	if r.tenant == nil {

@@ -11,6 +11,25 @@ import (
 // was allowed then, so an answer that reaches back to the recovery, or further, is marked. That ends when the operator accepts
 // the loss, or when those points would have expired. Rules cannot wait for either, so their answers are not marked.
 
+// noteRestoredLoss must follow confirmRetention, which brings the catalog up to date if the nodes know of a later mark.
+// A restore spreads the series anew, so any of the tenant's partitions may lack points.
+func (r *read) noteRestoredLoss(minT int64) {
+	seconds := r.tenant.Settings.RestoredLossAt
+	if t, ok := r.cfg.Catalog.Tenant(r.id); ok {
+		seconds = max(seconds, t.Settings.RestoredLossAt)
+	}
+	// The setting is rounded down.
+	at := seconds*1000 + 999
+	if seconds == 0 || minT > at+scan.FurthestAhead.Milliseconds() {
+		return
+	}
+	for _, p := range r.tenant.Layout.Partitions() {
+		if rec := (scan.Recovery{Partition: p, At: at}); !slices.Contains(r.recoveries, rec) {
+			r.recoveries = append(r.recoveries, rec)
+		}
+	}
+}
+
 // coverRecoveries adds to the coverage what the nodes have said of recoveries. It must come last, since
 // the partitions that it calls missing have been read.
 func (r *read) coverRecoveries() {
@@ -18,10 +37,13 @@ func (r *read) coverRecoveries() {
 		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.At).Add(scan.FurthestAhead)) > r.retentionInForce() {
 			continue
 		}
-		if !r.options.Background && !r.tenant.Settings.AcceptsLoss(rec.At) && !slices.Contains(r.coverage.Missing, rec.Partition) {
+		if r.options.Background || r.tenant.Settings.AcceptsLoss(rec.At) {
+			continue
+		}
+		r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, rec.At)
+		if !slices.Contains(r.coverage.Missing, rec.Partition) {
 			r.markMissing(rec.Partition)
 			r.coverage.Recovered = append(r.coverage.Recovered, rec.Partition)
-			r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, rec.At)
 		}
 	}
 }

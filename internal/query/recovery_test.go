@@ -29,23 +29,32 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 		"if only an earlier one was":         {at: recovered, adjust: func(s *tenant.Settings) { s.LossAcceptedUntil = recovered.Unix() - 1 }, marked: true},
 		"once the points would have expired": {at: recovered, adjust: func(s *tenant.Settings) { s.RetentionDays = 1 }},
 	} {
-		t.Run(name, func(t *testing.T) {
-			cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 2})
-			cluster.AddTenant("t", func(s *tenant.Settings) {
-				s.RetentionDays = 15
-				if c.adjust != nil {
-					c.adjust(s)
+		for source, restored := range map[string]bool{"recovered": false, "restored": true} {
+			t.Run(source+"/"+name, func(t *testing.T) {
+				cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 2})
+				cluster.AddTenant("t", func(s *tenant.Settings) {
+					s.RetentionDays = 15
+					if restored {
+						s.RestoredLossAt = recovered.Unix()
+					}
+					if c.adjust != nil {
+						c.adjust(s)
+					}
+				})
+				missing := []model.Partition{0, 1}
+				if !restored {
+					cluster.Recover(1, recovered.UnixMilli())
+					missing = []model.Partition{1}
+				}
+				up, err := query.Prepare("up")
+				require.NoError(t, err)
+				a, err := cluster.Nodes[0].Evaluate(t.Context(), "t", up, c.at, c.options)
+				require.NoError(t, err)
+				require.Equal(t, !c.marked, a.Complete)
+				if c.marked {
+					require.Equal(t, missing, a.Missing)
 				}
 			})
-			cluster.Recover(1, recovered.UnixMilli())
-			up, err := query.Prepare("up")
-			require.NoError(t, err)
-			a, err := cluster.Nodes[0].Evaluate(t.Context(), "t", up, c.at, c.options)
-			require.NoError(t, err)
-			require.Equal(t, !c.marked, a.Complete)
-			if c.marked {
-				require.Equal(t, []model.Partition{1}, a.Missing)
-			}
-		})
+		}
 	}
 }

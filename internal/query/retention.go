@@ -27,12 +27,13 @@ func (r *read) confirmRetention(ctx context.Context, minT int64) {
 }
 
 // mayHaveOldRetention reports whether the nodes that answered the probe know of a change of retention that the read's tenant lacks.
+// The mark of a restored loss counts as one.
 func (r *read) mayHaveOldRetention() bool {
 	if r.readIndexes != nil && r.readIndexes.RetentionsVersion() > r.cfg.Catalog.Version() {
 		return true
 	}
 	t, ok := r.cfg.Catalog.Tenant(r.id)
-	return ok && t.Settings.RetentionDays != r.tenant.Settings.RetentionDays
+	return ok && (t.Settings.RetentionDays != r.tenant.Settings.RetentionDays || t.Settings.RestoredLossAt != r.tenant.Settings.RestoredLossAt)
 }
 
 // currentRetention asks the catalog, or else the tenant's first partition, which a complete answer needs anyway. It returns 0

@@ -169,6 +169,9 @@ const (
 	PairTakeovers Version = 6
 	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.
 	NamedScans Version = 5
+	// RestoredLosses has a tenant's settings say that it was restored from a cluster which a recovery had left short.
+	// A backup of one tenant, and the documents in the bucket, say when each partition was recovered.
+	RestoredLosses Version = 6
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

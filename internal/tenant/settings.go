@@ -57,6 +57,9 @@ type Settings struct {
 	RetentionDays       float64 `json:"retention_days"`
 	// LossAcceptedUntil is in Unix seconds. Answers are no longer marked for the recoveries up to then.
 	LossAcceptedUntil int64 `json:"loss_accepted_until"`
+	// RestoredLossAt is in Unix seconds, or 0. It is the time of a recovery in the cluster that the tenant was restored from,
+	// and marks answers as a recovery of its partitions here would.
+	RestoredLossAt int64 `json:"restored_loss_at"`
 	// MaxStoredBytes bounds the tenant's files and blocks, not counting replicas.
 	MaxStoredBytes int64 `json:"max_stored_bytes"`
 	// ExemplarBytes is the memory for the tenant's newest exemplars. With 0, none are stored.
@@ -222,6 +225,8 @@ func (s Settings) check() error {
 		return errors.New("each of external_labels needs a name")
 	case s.RetentionDays == 0 || s.RetentionDays > MaxRetentionDays:
 		return fmt.Errorf("retention_days must be above 0 and at most %d", MaxRetentionDays)
+	case s.RestoredLossAt > latestAcceptance:
+		return errors.New("restored_loss_at must be a time in Unix seconds, as date +%s prints it")
 	case s.LossAcceptedUntil > latestAcceptance:
 		return errors.New("loss_accepted_until must be a time in Unix seconds, as date +%s prints it")
 	case max(s.LatenessSeconds, s.RetryHorizonSeconds, s.MaxQuerySeconds) > day:

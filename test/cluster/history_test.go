@@ -369,6 +369,7 @@ func TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne(t *testing.T
 
 	fresh := start(t, 1).Nodes[0]
 	shell{node: fresh}.run(t, "restore --from-bucket file://"+root, 0, fmt.Sprint(feedSeries, " points"))
+	acceptLoss(t, []*localcluster.Node{fresh}) // The restore has brought the mark of the reset.
 	later.check(t, fresh)
 }
 

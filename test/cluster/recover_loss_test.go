@@ -125,21 +125,41 @@ func TestAPartitionThatWasResetMarksItsAnswers(t *testing.T) {
 
 func TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L75", "a short answer calls itself complete") {
-		return
-	}
-	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1}).Nodes[0]
+	root, places := t.TempDir(), t.TempDir()
+	withBucket := func(int) []string { return []string{"--bucket", "file://" + root} }
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: withBucket}).Nodes[0]
 	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Minute))
 	n.Stop()
 	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
 	require.NoError(t, n.Restart(patiently(t)))
 	writeHosts(t, n, "a", "m", 5, time.Now())
-	place := t.TempDir()
-	shell{node: n}.run(t, "backup "+place, 0)
+	shell{node: n}.run(t, "backup "+places+"/all", 0)
+	shell{node: n}.run(t, "backup --tenant a "+places+"/one", 0)
 
-	fresh := start(t, 1).Nodes[0]
-	shell{node: fresh}.run(t, "restore "+place, 0)
-	points, complete, _ := countOnce(fresh, "a", "m[1h]")
-	require.Equal(t, 5, points)
-	assert.False(t, complete, "a short answer calls itself complete")
+	// restored returns a new cluster, once it has shown that it has the mark.
+	restored := func(from string, atLeast int, prepare ...func(*testing.T, []*localcluster.Node)) *localcluster.Node {
+		fresh := start(t, 1).Nodes[0]
+		for _, do := range prepare {
+			do(t, []*localcluster.Node{fresh})
+		}
+		shell{node: fresh}.run(t, "restore "+from, 0)
+		eventually(t, func(t *assert.CollectT) {
+			points, complete, warnings := countOnce(fresh, "a", "m[1h]")
+			require.GreaterOrEqual(t, points, atLeast, from)
+			require.False(t, complete, "a short answer calls itself complete after restore %s", from)
+			require.Contains(t, warnings, "loss_accepted_until", from)
+		})
+		return fresh
+	}
+	second := restored(places+"/all", 5)
+	restored(places+"/one", 5, acceptLoss).Stop()
+	shell{node: second}.run(t, "backup "+places+"/again", 0)
+	restored(places+"/again", 5).Stop()
+
+	acceptLoss(t, []*localcluster.Node{second})
+	require.Equal(t, 5, pointsIn(t, second, "a", "m[1h]"))
+
+	awaitObject(t, root+"/*/documents/0000", "recovered_at")
+	awaitObject(t, root+"/catalogs/*", `"a":`)
+	restored("--from-bucket file://"+root, 0)
 }

@@ -99,7 +99,7 @@ func (s *state) applyAttempt(a attempt) error {
 		return err
 	}
 	s.noteRaises(retentions)
-	if a.Configure != nil && a.Configure.Overrides["retention_days"] != nil {
+	if a.Configure != nil && BindsLikeRetention(a.Configure.Overrides) {
 		s.retentionsVersion = s.Version
 	}
 	if a.Keep {

@@ -16,6 +16,7 @@ import (
 // A query must hide expired points, and none that a longer retention keeps, also while the catalog does not answer. So most
 // voters of a tenant's first partition have a retention before a client can rely on it: before its change is reported as
 // done, and before a point is acknowledged that only it admits. Any majority of them then includes one that knows it.
+// The mark of a restored loss is bound in the same way, since a query that missed it would call a short answer complete.
 
 const (
 	methodRetention rpc.Method = "catalog.retention"
@@ -30,13 +31,20 @@ var errNotServing = errors.New("this node does not serve the tenant's first part
 type knownRetention struct {
 	Version   uint64        `json:"version"`
 	Retention time.Duration `json:"retention"`
+	// RestoredLossAt is the tenant's setting.
+	RestoredLossAt int64 `json:"restored_loss_at,omitempty"`
+}
+
+// BindsLikeRetention reports whether a change of settings needs BindRetentions.
+func BindsLikeRetention(changed tenant.Overrides) bool {
+	return changed["retention_days"] != nil || changed["restored_loss_at"] != nil
 }
 
 func (c *Catalog) retentionOf(id string) knownRetention {
 	return read(c, func(s *state) knownRetention {
 		known := knownRetention{Version: s.Version}
 		if t := s.tenants[id]; t != nil {
-			known.Retention = t.Settings.Retention()
+			known.Retention, known.RestoredLossAt = t.Settings.Retention(), t.Settings.RestoredLossAt
 		}
 		return known
 	})
@@ -77,7 +85,8 @@ func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant)
 }
 
 // BoundRetention asks the voters of a tenant's first partition for its retention, and returns the newest that most of them, or
-// this node, know. That is 0 if the tenant has been deleted. It is false if too few answer.
+// this node, know. That is 0 if the tenant has been deleted. It is false if too few answer, or if they know of a restored
+// loss that this copy lacks.
 func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.NodeID) (time.Duration, bool) {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
@@ -102,7 +111,7 @@ func (c *Catalog) BoundRetention(ctx context.Context, id string, voters []rpc.No
 			newest = a.knownRetention
 		}
 		if heard++; 2*heard > len(voters) {
-			return newest.Retention, true
+			return newest.Retention, newest.RestoredLossAt <= c.retentionOf(id).RestoredLossAt
 		}
 	}
 	return 0, false

@@ -76,3 +76,20 @@ func TestAVoterWhoseDiskMayBeOldTellsNoRetention(t *testing.T) {
 		require.Equal(t, 30*24*time.Hour, retention)
 	})
 }
+
+func TestACopyThatLacksARestoredLossCannotVouchForAnAnswer(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, _ := copies(t)
+		missed, current := nodes[0], nodes[1]
+		require.NoError(t, missed.Apply(t.Context(), configure("a", `{}`)))
+		require.NoError(t, current.Apply(t.Context(), configure("a", `{"restored_loss_at": 1000}`)))
+		require.Greater(t, current.RetentionsVersion(), missed.Version(), "a probe would not tell of the change")
+		for _, c := range nodes {
+			c.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) { return multiraft.Status{Serving: true}, true }, nil)
+		}
+		_, ok := missed.BoundRetention(t.Context(), "a", []rpc.NodeID{1, 2})
+		require.False(t, ok)
+		_, ok = current.BoundRetention(t.Context(), "a", []rpc.NodeID{1, 2})
+		require.True(t, ok)
+	})
+}
