@@ -228,7 +228,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md): a recovery repeated the deletions that a copy of the cluster had left in its bucket.
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
-- [L81](bug-l81-a-sole-survivor-confirms-no-retention.md) **(open)**: the sole survivor of a recovery answers 503 to a change of retention.
+- [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.
 - [L66](bug-l66-a-backup-finds-no-replica.md): a backup asked no holder of a moving partition whose nodes had missed one status poll.
 - [L75](bug-l75-a-backup-drops-the-mark.md): a backup dropped the mark of a recovery.

@@ -1,6 +1,6 @@
-# L81: the sole survivor of a recovery confirms no retention
+# L81: the sole survivor of a recovery confirmed no retention
 
-**This bug is open.** It was found by following the steps of a recovery in [the guide](../docs/backup.md#when-a-majority-is-gone-for-good) on three processes.
+It was found by following the steps of a recovery in [the guide](../docs/backup.md#when-a-majority-is-gone-for-good) on three processes.
 
 ## How it showed
 
@@ -8,12 +8,23 @@ Two of three nodes were lost, and the third was recovered and started. Step 6, `
 
 ## The cause
 
-This was found by reading. Since [P23](bug-p23-expired-points-in-an-election.md), most voters of a tenant's first partition must confirm a retention. `BindRetentions` takes those voters from the catalog's placement, which goes on naming the lost nodes until others take their place. A backfill that only a raised retention admits should wait in the same way, which we did not try.
+This was found by reading. Since [P23](bug-p23-expired-points-in-an-election.md), most voters of a tenant's first partition must confirm a retention. `BindRetentions` took those voters from the catalog's placement, which goes on naming the lost nodes until others take their place. A backfill that only a raised retention admits should wait in the same way, which we did not try.
 
-## What is left to try
+## The fix
 
-No fix has been built. Either a recovery takes the lost nodes out of the placements, or removed members do not count towards that majority. `BoundRetention` must then count the same voters, or a query could miss a retention that was confirmed.
+If half or more of a placement's voters have been removed, `BindRetentions` leaves those out, and treats the partition as one that is moving. Most of the remaining voters must then confirm, and so must the leader and most voters of the log itself.
+Those are the voters that a query gives to `BoundRetention`, so it cannot miss a retention that was confirmed. Any other placement is bound as before. Backfills go through the same function.
+
+Taking the lost nodes out of the placements would have changed what applying an entry does, and what the balancer sees.
 
 ## The tests
 
-`TestASoleSurvivorConfirmsItsRetention`, a slow test in `test/cluster`, shows it, and is marked as expected to fail.
+`TestASoleSurvivorConfirmsItsRetention`, a slow test in `test/cluster`, is the first case. `TestNodesThatARecoveryRemovedNeedNotConfirmARetention` in `catalog` fails without the fix, and also requires the refusal while the others are only silent, or the log still counts on them.
+
+## What it cost
+
+Nothing. No format changed. A request in the first moments after the start, before the catalog has heard of the lost nodes, can still get 503.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -1145,3 +1145,8 @@ A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sen
 
 Since [L75](bug-l75-a-backup-drops-the-mark.md), a cluster that is restored from one with an unaccepted loss marks its answers too. `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne` resets a partition, restores the bucket into a new cluster, and demands a complete answer there.
 It now accepts the loss in the new cluster first. Its faults, and the points that it demands and forbids, are the same. A second reader has yet to check this.
+
+## A sole survivor's retention
+
+With the fix of [L81](bug-l81-a-sole-survivor-confirms-no-retention.md), `TestASoleSurvivorConfirmsItsRetention` first waits until the catalog shows the lost nodes as removed, which the survivor proposes as it starts. A 503 before that is right, since
+they may only be silent. It still makes one request, and demands 200. A second reader has yet to check this.

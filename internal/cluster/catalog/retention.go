@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
@@ -71,7 +72,7 @@ func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant)
 	for _, t := range tenants {
 		p := t.Layout.First()
 		if _, listed := placements[p]; !listed && c.retentionsBound[p].Load() < t.Revision {
-			placements[p] = read(c, func(s *state) Placement { return s.Placements[multiraft.Group(p)] })
+			placements[p] = read(c, func(s *state) Placement { return s.retentionKeepers(p) })
 			req.Partitions = append(req.Partitions, p)
 		}
 	}
@@ -82,6 +83,18 @@ func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant)
 		c.retentionsBound[p].Store(req.Version)
 	}
 	return nil
+}
+
+// retentionKeepers returns the placement by which a retention is bound to a partition. After a recovery it names the lost
+// nodes until others take their place, so most of its voters may be gone for good. The rest then stand for it. They count
+// as Moving, so that the log's own voters must confirm too, which are those that BoundRetention is given.
+func (s *state) retentionKeepers(p model.Partition) Placement {
+	placed := s.Placements[multiraft.Group(p)]
+	left := slices.DeleteFunc(slices.Clone(placed.Voters), func(id rpc.NodeID) bool { return s.Members[id].State == Removed })
+	if 2*len(left) <= len(placed.Voters) {
+		placed.Voters, placed.Moving = left, true
+	}
+	return placed
 }
 
 // BoundRetention asks the voters of a tenant's first partition for its retention, and returns the newest that most of them, or

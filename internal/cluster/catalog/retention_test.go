@@ -93,3 +93,30 @@ func TestACopyThatLacksARestoredLossCannotVouchForAnAnswer(t *testing.T) {
 		require.True(t, ok)
 	})
 }
+
+func TestNodesThatARecoveryRemovedNeedNotConfirmARetention(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost, logVoters []rpc.NodeID
+		want            error
+	}{
+		"a sole survivor":                       {lost: []rpc.NodeID{1, 3}, logVoters: []rpc.NodeID{2}},
+		"if the others are only silent":         {logVoters: []rpc.NodeID{2}, want: ErrNotBinding},
+		"if one of them is only silent":         {lost: []rpc.NodeID{1}, logVoters: []rpc.NodeID{2}, want: ErrNotBinding},
+		"if the log still counts on the others": {lost: []rpc.NodeID{1, 3}, logVoters: []rpc.NodeID{1, 2, 3}, want: ErrNotBinding},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				nodes, _ := copies(t)
+				survivor := nodes[1]
+				survivor.ServeBinding(func(multiraft.Group) (multiraft.Status, bool) {
+					return multiraft.Status{Serving: true, Leading: true, Term: 1, Voters: c.logVoters}, true
+				}, func(uint64) error { return nil })
+				require.NoError(t, survivor.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
+				survivor.state.Versions.Target = release.BoundRetentions
+				survivor.state.removeLost(c.lost)
+				a, _ := survivor.Tenant("a")
+				require.Equal(t, c.want, survivor.BindRetentions(t.Context(), a))
+			})
+		})
+	}
+}
