@@ -26,7 +26,7 @@ An export needed nothing. It is a remote read, which fails while either kind of 
 
 ## The tests
 
-`TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted`, a slow test in `test/cluster`, is the first case, which failed before the fix. It now also restores one tenant into a cluster that has accepted its own losses, a backup of the restored cluster, and the bucket.
+`TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted`, a slow test in `test/cluster`, is the first case, which failed before the fix. It now also restores a backup of the restored cluster. Two tests beside it restore the bucket, and one tenant into a cluster that has accepted its own losses.
 `recovery_test.go` in `query` holds both kinds of mark to the same bounds, and `TestACopyThatLacksARestoredLossCannotVouchForAnAnswer` in `catalog` has the node that is behind. One older test now [accepts the loss](changed-fault-tests.md#a-restore-brings-the-mark-of-a-reset) first.
 
 ## What it cost

@@ -123,43 +123,57 @@ func TestAPartitionThatWasResetMarksItsAnswers(t *testing.T) {
 	})
 }
 
-func TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
-	t.Parallel()
-	root, places := t.TempDir(), t.TempDir()
-	withBucket := func(int) []string { return []string{"--bucket", "file://" + root} }
-	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: withBucket}).Nodes[0]
+// resetWithALoss returns a node whose tenant has lost 10 points in a reset, and has written 5 since.
+func resetWithALoss(t *testing.T, args ...string) *localcluster.Node {
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: func(int) []string { return args }}).Nodes[0]
 	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Minute))
 	n.Stop()
 	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
 	require.NoError(t, n.Restart(patiently(t)))
 	writeHosts(t, n, "a", "m", 5, time.Now())
-	shell{node: n}.run(t, "backup "+places+"/all", 0)
-	shell{node: n}.run(t, "backup --tenant a "+places+"/one", 0)
+	return n
+}
 
-	// restored returns a new cluster, once it has shown that it has the mark.
-	restored := func(from string, atLeast int, prepare ...func(*testing.T, []*localcluster.Node)) *localcluster.Node {
-		fresh := start(t, 1).Nodes[0]
-		for _, do := range prepare {
-			do(t, []*localcluster.Node{fresh})
-		}
-		shell{node: fresh}.run(t, "restore "+from, 0)
-		eventually(t, func(t *assert.CollectT) {
-			points, complete, warnings := countOnce(fresh, "a", "m[1h]")
-			require.GreaterOrEqual(t, points, atLeast, from)
-			require.False(t, complete, "a short answer calls itself complete after restore %s", from)
-			require.Contains(t, warnings, "loss_accepted_until", from)
-		})
-		return fresh
-	}
-	second := restored(places+"/all", 5)
-	restored(places+"/one", 5, acceptLoss).Stop()
-	shell{node: second}.run(t, "backup "+places+"/again", 0)
-	restored(places+"/again", 5).Stop()
+// restoreMarked restores into a node, requires the mark of a recovery there, and returns how many points the answer has.
+func restoreMarked(t *testing.T, into *localcluster.Node, from string) (points int) {
+	t.Helper()
+	shell{node: into}.run(t, "restore "+from, 0)
+	eventually(t, func(t *assert.CollectT) {
+		n, complete, warnings := countOnce(into, "a", "m[1h]")
+		require.False(t, complete, "a short answer calls itself complete")
+		require.Contains(t, warnings, "loss_accepted_until")
+		points = n
+	})
+	return points
+}
 
-	acceptLoss(t, []*localcluster.Node{second})
-	require.Equal(t, 5, pointsIn(t, second, "a", "m[1h]"))
+func TestABackupKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
+	t.Parallel()
+	first, second := t.TempDir(), t.TempDir()
+	shell{node: resetWithALoss(t)}.run(t, "backup "+first, 0)
+	fresh := start(t, 1).Nodes[0]
+	require.Equal(t, 5, restoreMarked(t, fresh, first))
 
+	shell{node: fresh}.run(t, "backup "+second, 0)
+	require.Equal(t, 5, restoreMarked(t, start(t, 1).Nodes[0], second))
+	acceptLoss(t, []*localcluster.Node{fresh})
+	require.Equal(t, 5, pointsIn(t, fresh, "a", "m[1h]"))
+}
+
+func TestABackupOfOneTenantKeepsItsMarkInAClusterThatHasAcceptedItsOwnLosses(t *testing.T) {
+	t.Parallel()
+	place := t.TempDir()
+	shell{node: resetWithALoss(t)}.run(t, "backup --tenant a "+place, 0)
+	fresh := start(t, 1).Nodes
+	acceptLoss(t, fresh)
+	require.Equal(t, 5, restoreMarked(t, fresh[0], place))
+}
+
+func TestTheBucketKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	resetWithALoss(t, "--bucket", "file://"+root)
 	awaitObject(t, root+"/*/documents/0000", "recovered_at")
 	awaitObject(t, root+"/catalogs/*", `"a":`)
-	restored("--from-bucket file://"+root, 0)
+	restoreMarked(t, start(t, 1).Nodes[0], "--from-bucket file://"+root)
 }
