@@ -30,5 +30,5 @@ A second reader put back L70's rule for which deletions to repeat. The test fail
 
 That reader then followed the steps of a recovery by hand, on three processes with a bucket in a folder. The survivor had missed a deletion of series and one of a tenant. `recover` listed both, and refused to go on with no choice, an empty one, or `all,none`. Given one id, it repeated that deletion and not the other. Answers were marked until `loss_accepted_until` was set. Several survivors and an interrupted run were not tried.
 
-The fix held, but the documents lacked two things that they now say. A second run no longer lists the deletions, so the choice is final. And a restore brings back what the repeated deletion took. The command also still prints that a tenant's deletion which the catalog missed "is made again", though that is not so for one that was left unchosen.
+The fix held, but the documents lacked two things that they now say. A second run no longer lists the deletions, so the choice is final. And a restore brings back what the repeated deletion took. The command also still printed that a tenant's deletion which the catalog missed "is made again", though that is not so for one that was left unchosen. It now says when that is so, and that the tenant is back otherwise. The test requires those words.
 Step 6 got 503, which is [L81](bug-l81-a-sole-survivor-confirms-no-retention.md) and is not this fix's doing.

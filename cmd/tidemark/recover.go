@@ -151,8 +151,9 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 	if r.Catalog {
 		fmt.Fprintf(out, "The catalog has no majority. It goes on from node %s, and the changes to tenants, rules and tokens that it missed are gone.\n",
 			r.CatalogFrom)
-		fmt.Fprintln(out, "A tenant's deletion that it missed is made again. The name then has a tenant with the default settings and no tokens,")
-		fmt.Fprintln(out, "which has the points that were written since, and keeps them until you set its retention_days.")
+		fmt.Fprintln(out, "A tenant's deletion that it missed is made again only if a survivor knows of it, or you choose it from the bucket. The name")
+		fmt.Fprintln(out, "then has a tenant with the default settings and no tokens, which has the points that were written since, and keeps them")
+		fmt.Fprintln(out, "until you set its retention_days. Otherwise the deleted tenant is back, with its points and tokens, so delete it again.")
 		fmt.Fprintln(out, "It may have missed a longer retention. Check each tenant's retention_days, and then set that of _default, if only to what")
 		fmt.Fprintln(out, "it is. From cluster version 4, no expired point leaves the disks until you have.")
 	}

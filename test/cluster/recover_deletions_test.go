@@ -174,6 +174,7 @@ func TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresse
 	listed := sh.run(t, command, 0, `of tenant a: {__name__="cpu.load"} from 1000 to 9000000000000 ms`, "of tenant b: the whole tenant")
 	own := regexp.MustCompile(`(\w+) of tenant own:`).FindStringSubmatch(listed)
 	require.NotNil(t, own, listed)
+	sh.run(t, command+" --repeat-deletions="+own[1], 0, "is made again only if a survivor knows of it, or you choose it", "the deleted tenant is back")
 	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions="+own[1])
 	require.Zero(t, countPoints(t, left, "own", "cpu.load"), "deleted points are back")
 	for _, id := range []string{"a", "b"} {
