@@ -636,3 +636,6 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md) **(open)**: a quota owner that takes over again within a minute grants series beyond `max_series`.
 - [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md): `verify --delete` got a sender stuck on `max_series`, and waited for it in vain.
 - [C16](bug-c16-a-story-that-read-only-marked-answers.md): the story `recover-reset` asked nothing of the answers after its restore.
+- [C24](bug-c24-a-count-that-depended-on-the-tests-speed.md): a test of restored pairs counted one point more if it was slow.
+- [C25](bug-c25-a-leftover-handshake-in-the-line.md): the tests of the throttle hung on a leftover handshake.
+- [Running the tests again and again](steady-tests.md): the search for tests that fail by chance.

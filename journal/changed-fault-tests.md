@@ -1150,3 +1150,8 @@ It now accepts the loss in the new cluster first. Its faults, and the points tha
 
 With the fix of [L81](bug-l81-a-sole-survivor-confirms-no-retention.md), `TestASoleSurvivorConfirmsItsRetention` first waits until the catalog shows the lost nodes as removed, which the survivor proposes as it starts. A 503 before that is right, since
 they may only be silent. It still makes one request, and demands 200. A second reader has yet to check this.
+
+## Two tests that failed by chance
+
+`TestARestoreBringsBackThePointsOfBothHalves` writes its points two minutes earlier ([C24](bug-c24-a-count-that-depended-on-the-tests-speed.md)), and the tests of the throttle on handshakes wait until the connections of their setup have closed
+([C25](bug-c25-a-leftover-handshake-in-the-line.md)). No fault, limit or demand changed.

@@ -55,9 +55,10 @@ func TestAPairsCounterIsNotResetByTheRestoreOfAReshardedTenant(t *testing.T) {
 func TestARestoreBringsBackThePointsOfBothHalves(t *testing.T) {
 	t.Parallel()
 	n := start(t, 1).Nodes[0]
-	now := time.Now().Unix()
+	// Both halves are long overdue. While only the preferred one is, the other's last point stands in for its next.
+	end := time.Now().Add(-2 * time.Minute).Unix()
 	var lines strings.Builder
-	for at := now - 300; at < now; at += 15 {
+	for at := end - 300; at < end; at += 15 {
 		fmt.Fprintf(&lines, "n,__replica__=a total=%d %d\nn,__replica__=b total=%[1]d %[3]d\n", at, at, at+4)
 	}
 	eventually(t, func(t *assert.CollectT) {

@@ -42,6 +42,8 @@ func serveThrottled(t *testing.T) *throttledServer {
 			require.NoError(t, c.Close())
 		}
 	}
+	// A client is done with its handshake before the server is. What is left of those would wait in line with the test's own.
+	require.Eventually(t, func() bool { return s.open.Load() == 1 }, time.Minute, time.Millisecond)
 	return s
 }
 
