@@ -14,13 +14,17 @@ Their disks, their flags and all that they heard were the same as at the first f
 
 A founder now asks its [peers file](bug-l12-a-node-that-began-alone.md) and its bucket for a cluster that has had its address and another of its `--join`. No cluster is founded until each of that cluster's members has answered and none still belongs to it, so the founders wait for the rest, and then rejoin. If the rest return empty too, a new cluster forms as before.
 
+That first missed founders whose `--join` spells each other's addresses differently, such as by host name. Once all its seeds have answered, such a founder now asks the file and the bucket again, with the addresses that they advertise.
+
 ## The tests
 
 `TestFoundersThatReturnEmptyWhileTheRestAreDownGiveNoShortAnswer` in `test/cluster` is the first case, once with the files and once with only a bucket. Both give 0 points as complete on 16d2cac. They pass, and now also require the whole answer once the rest are back.
 
+`TestAFounderLooksForForgottenPeersByTheAddressesThatItsSeedsAdvertise` in `internal/cluster/bootstrap` and `TestAFounderKnowsItsPeersFileByWhatItsSeedsAdvertise` in `internal/server` cover the spelling. The first case was also run by hand with `localhost` in `--join`. It gave 0 points as complete without that part, and with it the founders waited and rejoined.
+
 ## What it cost
 
-After the loss of every disk, a smaller cluster at the same addresses waits for the members that are missing. The log says what to do: delete the peers file, or with the old bucket, start one node with `--expect 1` and let the others join it. A founder whose bucket does not answer starts up to ten seconds later.
+After the loss of every disk, a smaller cluster at the same addresses waits for the members that are missing. The log says what to do: delete the peers file, or with the old bucket, start one node with `--expect 1` and let the others join it. A founder whose bucket does not answer starts up to ten seconds later, or twenty if its `--join` is spelt differently.
 
 ## What failed first
 
@@ -29,7 +33,7 @@ Nothing.
 ## What is left, and why
 
 `TestFoundersOnNewMachinesGiveNoShortAnswer` is expected to fail. Those founders have the flags of the first founding, no file and no bucket, and hear only each other. At the first founding they must form a cluster and answer, so they do here. An operator can make the two differ by taking `--expect` away once the cluster has formed.
-The same holds if the bucket does not answer, since a cluster must be able to start without it, or if `--join` spells no other founder as that one advertises itself.
+The same holds if the bucket does not answer, since a cluster must be able to start without it.
 
 ## How it was attacked
 

@@ -49,6 +49,15 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 	cfg.Expect = 0
 }
 
+// forgottenWith returns a founder's bootstrap.Config.ForgottenWith.
+func (n *node) forgottenWith(ctx context.Context, cfg bootstrap.Config) func([]string) func() map[string][]uint64 {
+	return func(seeds []string) func() map[string][]uint64 {
+		cfg.Seeds = seeds
+		n.awaitForgottenPeers(ctx, &cfg)
+		return cfg.Forgotten
+	}
+}
+
 // forgotten returns the addresses of those members of a cluster that the node's disk and its seeds do not tell it to wait for,
 // each with the cluster's ID.
 func forgotten(cfg bootstrap.Config, cluster catalog.Cluster, members map[rpc.NodeID]string) map[string][]uint64 {

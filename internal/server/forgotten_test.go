@@ -90,6 +90,15 @@ func TestAFounderWaitsForTheLaterMembersThatAnEmptiedNeighboursFileNames(t *test
 	require.Equal(t, bootstrap.Roster{Cluster: 7, Version: 5, Addresses: []string{rpc.NodeID(2).String()}}, cfg.Roster)
 }
 
+func TestAFounderKnowsItsPeersFileByWhatItsSeedsAdvertise(t *testing.T) {
+	n := emptiedFounder(t)
+	leavePeersFile(t, n.cfg.Data, 1, 5, 2, 4)
+	cfg := bootstrap.Config{Self: n.self, Expect: 2, Seeds: []string{"by-name"}}
+	require.Nil(t, n.forgottenWith(t.Context(), cfg)([]string{rpc.NodeID(9).String()}), "that seed is a stranger")
+	cfg.Forgotten = n.forgottenWith(t.Context(), cfg)([]string{rpc.NodeID(2).String()})
+	requireAwaited(t, cfg, 4)
+}
+
 // Node 2 may return on a new machine, and then names nobody.
 func TestAFounderWithAPeersFileWaitsForTheLaterMembersThatItsBucketNames(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -339,6 +339,7 @@ func (n *node) findCluster(ctx context.Context) (catalog.Snapshot, error) {
 	}
 	n.findEndOfLoneWrites(saved)
 	n.offerRoster(&cfg)
+	cfg.ForgottenWith = n.forgottenWith(ctx, cfg)
 	n.awaitForgottenPeers(ctx, &cfg)
 	if saved == nil && n.dir.HasDiscarded() {
 		// If every node's disk is damaged, a new cluster would answer as if the old one's data had never existed.

@@ -22,10 +22,26 @@ func (b *Bootstrapper) roster() Roster {
 	return r
 }
 
+// recallWith looks for forgotten members again, by the addresses that the seeds give for themselves. A former cluster knew
+// them by those, while --join may have their host names.
+func (k *seeker) recallWith(seeds []Introduction) {
+	var advertised []string
+	for _, x := range seeds {
+		advertised = append(advertised, x.Member.Peer)
+	}
+	respelt := slices.ContainsFunc(advertised, func(address string) bool { return !slices.Contains(k.cfg.Seeds, address) })
+	if !respelt || k.forgotten != nil || k.cfg.ForgottenWith == nil || k.flags().Expect < 2 {
+		return
+	}
+	k.setAwaits(true) // The bucket may take some seconds to answer.
+	k.forgotten = k.cfg.ForgottenWith(advertised)
+	k.setAwaits(k.forgotten != nil)
+}
+
 // askForgotten returns the forgotten members through which the node can rejoin. It fails unless each has said that it no longer
 // belongs to their cluster.
 func (k *seeker) askForgotten(ctx context.Context) (serving []string, err error) {
-	known := k.cfg.Forgotten()
+	known := k.forgotten()
 	members, newest := known, k.cfg.Roster
 	answers := map[string]Introduction{}
 	for k.askEach(ctx, members, answers) {

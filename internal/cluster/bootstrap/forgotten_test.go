@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -52,6 +53,25 @@ func TestAFounderCreatesNoClusterWhileAForgottenPeerHasTheOldOne(t *testing.T) {
 		f.nodes.Wait()
 		require.Equal(t, map[rpc.NodeID]uint64{4: formerCluster}, f.clusters)
 	})
+}
+
+func TestAFounderLooksForForgottenPeersByTheAddressesThatItsSeedsAdvertise(t *testing.T) {
+	for created, recalled := range []func() map[string][]uint64{forgetting(2, 3).Forgotten, nil} {
+		onField(t, func(t *testing.T, f *testNetwork) {
+			second := catalog.Member{ID: 2, Peer: rpc.NodeID(2).String()}
+			New(Config{Network: f.wires.Start(t, rpc.Config{Self: 2, Address: "by-name"}), Self: second, Expect: 2})
+			var asked [][]string
+			recall := func(seeds []string) func() map[string][]uint64 {
+				asked = append(asked, seeds)
+				return recalled
+			}
+			f.start(1, 0, Config{Expect: 2, Seeds: []string{"by-name"}, ForgottenWith: recall})
+			f.start(2, 0, Config{Expect: 2}, 1)
+			f.nodes.Wait()
+			require.Equal(t, [][]string{{second.Peer}}, asked)
+			require.Equal(t, created, f.created)
+		})
+	}
 }
 
 func TestTheEmptiedMembersOfOneClusterCanFoundTwo(t *testing.T) {

@@ -26,11 +26,14 @@ type seeker struct {
 	hints []string
 	// claimant is the address of a member of a cluster that this node has belonged to, once one has called.
 	claimant string
+	// forgotten is Config.Forgotten, or what Config.ForgottenWith has returned. knowsSeeds says that all seeds have answered once.
+	forgotten  func() map[string][]uint64
+	knowsSeeds bool
 }
 
 // JoinOrBootstrap returns once the node is a member of a cluster, with that cluster's catalog.
 func (b *Bootstrapper) JoinOrBootstrap(ctx context.Context) (catalog.Snapshot, error) {
-	k := &seeker{Bootstrapper: b, began: time.Now()}
+	k := &seeker{Bootstrapper: b, began: time.Now(), forgotten: b.cfg.Forgotten}
 	for nextWarning := k.began.Add(warnInterval); ; {
 		responses, err := k.ask(ctx)
 		var s catalog.Snapshot
@@ -80,13 +83,15 @@ func (k *seeker) ask(ctx context.Context) ([]Introduction, error) {
 		others = append(others, k.claimant)
 	}
 	doubt := k.doubtAfter(seeds, silent)
-	if k.cfg.Forgotten != nil && !slices.ContainsFunc(seeds, inCluster) {
+	if silent == nil && !k.knowsSeeds && !slices.ContainsFunc(seeds, inCluster) {
+		k.knowsSeeds = true
+		k.recallWith(seeds)
+	}
+	if k.forgotten != nil && !slices.ContainsFunc(seeds, inCluster) {
 		serving, awaited := k.askForgotten(ctx)
 		others = append(others, serving...)
 		doubt = cmp.Or(awaited, doubt)
-		k.mu.Lock()
-		k.awaits = awaited != nil
-		k.mu.Unlock()
+		k.setAwaits(awaited != nil)
 	}
 	k.setDoubt(doubt)
 	more, err := k.discover(ctx, others, false)
@@ -169,6 +174,12 @@ func (b *Bootstrapper) setDoubt(doubt error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.doubt = doubt
+}
+
+func (b *Bootstrapper) setAwaits(awaits bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.awaits = awaits
 }
 
 func (b *Bootstrapper) doubted() error {
