@@ -101,7 +101,7 @@ func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]u
 		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins, hasBlocks: r.Shard().HasBlocksInBucket(),
 	}
 	if s.Catalog.Versions().Current >= release.RestoredLosses {
-		h.recoveredAt = r.LostSpan().To
+		h.recoveredAt = r.RecoveredAt()
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {

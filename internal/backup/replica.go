@@ -80,7 +80,7 @@ func unpackReplica(p model.Partition, archive io.Reader, checksum *string, addBl
 			return nil, err
 		}
 		r.dashboards = machine.(*partition.Replica).Dashboards()
-		r.recoveredAt = machine.(*partition.Replica).LostSpan().To
+		r.recoveredAt = machine.(*partition.Replica).RecoveredAt()
 		r.lost = machine.(*partition.Replica).Shard().SkipRemoteBlocks()
 		return machine.Close, nil
 	})

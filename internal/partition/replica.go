@@ -79,9 +79,9 @@ type Replica struct {
 	deletions *rpc.Order
 	orders    sync.Map
 
-	dashboards dashboard.Store
-	saves      saves
-	lostSpan   atomic.Pointer[watermark.Span]
+	dashboards  dashboard.Store
+	saves       saves
+	recoveredAt atomic.Int64
 }
 
 // The host finds these by type assertions, so without these lines a changed signature would go unnoticed.
@@ -280,8 +280,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		DeletedTenants: r.snapshotDeletedTenants(),
 		SaveMarks:      r.saves.snapshot(),
 		Leaps:          r.snapshotLeaps(),
-		LostFrom:       r.LostSpan().From,
-		LostTo:         r.LostSpan().To,
+		RecoveredAt:    r.RecoveredAt(),
 	}
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
@@ -361,7 +360,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	}
 	r.fences.restore(snapshot.Fences)
 	r.saves.marks = snapshot.SaveMarks
-	r.lostSpan.Store(&watermark.Span{From: snapshot.LostFrom, To: snapshot.LostTo})
+	r.recoveredAt.Store(snapshot.RecoveredAt)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)

@@ -104,9 +104,8 @@ type Coverage struct {
 	Lost bool
 	// Recovered are those of them that were read, but of which a recovery may have lost points. Background work has none.
 	Recovered []model.Partition
-	// LostSpan has the timestamps that such points had if they were on time, even once their loss is accepted. It is zero if the
-	// query reads nothing so old, and begins at 0 if a partition started again empty.
-	LostSpan watermark.Span
+	// RecoveredAt is the time of the latest of those recoveries.
+	RecoveredAt int64
 	// Watermark is the time before which no more data was on its way when the
 	// query began, or 0 if that is not known. It is the tenant's, or later if the selected series were checked against an outlook.
 	Watermark int64

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
@@ -44,7 +43,7 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 				})
 				missing := []model.Partition{0, 1}
 				if !restored {
-					cluster.Recover(1, watermark.Span{From: recovered.UnixMilli(), To: recovered.UnixMilli()})
+					cluster.Recover(1, recovered.UnixMilli())
 					missing = []model.Partition{1}
 				}
 				up, err := query.Prepare("up")

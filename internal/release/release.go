@@ -161,7 +161,7 @@ const (
 	GapHistories Version = 6
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
-	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers and rules allow for what it may have lost.
+	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.
 	RecordedRecoveries Version = 5
 	// DeltaOrigins has an intake send a hash of each OTLP delta's exact times, by which its leader tells it from a retry.
 	DeltaOrigins Version = 6

@@ -89,7 +89,7 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	began := s.cfg.Clock.Mono()
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
-		Outlook: s.outlook, Expiry: s.expiry(), Recovery: s.recovery(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
+		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
 		AwaitsSiblings: s.cfg.allows(release.LastingWaits), DroppedGaps: s.droppedGaps(state, s.work.group),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
@@ -130,7 +130,6 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	if !answer.Complete {
 		return nil, nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
-	s.noteRecovery(answer)
 	matrix, ok := answer.Value.(promql.Matrix)
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())

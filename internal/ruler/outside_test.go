@@ -152,9 +152,6 @@ func (w *world) answer(ctx context.Context, r query.Request, o query.Options) (*
 		return &query.Answer{Value: promql.Vector{}, Coverage: query.Coverage{Missing: []model.Partition{1}}}, nil
 	}
 	coverage := query.Coverage{Complete: true}
-	if lost := w.lostSpan.Load(); lost != nil {
-		coverage.LostSpan = *lost
-	}
 	q, err := w.prepare(ctx, r, querytest.Queryable(func(matchers []*labels.Matcher) promql.Matrix {
 		found := w.find(matchers)
 		coverage.Lagging = append(coverage.Lagging, querytest.Lagging(o.Outlook, found, w.isRecorded)...)

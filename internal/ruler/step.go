@@ -52,7 +52,6 @@ type work struct {
 	early      earlyWork
 	costly     costlyQueries
 	succession succession
-	recovery   rules.Recovery
 	// withdrawn is the latest change of the group for which withdraw has run.
 	withdrawn uint64
 
@@ -227,7 +226,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 	s.work.window.SetSuccession(s.work.succession.Succession)
 	s.work.window.SetExpiry(s.expiry())
 	s.showGaps(state)
-	s.work.window.SetRecovery(s.recovery())
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))
 	if s.streak.batch == nil {
 		s.streak.batch = rules.NewBatch(s.lastReady(state))
@@ -379,7 +377,6 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 	answers := make([]*query.Answer, len(requests))
 	for i, a := range s.evaluateBatchGuarded(ctx, cheap, options) {
 		answers[places[i]] = a
-		s.noteRecovery(a)
 		if a != nil && o != nil {
 			s.metrics.earlyEvaluations.Inc()
 		}
@@ -395,7 +392,6 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if err != nil {
 		return nil, err
 	}
-	s.noteRecovery(answer)
 	s.unreadable = len(answer.Unreadable) > 0
 	if answer.Lost {
 		return nil, rules.ErrLost

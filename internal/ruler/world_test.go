@@ -65,8 +65,6 @@ type world struct {
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
 	queries atomic.Int64
-	// lostSpan is that of a recovery.
-	lostSpan atomic.Pointer[watermark.Span]
 
 	database
 	alertmanagers

@@ -158,7 +158,7 @@ func incomplete(c *query.Coverage) string {
 	failed := slices.DeleteFunc(slices.Clone(c.Missing), func(p model.Partition) bool { return slices.Contains(c.Recovered, p) })
 	if len(failed) == 0 {
 		return fmt.Sprintf("incomplete: a recovery at %s may have lost points of the partitions %s; once all that can be has been restored, "+
-			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.LostSpan.To).UTC().Format(time.RFC3339), listOf(c.Missing), c.LostSpan.To/1000)
+			"an administrator ends this mark by setting loss_accepted_until=%d", time.UnixMilli(c.RecoveredAt).UTC().Format(time.RFC3339), listOf(c.Missing), c.RecoveredAt/1000)
 	}
 	list := listOf(failed)
 	lack := "no working majority of replicas"

@@ -486,9 +486,8 @@ type Snapshot struct {
 	SaveMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
 	// Oldest first. They are written from cluster version 4 on.
 	Leaps []*Leap `protobuf:"bytes,20,rep,name=leaps,proto3" json:"leaps,omitempty"`
-	// The span in which a recovery may have lost points. Both are 0 if there was none.
-	LostFrom      int64 `protobuf:"varint,21,opt,name=lost_from,json=lostFrom,proto3" json:"lost_from,omitempty"`
-	LostTo        int64 `protobuf:"varint,22,opt,name=lost_to,json=lostTo,proto3" json:"lost_to,omitempty"`
+	// The time of the latest recovery, or 0.
+	RecoveredAt   int64 `protobuf:"varint,22,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,16 +606,9 @@ func (x *Snapshot) GetLeaps() []*Leap {
 	return nil
 }
 
-func (x *Snapshot) GetLostFrom() int64 {
+func (x *Snapshot) GetRecoveredAt() int64 {
 	if x != nil {
-		return x.LostFrom
-	}
-	return 0
-}
-
-func (x *Snapshot) GetLostTo() int64 {
-	if x != nil {
-		return x.LostTo
+		return x.RecoveredAt
 	}
 	return 0
 }
@@ -654,7 +646,7 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x03R\x04from\"*\n" +
 	"\x04Leap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xe4\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xd1\x03\n" +
 	"\bSnapshot\x121\n" +
 	"\x06fences\x18\x01 \x03(\v2\x19.tidemark.partition.FenceR\x06fences\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\fR\twatermark\x12\x14\n" +
@@ -671,9 +663,8 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\texemplars\x18\t \x01(\fR\texemplars\x12\x1d\n" +
 	"\n" +
 	"save_marks\x18\r \x03(\x06R\tsaveMarks\x12.\n" +
-	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leaps\x12\x1b\n" +
-	"\tlost_from\x18\x15 \x01(\x03R\blostFrom\x12\x17\n" +
-	"\alost_to\x18\x16 \x01(\x03R\x06lostToB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
+	"\x05leaps\x18\x14 \x03(\v2\x18.tidemark.partition.LeapR\x05leaps\x12!\n" +
+	"\frecovered_at\x18\x16 \x01(\x03R\vrecoveredAtB@Z>github.com/harborlight/tidemark/internal/partition/partitionpbb\x06proto3"
 
 var (
 	file_internal_partition_partitionpb_partition_proto_rawDescOnce sync.Once

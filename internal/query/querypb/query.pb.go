@@ -537,12 +537,11 @@ func (x *ScanReply) GetRecoveries() []*Recovery {
 	return nil
 }
 
-// A Recovery is the span in which a partition may have acknowledged points that it no longer has.
+// A Recovery says until when a partition may have acknowledged points that it no longer has.
 type Recovery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            int64                  `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,16 +583,9 @@ func (x *Recovery) GetPartition() uint32 {
 	return 0
 }
 
-func (x *Recovery) GetFrom() int64 {
+func (x *Recovery) GetAt() int64 {
 	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *Recovery) GetTo() int64 {
-	if x != nil {
-		return x.To
+		return x.At
 	}
 	return 0
 }
@@ -667,11 +659,10 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\bdisputed\x18  \x01(\bR\bdisputed\x128\n" +
 	"\n" +
 	"recoveries\x183 \x03(\v2\x18.tidemark.query.RecoveryR\n" +
-	"recoveries\"L\n" +
+	"recoveries\"8\n" +
 	"\bRecovery\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x03R\x02toB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02atB8Z6github.com/harborlight/tidemark/internal/query/querypbb\x06proto3"
 
 var (
 	file_internal_query_querypb_query_proto_rawDescOnce sync.Once

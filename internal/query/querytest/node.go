@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Fault is what is wrong with a node.
@@ -123,10 +122,10 @@ func (r *replica) Mark(*tenant.Tenant) int64 {
 	return r.cluster.watermarks[r.partition]
 }
 
-func (r *replica) LostSpan() watermark.Span {
+func (r *replica) RecoveredAt() int64 {
 	r.cluster.mu.Lock()
 	defer r.cluster.mu.Unlock()
-	return r.cluster.lostSpans[r.partition]
+	return r.cluster.recoveries[r.partition]
 }
 
 func (r *replica) ChangesSince(id string, since int64) shard.Changes {

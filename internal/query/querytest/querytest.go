@@ -28,7 +28,6 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const seed = 1
@@ -63,7 +62,7 @@ type Cluster struct {
 	fences      map[string]tenant.Span
 	logs        map[model.Partition][]entry
 	watermarks  map[model.Partition]int64
-	lostSpans   map[model.Partition]watermark.Span
+	recoveries  map[model.Partition]int64
 	catalogDown bool
 }
 
@@ -75,7 +74,7 @@ func New(t testing.TB, cfg Config) *Cluster {
 	c := &Cluster{
 		t: t, cfg: cfg, changed: make(chan struct{}),
 		tenants: map[string]*tenant.Tenant{}, fences: map[string]tenant.Span{},
-		logs: map[model.Partition][]entry{}, watermarks: map[model.Partition]int64{}, lostSpans: map[model.Partition]watermark.Span{},
+		logs: map[model.Partition][]entry{}, watermarks: map[model.Partition]int64{}, recoveries: map[model.Partition]int64{},
 	}
 	for _, network := range rpctest.New(t, cfg.Nodes) {
 		c.Nodes = append(c.Nodes, &Node{cluster: c, network: network, store: shard.New(shard.Config{}), replicas: map[model.Partition]*replica{}})
@@ -178,9 +177,9 @@ func (c *Cluster) SetWatermark(p model.Partition, mark int64) {
 // SyncCatalog has the node learn of the tenants as they are now.
 func (n *Node) SyncCatalog() { require.NoError(n.cluster.t, cache{n}.Sync(n.cluster.t.Context())) }
 
-// Recover has a partition say that a recovery may have lost what it acknowledged in a span.
-func (c *Cluster) Recover(p model.Partition, lost watermark.Span) {
-	c.change(func() { c.lostSpans[p] = lost })
+// Recover has a partition say that a recovery may have lost what it acknowledged until a time.
+func (c *Cluster) Recover(p model.Partition, at int64) {
+	c.change(func() { c.recoveries[p] = at })
 }
 
 // LoseCatalog makes every sync wait in vain.

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/querypb"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Reply is a node's answer for the partitions that it did not refuse.
@@ -41,10 +40,10 @@ type Reply struct {
 	Results [][]byte
 }
 
-// A Recovery is a partition that has been recovered by force, and its Replica.LostSpan.
+// A Recovery is a partition that has been recovered by force, and when.
 type Recovery struct {
 	Partition model.Partition
-	watermark.Span
+	At        int64
 }
 
 // FurthestAhead is how far the timestamp of a point can be beyond the time at which it is acknowledged.
@@ -76,7 +75,7 @@ func (p *Reply) encode(results []pieces) ([]byte, error) {
 		Series: p.Work.Series, Points: p.Work.Points, Behind: int64(p.Work.Behind), Queued: int64(p.Work.Queued), Busy: int64(p.Work.Busy),
 	}
 	for _, r := range p.Recoveries {
-		m.Recoveries = append(m.Recoveries, &querypb.Recovery{Partition: uint32(r.Partition), From: r.From, To: r.To})
+		m.Recoveries = append(m.Recoveries, &querypb.Recovery{Partition: uint32(r.Partition), At: r.At})
 	}
 	if excess, ok := errors.AsType[*budget.Excess](p.Err); ok {
 		m.Limit = excess.Limit
@@ -128,7 +127,7 @@ func DecodeReply(body []byte) (*Reply, error) {
 		},
 	}
 	for _, r := range m.Recoveries {
-		p.Recoveries = append(p.Recoveries, Recovery{model.Partition(r.Partition), watermark.Span{From: r.From, To: r.To}})
+		p.Recoveries = append(p.Recoveries, Recovery{model.Partition(r.Partition), r.At})
 	}
 	switch {
 	case m.Limit != "":

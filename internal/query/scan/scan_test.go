@@ -22,7 +22,6 @@ import (
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 const steps = 200
@@ -31,7 +30,7 @@ type replica struct{ onMark func() }
 
 func (*replica) Stale(string, int, int64) bool { return false }
 
-func (*replica) LostSpan() watermark.Span { return watermark.Span{} }
+func (*replica) RecoveredAt() int64 { return 0 }
 
 func (*replica) ChangesSince(string, int64) shard.Changes { return shard.Changes{} }
 

@@ -23,7 +23,6 @@ import (
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/watermark"
 )
 
 // Replica is this node's copy of a partition. One that is opened afresh must
@@ -35,8 +34,8 @@ type Replica interface {
 	ChangesSince(tenant string, since int64) shard.Changes
 	// DeletedAt is the version of the catalog that last deleted a tenant of the name, or 0.
 	DeletedAt(tenant string) uint64
-	// LostSpan is when points may have been acknowledged that a recovery has lost, or the zero Span.
-	LostSpan() watermark.Span
+	// RecoveredAt is the time of the partition's latest recovery, or 0.
+	RecoveredAt() int64
 	// Stale reports whether points up to maxT may lie outside the assumed shard size.
 	Stale(tenant string, assumedShardSize int, maxT int64) bool
 }
@@ -186,8 +185,8 @@ func (s *Server) read(ctx context.Context, q *Request, partitions []model.Partit
 			return (&Reply{Err: tenant.ErrDeleted}).encode(nil)
 		}
 		reply.Resharded = reply.Resharded || r.Stale(q.Tenant, q.ShardSize, maxT)
-		if lost := r.LostSpan(); lost.To != 0 && minT <= lost.To+FurthestAhead.Milliseconds() {
-			reply.Recoveries = append(reply.Recoveries, Recovery{partitions[i], lost})
+		if at := r.RecoveredAt(); at != 0 && minT <= at+FurthestAhead.Milliseconds() {
+			reply.Recoveries = append(reply.Recoveries, Recovery{partitions[i], at})
 		}
 	}
 	return reply.encode(results)

@@ -38,7 +38,6 @@ type EarlyPass struct {
 	External External
 	Outlook  watermark.Outlook
 	Expiry   Expiry
-	Recovery *Recovery
 	// Wait is how far a watermark must be beyond a window.
 	Wait int64
 	// AwaitsSiblings says that every node understands watermark.Outlook.WithSiblings.

@@ -159,10 +159,6 @@ func (s *cannedStore) QueryBatch(_ context.Context, requests []query.Request, _ 
 	return make([]*query.Answer, len(requests)), nil
 }
 
-func (s *cannedStore) Lagging(context.Context, *query.Prepared, int64, *watermark.Outlook) ([]query.LaggingSeries, error) {
-	return nil, nil
-}
-
 func (s *cannedStore) Write(_ context.Context, batch []model.Series, _ func(model.Labels) Priority) ([]model.Labels, error) {
 	s.written = append(s.written, batch...)
 	return nil, nil

@@ -164,9 +164,6 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return err
 	}
 	evaluated := e.window(len(found.windows) - 1)
-	if err := e.checkRecovery(ctx, found, evaluated); err != nil {
-		return err
-	}
 	b := e.base
 	e.doubtful = b.doubtful
 	lagging := found.lagging

@@ -41,8 +41,6 @@ type Store interface {
 	// QueryBatch returns such an answer or nil for each request. With an outlook, an
 	// answer lists the selected series that the outlook does not show to be complete.
 	QueryBatch(ctx context.Context, requests []query.Request, o *watermark.Outlook) ([]*query.Answer, error)
-	// Lagging returns the selected series that an outlook does not show to be complete. Its errors are those of Query.
-	Lagging(ctx context.Context, expr *query.Prepared, at int64, o *watermark.Outlook) ([]query.LaggingSeries, error)
 	// Write returns once the points are acknowledged, but for those of the new
 	// series that the tenant has no room for.
 	Write(ctx context.Context, batch []model.Series, priority func(model.Labels) Priority) (leftOut []model.Labels, _ error)
@@ -81,7 +79,6 @@ type Window struct {
 	state    *rulestate.Group
 	external External
 	expiry   Expiry
-	recovery *Recovery
 
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
@@ -308,11 +305,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		if limit := w.group.Limit; limit > 0 && len(vector) > limit {
 			return rulestate.Change{}, faultf("exceeded limit of %d with %d series", limit, len(vector))
 		}
-		_, lost, err := w.despiteRecovery(ctx, store, r, before, nil)
-		if err != nil {
-			return rulestate.Change{}, err
-		}
-		shortInput = cmp.Or(shortInput, lost)
 		change, err := r.record(vector, before, out)
 		change.Error = r.stateError(fitOutputs(&change, reserve))
 		if shortInput != nil {
@@ -330,11 +322,6 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if err != nil {
 		return rulestate.Change{}, err
 	}
-	breaches, lost, err := w.despiteRecovery(ctx, store, r, before, breaches)
-	if err != nil {
-		return rulestate.Change{}, err
-	}
-	shortInput = cmp.Or(shortInput, lost)
 	leftOut := fitAlerts(breaches, before, reserve)
 	change := r.transition(breaches, before, out)
 	change.Error = r.stateError(leftOut)
