@@ -5,8 +5,10 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 )
@@ -81,6 +83,34 @@ func TestAHoleIsRememberedWhenItsRecorderMoves(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The catalog is lost before it has finished the revision with the rule. It is revived as catalog.Snapshot.Restarted does that.
+func TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves(t *testing.T) {
+	if knownbug.Open(t, "W57", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-2200=1`)
+		w.send(`costly{host="a"} 0-2200=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.loadSlowly("reader", falseAlert)
+		w.makeHole(300)
+		w.fail("catalog", true)
+		moveHoled(w)
+		require.Empty(t, w.runTo(1600))
+		w.mu.Lock()
+		w.version++
+		w.superseded = nil
+		for i, g := range w.groups {
+			w.groups[i] = new(*g)
+			w.groups[i].Revision = w.version
+		}
+		w.mu.Unlock()
+		w.fail("catalog", false)
+		assert.NotContains(t, w.runTo(2100), "False", "a false page")
+	})
 }
 
 func TestNoGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {

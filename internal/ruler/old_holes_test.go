@@ -302,3 +302,21 @@ func TestAnAlertThatOverwritesALabelIsResolvedWhileItsRangeCoversAHole(t *testin
 		assert.Contains(t, pages, `Overwrites{host="a", team="ops"} resolved`, "a late resolution")
 	})
 }
+
+// As above, but a series that would have the same alert is low, and all its points belong in the hole. So the recorded points are the same.
+func TestASeriesThatLiesWhollyInAHoleKeepsAnAlertThatOverwritesItsLabel(t *testing.T) {
+	for name, hole := range map[string]bool{"with the hole": true, "without it": false} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`costly{host="a",team="x"} 0-5000=1 5000-5600=9` + "\n" + `costly{host="a",team="y"} 400-550=1`)
+				w.loadSlowly("g", holeRecorders+`, {alert: Overwrites, expr: 'max_over_time(holed[2h]) < 5', labels: {team: ops}}`)
+				require.Contains(t, w.runTo(300), `Overwrites{host="a", team="ops"} fires`)
+				if hole {
+					w.makeHole(300)
+				}
+				assert.NotContains(t, w.runTo(5500), "resolved", "a false resolution")
+			})
+		})
+	}
+}
