@@ -634,7 +634,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
 - [P34](bug-p34-an-election-marks-a-list-of-rules.md): a list of rules was marked incomplete if the catalog was silent for over a second.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
-- [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md) **(open)**: a quota owner that takes over again within a minute grants series beyond `max_series`.
+- [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md): a quota owner that took over again within a minute granted series beyond `max_series`.
 - [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md): `verify --delete` got a sender stuck on `max_series`, and waited for it in vain.
 - [C16](bug-c16-a-story-that-read-only-marked-answers.md): the story `recover-reset` asked nothing of the answers after its restore.
 - [C24](bug-c24-a-count-that-depended-on-the-tests-speed.md): a test of restored pairs counted one point more if it was slow.

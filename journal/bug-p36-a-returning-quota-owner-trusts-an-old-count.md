@@ -1,6 +1,6 @@
-# P36: a quota owner that takes over again trusts its old count, and grants series beyond `max_series`
+# P36: a quota owner that took over again trusted its old count, and granted series beyond `max_series`
 
-**This bug is open.** It breaks [promise L3](../docs/promises.md). No point is lost and no answer is wrong.
+It broke [promise L3](../docs/promises.md). No point was lost and no answer was wrong.
 
 ## How it showed
 
@@ -9,23 +9,35 @@ In [a run](promise-check-at-version-5.md#the-two-runs-that-were-left) of `verify
 
 ## The cause
 
-`needsCount` in `internal/intake/limits/owner.go` counts a tenant's series once a second if the account is above half of the limit, and otherwise once a minute. That is sound only while every grant goes through this account.
-A node that was the quota owner within the last minute does not know what another has granted since. It goes on from its old count, and grants series until that reaches half of the limit. So each such node can add up to half of `max_series`.
+`needsCount` in `internal/intake/limits/owner.go` counted a tenant's series once a second if the account was above half of the limit, and otherwise once a minute. That is sound only while every grant goes through this account.
+A node that was the quota owner within the last minute does not know what another has granted since. It went on from its old count, and granted series until that reached half of the limit. So each such node could add up to half of `max_series`.
 
 The nodes do not log their accounts, so for the run this is an inference. It fits: 1,286 is half of the limit less 214, and the tenant had 200 series before its burst, and those of its rules.
 
-## What follows from it
+## What followed from it
 
-The tenant stays over its limit until the extra series are deleted, or have been idle for 20 to 25 minutes. Meanwhile deleting a few series makes no room, so a sender with a new series stays stuck, and the alerts that read it wait.
+The tenant stayed over its limit until the extra series were deleted, or had been idle for 20 to 25 minutes. Meanwhile deleting a few series made no room, so a sender with a new series stayed stuck, and the alerts that read it waited.
 
-## The fix that is left to try
+## The fix
 
-Have the quota owner count before it grants, whenever its last count is more than a few seconds old. That costs a tenant that keeps making series one more round of calls in that time. It was found too late to be built and put through the fault tests.
+A quota owner counts before it grants if its last count is a second old, however far from the limit that was. A second is what the limits allow for.
 
-## The test
+We would have preferred to count only on evidence that another node had been the quota owner. But there need be none. Each intake chooses by itself, so one can go on asking the first node while the others pass it over, and neither that intake nor that node sees any change. Nor can the stand-in be relied on to tell a node that others fail to reach. Only the shards know, so the count is the evidence.
 
-`TestAQuotaOwnerThatTakesOverAgainCountsAnew` in `internal/intake/limits` is marked as expected to fail. The tenant gets 145 series of 100. With `recountFar` at 5 s as a trial, it and the package's other tests passed. That constant also says when an account is dropped, so a real fix needs one of its own.
+## The tests
+
+`TestAQuotaOwnerThatTakesOverAgainCountsAnew` in `internal/intake/limits` was the marked test, and passes unchanged. Without the fix the tenant gets 145 series of 100. `TestAQuotaOwnerThatWasPassedOverUnawaresCountsAnew` is the case without evidence, and also fails without the fix.
+
+We did not run `verify` with that seed again, since a seed does not repeat the timing.
+
+## What it cost
+
+A tenant that keeps making series, and is under half of its limit, is counted once a second where it was once a minute. That is one call to each node that has its partitions, and a request with new series waits for it: for 400 ms at most, if a partition has no replica that answers. Tenants above half paid that already. Requests without new series ask for nothing. It was not timed.
+
+## What failed first
+
+A trial counted every 5 s. It passed the marked test, but leaves five seconds' worth of series where one is promised.
 
 ## How it was attacked
 
-There is no fix to attack.
+It has not been yet.

@@ -31,7 +31,7 @@ Nothing.
 
 A second reader read the change, the brief and the promises, and [agrees](changed-fault-tests.md#a-deleted-series-of-a-tenant-that-is-full). That reader ran the tests of `lab/verify/world`, but not `verify`. Two things go unseen:
 
-- The checker does not ask why there is no room before it lifts the limit. So it would pass a server that refused a deleted series although there was room, or one that was over its limit by [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md). It never judged either: D3 and L3 have no check in `verify`, and P36 has a marked test of its own.
+- The checker does not ask why there is no room before it lifts the limit. So it would pass a server that refused a deleted series although there was room, or one that was over its limit by [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md). It never judged either: D3 and L3 have no check in `verify`, and P36 has tests of its own.
 - No run shows that the sender gets through with no operator, once the burst's series have been idle for 20 to 25 minutes. The old wait of 15 minutes was too short to show that too.
 
 No test covers `makeRoom` itself. Only the one run above has exercised it.

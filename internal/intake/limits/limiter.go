@@ -94,7 +94,7 @@ func NewLimiter(cfg Config) *Limiter {
 
 // Run frees the accounts of idle tenants until ctx ends.
 func (l *Limiter) Run(ctx context.Context) error {
-	tick := time.NewTicker(recountFar / 2)
+	tick := time.NewTicker(accountIdle / 2)
 	defer tick.Stop()
 	for {
 		select {

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -150,7 +149,7 @@ func TestSeriesOnTheirWayToTheLogCount(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		_, refusal := w.limiters[0].Series(t.Context(), w.tenant, numbered("slow", 0, 100))
 		require.Nil(t, refusal)
-		time.Sleep(2 * recountNear)
+		time.Sleep(2 * recountAfter)
 		require.NotNil(t, w.create(1, numbered("more", 0, 1)))
 	})
 }
@@ -177,9 +176,6 @@ func TestAnotherQuotaOwnerTakesOver(t *testing.T) {
 }
 
 func TestAQuotaOwnerThatTakesOverAgainCountsAnew(t *testing.T) {
-	if knownbug.Open(t, "P36", "series that the tenant has") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
 		w.frozen = 1
@@ -192,6 +188,20 @@ func TestAQuotaOwnerThatTakesOverAgainCountsAnew(t *testing.T) {
 			w.create(3, numbered("m", i, i+5))
 		}
 		require.Equal(t, 100, w.total(), "series that the tenant has")
+	})
+}
+
+// The first node's own intake asks it all along, so neither of them can tell that the others have gone elsewhere.
+func TestAQuotaOwnerThatWasPassedOverUnawaresCountsAnew(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, func(s *tenant.Settings) { s.MaxSeries = 100 })
+		require.Nil(t, w.create(0, numbered("m", 0, 5)))
+		w.frozen = 1
+		require.Nil(t, w.create(3, numbered("m", 5, 100)))
+		w.frozen = 0
+		time.Sleep(recountAfter)
+		require.NotNil(t, w.create(0, numbered("m", 100, 105)))
+		require.Equal(t, 100, w.total())
 	})
 }
 

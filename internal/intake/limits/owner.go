@@ -22,8 +22,10 @@ const (
 	// maxRecent bounds the granted series that an account remembers, in each of two generations.
 	maxRecent = 1 << 19
 
-	recountNear  = time.Second
-	recountFar   = time.Minute
+	// An account that has not been used for accountIdle is dropped.
+	accountIdle = time.Minute
+
+	recountAfter = time.Second
 	countHedge   = 25 * time.Millisecond
 	countTimeout = 400 * time.Millisecond
 )
@@ -119,7 +121,7 @@ func (owner *QuotaOwner) sweep() {
 	owner.mu.Lock()
 	defer owner.mu.Unlock()
 	now := owner.clock.Mono()
-	maps.DeleteFunc(owner.accounts, func(_ string, a *account) bool { return now-a.usedAt > recountFar })
+	maps.DeleteFunc(owner.accounts, func(_ string, a *account) bool { return now-a.usedAt > accountIdle })
 }
 
 func (a *account) rotate(now time.Duration) {
@@ -135,10 +137,10 @@ func (a *account) rotate(now time.Duration) {
 	}
 }
 
+// needsCount does not trust an old count, however far that was from the limit. Any intake that failed to reach this node
+// has gone to another quota owner, and only a count shows what that has granted.
 func (a *account) needsCount(c *quotaRequest, now time.Duration) bool {
-	age := now - a.countedAt
-	near := a.estimate+len(c.fresh) > c.maxSeries/2
-	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || age >= recountFar || (near && age >= recountNear))
+	return c.maxSeries > 0 && (c.maxSeries != a.countedFor || now-a.countedAt >= recountAfter)
 }
 
 func (a *account) grantSeries(c *quotaRequest, now time.Duration, g *quotaGrant) {
