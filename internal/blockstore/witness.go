@@ -1,6 +1,7 @@
 package blockstore
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -92,24 +93,26 @@ func (p *Partition) witnesses() []rpc.NodeID {
 
 // lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. Any other that does not
 // answer has no say. It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
+// It hears them all, since each that objects keeps its say.
 func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
 	objectors := &b.partition.objectors
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
+	var dispute error
 	for id, err := range b.askWitnesses(asking, others) {
 		// Only an error's text comes from another node.
 		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
 			objectors.Store(id, true)
-			return nil, fmt.Errorf("%w: %v", ErrDisputed, err)
+			dispute = fmt.Errorf("%w: %v", ErrDisputed, err)
 		}
-		if _, objected := objectors.Load(id); objected && err != nil {
-			return nil, fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
+		if _, objected := objectors.Load(id); objected && err != nil && dispute == nil {
+			dispute = fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
 		}
 		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)
 		}
 	}
-	return inTime, ctx.Err()
+	return inTime, cmp.Or(dispute, ctx.Err())
 }
 
 // askWitnesses asks some nodes at once whether they have seen the block in their buckets, and yields the answers as they come.

@@ -464,6 +464,23 @@ func TestAReplicaThatHasDisputedABlockKeepsItsSayWhileItIsSilent(t *testing.T) {
 	}
 }
 
+// Two of five lack the block. The quicker to say so is then given the majority's bucket, and the other falls silent.
+func TestEveryReplicaThatHasDisputedABlockKeepsItsSay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		copied, original := emptyBucket(), emptyBucket()
+		quick, slow := &buckettest.Faulty{Bucket: original}, &buckettest.Faulty{Bucket: original}
+		r := replicasOn(t, copied, copied, copied, quick, slow)
+		slow.Set(buckettest.Fault{Delay: 100 * time.Millisecond})
+		sealADayAgo(t, r)
+		quick.Bucket = copied
+		slow.Set(buckettest.Fault{Down: true})
+		err := r[0].Adopt(t.Context())
+		slow.Set(buckettest.Fault{})
+		refillLast(t, r)
+		require.ErrorIs(t, err, blockstore.ErrDisputed)
+	})
+}
+
 // Its flag has been corrected, and later it fails as any node may.
 func TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent(t *testing.T) {
 	shared, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
