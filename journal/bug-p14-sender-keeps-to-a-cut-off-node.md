@@ -15,6 +15,9 @@ Series that roam between nodes got one retry horizon, since their senders were t
 Any series that stopped with the loss, and has been silent since without a stale marker, is stranded, through whichever node it last came. "With the loss" is from 62 s before it to 8 s after.
 The wait is the one from [F2](bug-f2-waits-ended-on-a-timer.md). For series that roam it lasts only while the node may still be running, which [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) tells from how its connections ended.
 
+A leader that had restarted since the loss had no lifeline, and took the firewall's refusal for the node's end. Now it goes by a refusal only if it has found the node lost itself, in its own term.
+An earlier leader that recorded the loss, and did not call the node gone, knew better. So the log already had the evidence, and no format has changed.
+
 We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too.
 
 ## What is left
@@ -26,14 +29,18 @@ To wait in both is what we first built, and it [lost pages](bug-f18-a-host-that-
 The same holds for a node that only seems to have ended, since it refuses connections and no lifeline says otherwise. That takes one of these:
 
 - a proxy between the nodes that closes their connections, and refuses new ones;
-- a firewall that rejects, and a partition's leader that has restarted since, or has never heard from that node directly.
+- a firewall that rejects, if the leader that finds the node lost has never reached it directly, as when all the others start while it is up.
 
-The last could be mended, by logging that the node was seen to be behind a firewall. We have not built that.
+A proxy does to each connection just what the machine of a killed process does. And a leader that has never reached the node sees only a refusal, whether it has ended or not. Both are the two histories above again.
+We tried having such a leader never go by a refusal. Then a host that died as all nodes were killed, one of them for good, had not paged when `TestAHostThatDiesWithANodeThatNobodySawEndPages` ended, four minutes later.
+Another node may have a lifeline that such a leader lacks, and it is not asked. That takes a leader which started in the seconds before it recorded the loss, or has only ever had a relay. We have not built that.
+
 A sender that gets round the node at first, and keeps to it only later, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).
 
 ## The tests
 
 `TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now, as does `TestSendersThatKeepToANodeBehindAFirewallAreAwaited`.
+`TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart` has an early watermark in both seeds without the rule for leaders that have restarted, and passes with it. That rule was not played behind a real firewall.
 `TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited` is marked as failing. The scenarios in `patient` and `gone` show where the wait begins and ends.
 
 We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s. The first fix paged nobody, and nor did the narrower one.
@@ -46,6 +53,8 @@ One pod that ends in that minute without a stale marker has the same effect, so 
 In the simulation's `rack-lost`, a node and a third of the hosts have no power for 12 minutes. The alerts that have to wait for those hosts took 600 s at the median, and 820 s at most. No doubtful page took over 103 s before.
 Alerts whose series had arrived still took 17 s, and the other doubtful ones 122 s at the 99th percentile. [Some checks were replaced](changed-fault-tests.md#series-that-stop-with-a-lost-node).
 
+If a lost node's process ends only after the nodes that saw it lost have restarted, nobody can call it gone. Hosts that died with the loss then wait until it is back or removed, as they would have without those restarts if it had lost power.
+
 Each replica counts its series four times at a loss, also at a restart, and five times every 10 s while it waits. It was once. Snapshots have two new fields.
 
 ## What failed first
@@ -57,3 +66,5 @@ The fix that first landed waited after every loss, also of a node that was kille
 ## How it was attacked
 
 A second reader found F18, and narrowed the fix. That reader also showed that a firewall which rejects can be told from a process that has died, which this page had denied.
+
+The rule for leaders that have restarted has not been attacked yet.

@@ -1155,3 +1155,7 @@ they may only be silent. It still makes one request, and demands 200. A second r
 
 `TestARestoreBringsBackThePointsOfBothHalves` writes its points two minutes earlier ([C24](bug-c24-a-count-that-depended-on-the-tests-speed.md)), and the tests of the throttle on handshakes wait until the connections of their setup have closed
 ([C25](bug-c25-a-leftover-handshake-in-the-line.md)). No fault, limit or demand changed.
+
+## A simulated process that has had no lifeline
+
+In the simulation of alerts, a process that started after a node had ended, or after a firewall had come up, was told which of the two it was. A real one cannot know. For [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) it now gets the error that a real one gets. No check, timing, load or draw from the seed changed.

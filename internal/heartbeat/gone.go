@@ -25,9 +25,11 @@ const (
 	unknown fate = iota
 	beingCalled
 	ended
+	// refusing is for one that refuses connections, and that this process has never seen run.
+	refusing
 )
 
-// findGone sets the round's gone intakes, and calls the other absent ones for the sake of later rounds.
+// findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
 func (p *Proposer) findGone(ctx context.Context, r *round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -44,6 +46,8 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 			p.pings.Go(func() { p.ping(ctx, id, f) })
 		case *f == ended:
 			r.gone = append(r.gone, id)
+		case *f == refusing:
+			r.refusing = append(r.refusing, id)
 		}
 	}
 }
@@ -54,16 +58,26 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, f *fate) {
 	_, err := p.cfg.Network.Call(ctx, id, rpc.Control, methodPing, nil)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	*f = unknown
-	if errors.Is(err, rpc.ErrConnectionRefused) && !errors.Is(err, rpc.ErrMayBeRunning) {
+	switch {
+	case !errors.Is(err, rpc.ErrConnectionRefused), errors.Is(err, rpc.ErrMayBeRunning):
+		*f = unknown
+	case errors.Is(err, rpc.ErrNeverSeen):
+		*f = refusing
+	default:
 		*f = ended
 	}
 }
 
-// newsOfGone returns those of the round's gone intakes that a partition would otherwise wait for.
-func (r *round) newsOfGone(state *watermark.State, lost []rpc.NodeID) (news []rpc.NodeID) {
-	for _, id := range r.gone {
-		if slices.Contains(lost, id) || state.MayBeRunning(id) {
+// newsOfGone returns the intakes whose processes have ended, and that the partition would otherwise wait for.
+//
+// A node that has not seen an intake end takes a refusal for that only if it has found the intake lost itself. An earlier
+// leader that did so, and did not call it gone, knew better: its lifeline showed a firewall, or its calls were not refused.
+func (l *leaderState) newsOfGone(r *round, state *watermark.State, lost []rpc.NodeID) (news []rpc.NodeID) {
+	l.foundLost = slices.DeleteFunc(l.foundLost, func(id rpc.NodeID) bool { return slices.Contains(lost, id) || !slices.Contains(r.absent, id) })
+	l.foundLost = append(l.foundLost, lost...)
+	for _, id := range r.absent {
+		hasEnded := slices.Contains(r.gone, id) || (slices.Contains(r.refusing, id) && slices.Contains(l.foundLost, id))
+		if hasEnded && (slices.Contains(lost, id) || state.MayBeRunning(id)) {
 			news = append(news, id)
 		}
 	}

@@ -56,6 +56,7 @@ type round struct {
 	// members are the cluster's intakes, and absent those from which the node has heard nothing lately.
 	members, absent []rpc.NodeID
 	gone            []rpc.NodeID    // those of absent whose processes have ended
+	refusing        []rpc.NodeID    // those of absent that refuse connections, and were never seen to run
 	version         release.Version // the cluster's
 }
 
@@ -66,6 +67,7 @@ type leaderState struct {
 	busy      bool // a tick has been proposed, and its outcome is not known
 	waited    int  // rounds in a row without a tick
 	liveness  map[rpc.NodeID]liveness
+	foundLost []rpc.NodeID // by its own ticks, and not heard since
 }
 
 type liveness struct {
@@ -110,7 +112,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			tick.Lost = append(tick.Lost, id)
 		}
 	}
-	tick.Gone = r.newsOfGone(state, tick.Lost)
+	tick.Gone = l.newsOfGone(r, state, tick.Lost)
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]

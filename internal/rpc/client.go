@@ -160,6 +160,9 @@ func (l *clientConn) failure() error {
 		return fmt.Errorf("%w: %w", ErrUnreachable, context.Cause(l.ctx))
 	}
 	if errors.Is(context.Cause(l.ctx), syscall.ECONNREFUSED) {
+		if !l.path.lifeline.made.Load() {
+			return fmt.Errorf("node %s is %w: %w, %w", l.to, ErrUnreachable, ErrConnectionRefused, ErrNeverSeen)
+		}
 		if l.path.lifeline.mayBeRunning.Load() {
 			return fmt.Errorf("node %s is %w: %w, %w", l.to, ErrUnreachable, ErrConnectionRefused, ErrMayBeRunning)
 		}

@@ -19,6 +19,8 @@ type lifeline struct {
 	alive atomic.Bool
 	// held says that the connection is being made, or is open.
 	held atomic.Bool
+	// made says that there has been such a connection since this process started.
+	made atomic.Bool
 	// mayBeRunning says that the last connection was not closed in good order. An attempt that fails leaves it as it is.
 	mayBeRunning atomic.Bool
 }
@@ -50,6 +52,7 @@ func (n *Network) holdLifeline(to NodeID, l *lifeline) {
 	defer conn.Close()
 	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
 	l.mayBeRunning.Store(true)
+	l.made.Store(true)
 	_, err = io.Copy(io.Discard, conn)
 	l.mayBeRunning.Store(err != nil)
 }

@@ -44,6 +44,7 @@ func TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded(t *testing.T) {
 			return err
 		}
 		require.NotErrorIs(t, call(), rpc.ErrMayBeRunning, "it has never been seen")
+		require.ErrorIs(t, call(), rpc.ErrNeverSeen)
 
 		for _, how := range []syscall.Errno{syscall.ECONNRESET, 0, syscall.ECONNREFUSED, syscall.ETIMEDOUT} {
 			b := wires.Start(t, rpc.Config{Self: 2})
@@ -57,6 +58,7 @@ func TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded(t *testing.T) {
 			time.Sleep(time.Minute)
 			err := call()
 			require.ErrorIs(t, err, rpc.ErrConnectionRefused)
+			require.NotErrorIs(t, err, rpc.ErrNeverSeen)
 			if how != 0 {
 				require.ErrorIs(t, err, rpc.ErrMayBeRunning, how)
 			} else {

@@ -87,6 +87,8 @@ var (
 	ErrConnectionRefused = errors.New("nothing listens at its address")
 	// ErrMayBeRunning comes with ErrConnectionRefused if the node was running before, and has not been seen to end.
 	ErrMayBeRunning = errors.New("or a firewall rejects connections to it")
+	// ErrNeverSeen comes with ErrConnectionRefused if this process has never had a lifeline to the node, and so cannot tell which it is.
+	ErrNeverSeen = errors.New("and this node has not seen it run")
 	// ErrRejected, from CallAddress, means that the other node is of another cluster or release.
 	ErrRejected = errors.New("turned this node away")
 	// ErrBacklog means that too much is waiting to be sent to the peer. The call was not sent.

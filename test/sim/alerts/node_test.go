@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -30,6 +31,7 @@ type node struct {
 	life       *life // nil while it is down
 	// refuses says that its process has ended while the machine runs, which then refuses connections.
 	refuses bool
+	endedAt time.Duration
 
 	// healthy is the load balancer's opinion.
 	healthy, retired bool
@@ -52,14 +54,15 @@ type life struct {
 	starved      atomic.Bool
 	starvedUntil time.Duration
 
-	handlers map[rpc.Method]rpc.Handler
-	store    *shard.Store
-	set      *partition.Set
-	sender   *heartbeat.Sender
-	monitor  *ingress.Monitor
-	proposer *heartbeat.Proposer
-	marks    *heartbeat.Watermarks
-	replicas [partitions]*replica
+	startedAt time.Duration
+	handlers  map[rpc.Method]rpc.Handler
+	store     *shard.Store
+	set       *partition.Set
+	sender    *heartbeat.Sender
+	monitor   *ingress.Monitor
+	proposer  *heartbeat.Proposer
+	marks     *heartbeat.Watermarks
+	replicas  [partitions]*replica
 
 	stopHeartbeats   context.CancelFunc
 	paused           bool
@@ -92,7 +95,7 @@ func (n *node) start() {
 		return
 	}
 	w.Tell("node %d starts", n.id)
-	l := &life{node: n, id: n.id, handlers: map[rpc.Method]rpc.Handler{}, store: shard.New(shard.Config{})}
+	l := &life{node: n, id: n.id, startedAt: w.Now, handlers: map[rpc.Method]rpc.Handler{}, store: shard.New(shard.Config{})}
 	l.ctx, l.end = context.WithCancel(context.Background())
 	l.view.Store(w.catalog)
 	l.set = partition.NewSet(partition.Config{Store: l.store})
@@ -205,7 +208,7 @@ func (n *node) kill(power bool) {
 	if l := n.life; l != nil {
 		n.w.Tell("node %d ends (power cut: %v)", n.id, power)
 		n.halt()
-		n.refuses = !power
+		n.refuses, n.endedAt = !power, n.w.Now
 		if !power {
 			for _, reset := range l.connections {
 				reset()
@@ -288,7 +291,7 @@ func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 			return
 		}
 		if w.rejection != nil && !w.linked(l.node, w.nodes[i]) {
-			answer(nil, w.rejection)
+			answer(nil, l.refusal(w.rejection, w.rejectedSince))
 			return
 		}
 		callee := w.nodes[i].life
@@ -303,10 +306,19 @@ func (l *life) Call(ctx context.Context, id rpc.NodeID, _ rpc.Class, m rpc.Metho
 
 // failureToReach returns the error of a call to a node that is down.
 func (l *life) failureToReach(id rpc.NodeID) error {
-	if slices.ContainsFunc(l.w.nodes, func(n *node) bool { return n.id == id && n.refuses && l.w.linked(l.node, n) }) {
-		return rpc.ErrConnectionRefused
+	if i := slices.IndexFunc(l.w.nodes, func(n *node) bool { return n.id == id && n.refuses && l.w.linked(l.node, n) }); i >= 0 {
+		return l.refusal(rpc.ErrConnectionRefused, l.w.nodes[i].endedAt)
 	}
 	return rpc.ErrUnreachable
+}
+
+// refusal returns the error of a call to a node that has refused connections since some time. A process that started
+// later has had no lifeline to tell it why.
+func (l *life) refusal(byLifeline error, since time.Duration) error {
+	if l.startedAt >= since {
+		return errors.Join(rpc.ErrConnectionRefused, rpc.ErrNeverSeen)
+	}
+	return byLifeline
 }
 
 // send delivers a message, unless it is lost.

@@ -213,7 +213,7 @@ func TestSendersThatKeepToANodeWhichIsCutOffAreAwaited(t *testing.T) {
 // keepToANodeBehindAFirewall is the same with a firewall that rejects, so that calls to that node fail at once.
 func keepToANodeBehindAFirewall(t *testing.T, rejection error) {
 	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
-		w.pinned, w.rejection = true, rejection
+		w.pinned, w.rejection, w.rejectedSince = true, rejection, w.Now
 		for _, other := range w.nodes[1:] {
 			w.cutLink(w.nodes[0], other, w.Now+5*time.Minute)
 		}
@@ -226,7 +226,40 @@ func TestSendersThatKeepToANodeBehindAFirewallAreAwaited(t *testing.T) {
 	keepToANodeBehindAFirewall(t, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning))
 }
 
-// No lifeline tells that the node has not ended, as when the leaders have restarted since, or a proxy has closed it.
+// The other nodes restart in turn, so that none is left whose lifeline shows the firewall.
+func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.pinned, w.rejection, w.rejectedSince = true, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning), w.Now
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+8*time.Minute)
+		}
+		for _, other := range w.nodes[1:] {
+			w.Pass(30 * sec)
+			other.kill(false)
+			w.After(sec, other.start)
+		}
+		w.Pass(7 * time.Minute)
+	})
+}
+
+// Every process ends, and one never returns. Those that do have no lifeline to it, and must go by its machine's refusal.
+func TestAHostThatDiesWithANodeThatNobodySawEndPages(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.teams[0].agents[1].deadUntil = w.Now + time.Hour
+		for _, n := range w.nodes {
+			n.kill(false)
+		}
+		for _, n := range w.nodes[1:] {
+			w.After(5*sec, n.start)
+		}
+		w.Pass(4 * time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
+
+// No lifeline tells that the node has not ended, as when a proxy has closed it.
 func TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "P14", "false page|early watermark") {

@@ -98,6 +98,7 @@ type world struct {
 	latency   time.Duration
 	// rejection, unless it is nil, is the error with which a call over a cut link fails at once.
 	rejection                    error
+	rejectedSince                time.Duration
 	cut                          map[[2]*node]time.Duration // until when
 	detours                      map[[2]*node]*detour
 	lossyUntil, answersLostUntil time.Duration
