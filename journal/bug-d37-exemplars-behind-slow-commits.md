@@ -16,21 +16,26 @@ An attempt that takes over 3 s now goes on beside the next, and the first answer
 
 One attempt with all the remaining time would have been simpler. But it would wait for a leader that has fallen silent, and never ask its successor.
 
+And exemplars wait for the points only while that leaves them the 8 s that points get, which is usually for a second. From then on they are stored beside the points. The request is acknowledged only once both are stored, as D34 demands. If the points are refused, the exemplars are cancelled, and the answer waits until they have let go of the request.
+
+Starting both at once would have been simpler. But then every retry of a tenant that is over a limit would write its exemplars to the log, and push out those of stored points.
+
 ## What is left
 
-A request must have time for its commits in a row. That is two, and one more for each further MiB of exemplars. So it is still stuck if commits take from about 4.5 s to 8 s. It gets 503 and holds the watermark, so nothing is lost and nobody is paged. Setting `exemplar_bytes` to 0 lets it through.
+Each MiB of one request's exemplars, which is about 3,000, is a commit of its own, and those come in a row. So a request with 2 MiB is stuck while commits take over 4 s, and one with 4 MiB while they take over 2 s. It gets 503 and holds the watermark, so nothing is lost and nobody is paged. Smaller requests get through, and so does any if `exemplar_bytes` is 1 MiB or less.
 
-Storing the exemplars beside the points would mend most of that. We have not tried it. The exemplars of refused requests would then be stored, and two goroutines would look at the sender's connection. We keep D34's fix, since a refusal is better than a silent loss.
+The entries could be sent at once. We have not built that. They would be stored in any order, so that a newer exemplar could make room for an older one. And a waiting request would hold up to three times `exemplar_bytes` where it holds 3 MiB, which is more than the fix of [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md) can count.
 
 ## The tests
 
-`TestExemplarsAreStoredIfAnyLeaderAnswersInTime` in `partition/exemplars` fails in its three slow cases without the fix. `TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo` in `intake` shows what is left, and is marked as expected to fail.
+`TestExemplarsAreStoredIfAnyLeaderAnswersInTime` in `partition/exemplars` fails in its three slow cases without the fix. `TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo` in `intake` was the marked test, and passes unchanged. `TestARequestIsRefusedUnlessTheExemplarsBesideItsSlowPointsAreStored` also fails if exemplars always go second. `TestARequestThatIsRefusedForItsPointsWaitsForNoExemplars` guards the other side.
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` in `partition/exemplars` shows what is left, and is marked as expected to fail.
 
-Real processes gave no clean comparison. In most of our runs with 600 ms or more on every link, the partition soon lost its leader and plain writes were refused too, with the fix and without. With 3.1 s of delay on all that one intake sent, a request with an exemplar got 204 after 6.2 s. Then that intake refused all writes, since it had not been heard.
+Storing them beside the points was not played with real processes. For the first part, those gave no clean comparison. In most of our runs with 600 ms or more on every link, the partition soon lost its leader and plain writes were refused too, with the fix and without. With 3.1 s of delay on all that one intake sent, a request with an exemplar got 204 after 6.2 s. Then that intake refused all writes, since it had not been heard.
 
 ## What it cost
 
-A request may have three attempts waiting at a replica, where it had one.
+A request may have three attempts waiting at a replica, where it had one. A request that is refused after over a second may have stored its exemplars, as it may some of its points. Its retry stores none twice.
 
 ## What failed first
 
@@ -38,4 +43,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader undid the fix and saw the three slow cases fail. They ran the packages under the race detector, and otherwise only read the code, for attempts that pile up or outlive their request. They found none: the request's deadline allows three, each ends with its context, and a late one cannot look at the sender's connection. They did not run real processes with slow links.
+Storing them beside the points has not been attacked yet. A second reader undid the first part and saw the three slow cases fail. They ran the packages under the race detector, and otherwise only read the code, for attempts that pile up or outlive their request. They found none: the request's deadline allows three, each ends with its context, and a late one cannot look at the sender's connection. They did not run real processes with slow links.

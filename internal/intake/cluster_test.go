@@ -358,8 +358,8 @@ func (discardMetadata) Note(_ *tenant.Tenant, all []model.Metadata) int { return
 
 // discardExemplars takes some time to store exemplars, which nobody looks at.
 type discardExemplars struct {
-	takes   time.Duration
-	waiting atomic.Int64
+	takes           time.Duration
+	waiting, stored atomic.Int64
 }
 
 func (d *discardExemplars) Store(ctx context.Context, _ *tenant.Tenant, all []model.Exemplar) (int, error) {
@@ -368,5 +368,6 @@ func (d *discardExemplars) Store(ctx context.Context, _ *tenant.Tenant, all []mo
 	if !clock.Sleep(ctx, d.takes) {
 		return 0, ctx.Err()
 	}
+	d.stored.Add(int64(len(all)))
 	return len(all), nil
 }

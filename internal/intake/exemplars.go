@@ -1,6 +1,7 @@
 package intake
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -17,6 +18,38 @@ import (
 type ExemplarStore interface {
 	// Store stores those that the tenant keeps and counts them, or fails by the end of ctx. It keeps nothing of its argument.
 	Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (int, error)
+}
+
+// storeWithExemplars calls storePoints, and stores the request's exemplars unless that fails.
+//
+// The exemplars go second, so that a request which is refused at once stores none. But they wait only while that leaves
+// them as much time as points get. From then on they go beside the points, since there may not be time for two commits in a row.
+func (in *Intake) storeWithExemplars(ctx context.Context, b *decode.Builder, r *request, storePoints func() error) (stored int, _ error) {
+	if len(b.Exemplars) == 0 {
+		return 0, storePoints()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Storing the points changes the request if its tenant is resharded.
+	copied := *r
+	var refusal error
+	finished := make(chan struct{})
+	store := func() {
+		defer close(finished)
+		stored, refusal = in.storeExemplars(ctx, b, &copied)
+	}
+	beside := time.AfterFunc(r.deadline-in.clock.Mono()-forward.Timeout, store)
+	err := storePoints()
+	if err != nil {
+		cancel()
+	}
+	switch {
+	case !beside.Stop():
+		<-finished
+	case err == nil:
+		store()
+	}
+	return stored, cmp.Or(err, refusal)
 }
 
 // storeExemplars returns a refusal if they cannot be stored in time, since no sender repeats what has been acknowledged.

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/budget"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -74,9 +73,6 @@ func TestExemplarsThatWaitCountTowardsTheMemoryForWrites(t *testing.T) {
 
 // There is time for one commit of 5 s in a request, and not for two in a row.
 func TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo(t *testing.T) {
-	if knownbug.Open(t, "D37", "exemplars could not be stored") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.exemplars.takes = 5 * time.Second
 		c.slowPoints.Store(int64(c.exemplars.takes))
@@ -85,6 +81,38 @@ func TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo(t *testing.T) {
 		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
 		c.post("team", series) // A remedy may rest on what the first try has stored.
 		c.post("team", series).is(t, 204, "")
+	})
+}
+
+func TestARequestThatIsRefusedForItsPointsWaitsForNoExemplars(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.configure("team", func(s *tenant.Settings) { s.MaxSeries = 1 })
+		series := hosts("traced", 0, 2, time.Now(), 1)
+		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+		c.post("team", series).is(t, 503, "max_series")
+		time.Sleep(time.Minute)
+		require.Zero(t, c.exemplars.stored.Load(), "the exemplars of a request that was refused at once")
+
+		c.exemplars.takes = time.Hour
+		c.slowPoints.Store(int64(2 * time.Second))
+		began := time.Now()
+		c.post("team", series).is(t, 503, "max_series")
+		require.Less(t, time.Since(began), 5*time.Second, "by the simulated clock")
+		require.Zero(t, c.exemplars.waiting.Load(), "exemplars that outlive their request")
+	})
+}
+
+func TestARequestIsRefusedUnlessTheExemplarsBesideItsSlowPointsAreStored(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		series := hosts("traced", 0, 1, time.Now(), 1)
+		c.post("team", series).is(t, 204, "")
+		series[0].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+		c.slowPoints.Store(int64(2 * time.Second))
+		c.exemplars.takes = time.Hour
+		c.post("team", series).is(t, 503, "exemplars could not be stored")
+		c.exemplars.takes = 7500 * time.Millisecond
+		c.post("team", series).is(t, 204, "")
+		require.EqualValues(t, 1, c.exemplars.stored.Load())
 	})
 }
 

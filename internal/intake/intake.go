@@ -54,6 +54,7 @@ type Request struct {
 	Seen func(context.Context)
 	// CancelIfGone, unless nil, is called before points are forwarded, and before the outcome is reported. It ends the
 	// context if the sender has hung up, since that sender will back off and try again, even if its points are stored.
+	// Several goroutines may call it at once.
 	CancelIfGone func(context.Context)
 	// Age, unless nil, says how long ago the request's latest bytes reached the machine.
 	Age func(context.Context) time.Duration
@@ -276,21 +277,22 @@ func (in *Intake) process(ctx context.Context, r *request) (Written, error) {
 	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
 		return Written{}, err
 	}
-	err = in.store(ctx, j, r)
-	if j.created > 0 {
-		j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)
-	}
-	if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
+	var leftOut error
+	stored, err := in.storeWithExemplars(ctx, b, r, func() error {
+		err := in.store(ctx, j, r)
+		if j.created > 0 {
+			j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)
+		}
+		if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
+			return err
+		}
+		leftOut = err
+		return in.confirmSettings(ctx, r, b.BreaksSettings || leftOut != nil)
+	})
+	if err != nil {
 		return Written{}, err
 	}
-	if err := in.confirmSettings(ctx, r, b.BreaksSettings || err != nil); err != nil {
-		return Written{}, err
-	}
-	stored, refusal := in.storeExemplars(ctx, b, r)
-	if refusal != nil {
-		return Written{}, refusal
-	}
-	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, stored}, cmp.Or(b.Invalid(), err)
+	return Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, stored}, cmp.Or(b.Invalid(), leftOut)
 }
 
 // checkTime returns why a request must be sent again, if the intake's time has rejected or dated any of its points and is
