@@ -43,6 +43,40 @@ func TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 	}
 }
 
+// The first node of the run stays gone, and series that know no other keep its roll open. The sender that roams is owed the run all the same.
+func TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone(t *testing.T) {
+	s := loseANodeWithBothKindsOfSeries(t)
+	for i := range 20 {
+		s.playAll(fmt.Sprint("start ", 2+i%2), "wait 60")
+		require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d restarts", i+1)
+	}
+	s.playAll("wait 45")
+	require.Greater(t, markOfASilentRoamer(s), 1200.0, "a dead host is awaited for over a horizon after the run")
+	s.playAll("start 2", "wait 10")
+	require.Greater(t, markOfASilentRoamer(s), 1200.0, "a later restart has revived the run")
+}
+
+func TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone(t *testing.T) {
+	s := loseANodeWithBothKindsOfSeries(t)
+	for range 20 {
+		s.playAll("start 2", "unready 2", "wait 1", "ready 2", "wait 59")
+	}
+	require.Greater(t, markOfASilentRoamer(s), 1000.0, "a dead host is awaited for as long as a node keeps crashing")
+}
+
+func loseANodeWithBothKindsOfSeries(t *testing.T) *scenario {
+	s := newScenario(t)
+	s.playAll("write 1 1 5", "roam 1 6 20", "lose 1", "gone 1", "wait 60")
+	return s
+}
+
+// markOfASilentRoamer returns the watermark, in seconds, of a series that roamed, and has had no point since 0 s.
+func markOfASilentRoamer(s *scenario) float64 {
+	o := s.state.Outlook(s.terms)
+	mark, _ := o.Series(Evidence{Times: []int64{zero - 45*second, zero - 30*second, zero - 15*second, zero}, IsStale: func(int) bool { return false }, Via: 1, Roams: true})
+	return relative(mark)
+}
+
 // Each try of a request from 0 s meets the restart of another node, and so leaves no record. Nothing of its sender has ever been seen.
 func TestASenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 	if knownbug.Open(t, "F14", "given up while failures go on") {

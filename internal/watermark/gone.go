@@ -60,6 +60,10 @@ func (s *State) strandedBefore(l *loss) *loss {
 }
 
 // awaitsRoamers reports whether a loss of stranded series that holds a tenant does so for the series that roam, too.
-func (l *loss) awaitsRoamers(t Terms, clock int64) bool {
+// Series that know no other node may keep the roll open after the node is gone. A run then keeps those that roam as if it had closed.
+func (l *loss) awaitsRoamers(t Terms, clock int64, later run) bool {
+	if later.silentSince-loadBalancerDelay < l.goneAt {
+		clock = min(clock, later.began)
+	}
 	return l.patient && (l.goneAt == 0 || clock < l.goneAt+t.Horizon || !l.hasOpenRoll(t.Tenant))
 }

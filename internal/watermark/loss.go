@@ -118,12 +118,19 @@ func (l *loss) retriedBy(since int64) int64 {
 	return since + max(firstRetries, (l.returned-since)*5/2)
 }
 
-// lossesHolding yields the losses that keep a tenant back, newest first, and whether a later one extends each.
+// A sequel is what the later losses mean for one that holds.
+type sequel struct {
+	// extends says that one of them keeps it from expiring.
+	extends bool
+	run     run
+}
+
+// lossesHolding yields the losses that keep a tenant back, newest first, each with its sequel.
 //
 // A later loss may have failed the very retries that an earlier one was waiting for.
 // Time then stands still for the earlier one, from the later one's start and for as long as that holds.
-func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
-	return func(yield func(*loss, bool) bool) {
+func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, sequel] {
+	return func(yield func(*loss, sequel) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
 		var holding extenders
@@ -141,7 +148,7 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, bool] {
 			if l.at <= released || !(byItself || later.keeps(l, t)) {
 				continue
 			}
-			if !yield(l, extended || !byItself) {
+			if !yield(l, sequel{extends: extended || !byItself, run: later}) {
 				return
 			}
 			later = later.with(l, t, byItself)

@@ -157,8 +157,8 @@ func (s *State) Outlook(t Terms) Outlook {
 	for _, trouble := range s.troubles[t.Tenant] {
 		o = o.Merge(trouble.outlook(t, limit, s.lasts()))
 	}
-	for l, extended := range s.lossesHolding(t) {
-		o = o.Merge(l.outlook(t, s.Clock(), extended))
+	for l, later := range s.lossesHolding(t) {
+		o = o.Merge(l.outlook(t, s.Clock(), later))
 	}
 	return o
 }
@@ -203,18 +203,18 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 	return o
 }
 
-// outlook returns what the loss alone makes of a tenant's outlook. extended is as lossesHolding gives it.
-func (l *loss) outlook(t Terms, clock int64, extended bool) Outlook {
+// outlook returns what the loss alone makes of a tenant's outlook.
+func (l *loss) outlook(t Terms, clock int64, later sequel) Outlook {
 	// Senders that know only the lost node all come back with it, in no order, so their last horizon holds as much as an ordinary loss.
-	if l.kind == stranded && (extended || l.hasOpenRoll(t.Tenant) || !l.hasStickyRoll(t.Tenant)) {
-		return l.strandedOutlook(t, clock)
+	if l.kind == stranded && (later.extends || l.hasOpenRoll(t.Tenant) || !l.hasStickyRoll(t.Tenant)) {
+		return l.strandedOutlook(t, clock, later.run)
 	}
 	mark := l.ceiling(t.Tenant).watermark(t)
 	awaited := Trouble{Span: Span{From: mark + 1, To: l.turnedAwayUntil(t, clock)}}
 	o := Outlook{Tenant: mark, Unseen: mark, Limit: clock - t.Lateness, Troubles: []Trouble{awaited}}
 	// An intake that is back has ended every request that hung there. A sender that nothing is known of has then failed only briefly.
 	inherits := mark < l.clock-t.Lateness
-	if !l.patient && l.returned != 0 && !l.total && !extended && !inherits && clock >= l.retriedBy(l.clock) {
+	if !l.patient && l.returned != 0 && !l.total && !later.extends && !inherits && clock >= l.retriedBy(l.clock) {
 		o.Unseen = o.Limit
 	}
 	return o

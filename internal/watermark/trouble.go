@@ -123,8 +123,8 @@ func (s *State) inherit(terms Terms, kinds ...Kind) ceiling {
 			c = c.lower(t.passedOn(s.Clock()))
 		}
 	}
-	for l, extended := range s.lossesHolding(terms) {
-		if l.kind == stranded && (l.hasOpenRoll(terms.Tenant) || (l.patient && extended)) {
+	for l, later := range s.lossesHolding(terms) {
+		if l.kind == stranded && (l.hasOpenRoll(terms.Tenant) || (l.patient && later.extends)) {
 			continue // It goes on waiting for its own series, and need not hold any others.
 		}
 		c = c.lower(clockCeiling(l.clock)).lower(l.ceiling(terms.Tenant).notBefore(s.Clock() - reachBack))
