@@ -22,7 +22,16 @@ Of five replicas, two with a copy also vouched for each other, though they were 
 
 A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened. A single replica has nobody to ask.
 
-Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both, and the same as if nobody had touched the bucket. The safe side would be to keep every block until every replica has seen it. Then any node that is down would fill the others' disks, and a single replica would gain nothing.
+Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both. If the copy is at the original's address, as with a wrong mount, they also see the same as if nobody had touched the bucket. So whatever keeps the copies there keeps them whenever a node is down. A single replica has nobody to wait for, so it would have to keep every block for ever.
+
+We tried two rules on the safe side:
+
+- A replica that does not answer always counts as objecting.
+- It does so until it has confirmed a block since the asking replica was opened, since a bucket usually changes with a restart.
+
+With each, the marked test passed, and three tests of `shard` failed in which a replica is merely silent. The other replicas dropped no copy of a block, and a follower's adoption of a list failed with a dispute. So one node that is down would fill the disks of all that share a partition with it, and a bucket is there for data that those cannot hold. Under the second rule that still follows any restart during the outage. A common fault would end in refused writes, to guard against two mistakes of an operator during one, so neither was kept.
+
+One narrower fix has not been built. A node could remember the address of its bucket, and use the second rule only once that has changed. That takes a new record, and helps neither with a copy at the same address nor with a single replica.
 
 ## The tests
 

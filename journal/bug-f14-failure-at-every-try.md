@@ -15,16 +15,23 @@ Each loss had a ceiling of its own, and passed on earlier ones for three minutes
 Every loss, even a restart, now [strands the series that stop with it](bug-p14-sender-keeps-to-a-cut-off-node.md). The next loss notes how long the oldest of those has been silent. The first holds for as long as a later one does that found one of its series still silent,
 and then holds only those series and strangers. A horizon without any loss ends that, since the sender has then had a try that nothing was in the way of.
 
+Since [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), a run did not keep the series that roam if its first node stayed gone, and series that know only that node kept its roll open. Now it does. Only readers have changed for that.
+
 ## What is left
 
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
-Two more limits come from reading the code. A loss takes over the series of one that ended at most 3 minutes before, which matters to a tenant with a longer horizon. And a partition keeps 1,024 losses, which is some 500 restarts in a row.
-[F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) lists two more, for senders that roam.
+A loss takes over the series of one that ended at most 3 minutes before, which matters to a tenant with a longer horizon. With one of 300 s, and a restart every 240 s, a sender is given up at the second.
+We tried an hour instead, and that sender was awaited through ten restarts. But the log does not say what horizon a tenant has, so the hour applies to all. With the default horizon, a pod that ended 5 minutes after one restart was then stranded by a node that was cut off 10 minutes later, and held its tenant for all the 20 minutes that we waited. That is not held now, so the trial was not kept. It would take each tenant's horizon in the log, which we have not built.
+
+A partition keeps 1,024 losses, which is some 500 restarts in a row. Any bound has such a limit.
+
+A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
 
 ## The tests
 
 `TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited` restarts nodes for 70 minutes. It fails under the rules of version 3, and passes now. It also checks that a host which has gone on sending is not held.
+`TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone` fails without the rule for such a run, and `TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone` guards the other side.
 `TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
 
 ## What it cost
@@ -46,3 +53,5 @@ A loss that only a run keeps now passes nothing on. In the first 20 minutes of t
 A second reader found that one node in a crash loop kept a dead host from paging for as long as the loop lasted: 465 s in `crash-loop`. That is part of [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md). Two nodes that keep failing in turn still do so.
 In 1,000 more random runs of losses, with refusals among them, the watermark never went back. That reader also ran `fault-storm` to its end, with one seed.
 Alerts whose series had arrived took 42 s at the 99th percentile, and 105 s at most. Doubtful ones took 174 s at the median, and 603 s at most.
+
+The rule for a run whose first node stays gone has not been attacked yet.

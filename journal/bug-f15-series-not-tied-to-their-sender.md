@@ -54,6 +54,14 @@ That was tried for case 4 in [W14](bug-w14-new-series-of-a-known-host.md): pages
 Three narrower cases have a weak sign that is not used, for the same cost. A request of several targets is known only as that, and a refusal by Tidemark keeps no identity, so both count as naming nobody.
 And a host that has always come alone is taken to have one queue unless the request has its name or address, or every host that died would wait for any unknown sender.
 
+We tried three rules that use such signs, against a sender that has been stuck for ten minutes. None was kept, since each holds a series that has all its points for as long as any sender is stuck, which may be for ever.
+
+| Trial | The marked test | `TestASeriesThatHasArrivedDoesNotWaitForAStuckSender` |
+|---|---|---|
+| A request of several targets holds every series that could be its sender's | Fails as before | One series is ten minutes behind |
+| Any request does, even one that names nobody | Passes | Two are |
+| A host's aggregate waits for any request that could be its sender's | Fails as before | One is |
+
 ## How it was attacked
 
 A second reader tried two agents on one host, and found [H22](bug-h22-another-agent-on-the-same-host.md). The rest was read, and not played: many hosts behind one address wait as stated above, and the proof holds.

@@ -40,7 +40,7 @@ Part of P14 is open again. Each pair of nodes has one more idle connection in ea
 Ticks and snapshots have one new field each, at cluster version 4.
 
 By reading, [F14](bug-f14-failure-at-every-try.md)'s fix has two more limits for a sender that roams. It gets one horizon if every try meets the end of the same node's process.
-And it does not get a run's wait if the first node stays gone, and other series of its tenant know only that node.
+And it did not get a run's wait if the first node stayed gone, and other series of its tenant knew only that node. That has since been fixed.
 
 ## What failed first
 

@@ -40,6 +40,8 @@ F4's own sign is easier to meet by chance, which is [H27](bug-h27-a-strangers-ch
 Addresses tell nothing if the direct writer has the load balancer's, or if the checks come from another address than the writes, as when the load balancer keeps its clients' addresses. Then only the first step applies, and it needs three tenants that stop, each missed within its lateness, and a majority.
 `TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode` shows it, marked. The intake then sees checks that stop, and some tenants that are overdue. A stranger can show it just that, and it would hold tenants at will if that were enough: see "What failed first".
 
+We tried it all the same, and took a single tenant that stops with a checker for a sign. The marked test then passed. But a stranger's checks gave between 2 and 8 signs in each of the eight clusters of `TestAStrangersHealthChecksDoNotMakeAnIntakeSeemDeserted`, where they give none now. Each sign holds every tenant for a horizon, and needs no token, so the trial was not kept.
+
 A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. Nor is any, if a supervisor goes on checking from the load balancer's own address, or beyond [the limits on addresses](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md#what-it-cost).
 At a node that gets a write only every few seconds, each sign can come too late unless the checks come from the writes' address, at least every 3 s.
 
