@@ -40,7 +40,7 @@ A sender that gets round the node at first, and keeps to it only later, is [F17]
 ## The tests
 
 `TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now, as does `TestSendersThatKeepToANodeBehindAFirewallAreAwaited`.
-`TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart` has an early watermark in both seeds without the rule for leaders that have restarted, and passes with it. That rule was not played behind a real firewall.
+`TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart` has an early watermark in both seeds without the rule for leaders that have restarted, and passes with it. That rule was not played behind a real firewall. For the other side, we killed three real nodes as a host died, and started two again. The host paged in all three runs.
 `TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited` is marked as failing. The scenarios in `patient` and `gone` show where the wait begins and ends.
 
 We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s. The first fix paged nobody, and nor did the narrower one.
