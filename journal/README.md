@@ -640,3 +640,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C24](bug-c24-a-count-that-depended-on-the-tests-speed.md): a test of restored pairs counted one point more if it was slow.
 - [C25](bug-c25-a-leftover-handshake-in-the-line.md): the tests of the throttle hung on a leftover handshake.
 - [Running the tests again and again](steady-tests.md): the search for tests that fail by chance.
+- [C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md): a test killed the catalog's only replica.
+- [C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md): a test slept two seconds for a saved catalog.
+- [C22](bug-c22-a-test-that-restored-before-sealing-caught-up.md): a test restored from the bucket before sealing had caught up.
+- [C23](bug-c23-a-test-emptied-a-folder-that-nodes-wrote-to.md): a test emptied a folder that nodes were writing to.

@@ -1159,3 +1159,18 @@ they may only be silent. It still makes one request, and demands 200. A second r
 ## A simulated process that has had no lifeline
 
 In the simulation of alerts, a process that started after a node had ended, or after a firewall had come up, was told which of the two it was. A real one cannot know. For [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) it now gets the error that a real one gets. No check, timing, load or draw from the seed changed.
+
+## Slow tests that failed by chance
+
+After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests many times on crowded cores. The test behind D45 was right, and is unchanged. These were wrong. None has lost a fault or an assertion.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestAnAnswerThatARecoveryLeftShortSaysSo`, `TestAClusterIsRecoveredFromAMinority` | Killed the recovered node once the partitions had their replicas | Also wait until all nodes are `up`, as the guide says ([C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md)) |
+| `TestRecoverKeepsTheSurvivorThatHasMost` | Took a saved catalog for granted after 2 s | Waits for it ([C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md)) |
+| `TestARestoreGivesWhatTheSourceAnswered` | Gave sealing 25 s | First lets a backlog of periods drain ([C22](bug-c22-a-test-that-restored-before-sealing-caught-up.md)) |
+| Those that lose a machine | Deleted the nodes' state folder file by file | Move it away ([C23](bug-c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)) |
+| `TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad`, `TestARehearsalDoesNotBreakARestoreFromTheBucket` | One wait of three minutes, for a merge and then for the deletion of its inputs | One such wait for each |
+| `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Took a block for sealed after 4 s | Also waits for that block |
+
+The last two rows come from reading, and not from a failure. By the compactor's schedule, the merge is up to 45 s away and the deletion up to two minutes more, which left a correct server some ten seconds to spare. And had the block been sealed late, the test would have waited for the deletion of a block that is never replaced.

@@ -193,6 +193,16 @@ func settle(t *testing.T, replicas int, nodes ...*localcluster.Node) {
 	})
 }
 
+// awaitUp waits until each of the nodes is listed as up, as an operator must before the next may go. Unlike settle, it covers the catalog's replicas.
+func awaitUp(t *testing.T, nodes ...*localcluster.Node) {
+	t.Helper()
+	eventually(t, func(t *assert.CollectT) {
+		for _, n := range nodes {
+			require.Equal(t, "up", stateOf(t, nodes[0], n.ID()))
+		}
+	})
+}
+
 func stateOf(t require.TestingT, asked *localcluster.Node, id string) string {
 	for _, n := range decode[[]nodeStatus](t, call("GET", asked.URL+"/admin/nodes", "")) {
 		if n.ID == id {

@@ -239,6 +239,7 @@ func TestAClusterIsRecoveredFromAMinority(t *testing.T) {
 				require.NoError(t, n.Restart(t.Context()))
 			}
 			settle(t, size.replicas, c.Nodes...)
+			awaitUp(t, c.Nodes...)
 			left[0].Kill()
 			f.check(t, lost...)
 		})

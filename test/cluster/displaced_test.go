@@ -49,7 +49,14 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 
 // loseMachines takes away what the nodes keep outside their data folders, as if they returned on new machines.
 func loseMachines(t *testing.T, c *localcluster.Cluster) {
-	require.NoError(t, os.RemoveAll(c.Nodes[0].StateDir()))
+	loseStateDir(t, c.Nodes[0])
+}
+
+// loseStateDir moves the folder away in one step. A cluster's nodes share it, so one that runs may write there while it is being emptied.
+func loseStateDir(t *testing.T, n *localcluster.Node) {
+	if err := os.Rename(n.StateDir(), filepath.Join(t.TempDir(), "lost")); !os.IsNotExist(err) {
+		require.NoError(t, err)
+	}
 }
 
 func dropFlags(n *localcluster.Node, flags ...string) {

@@ -48,7 +48,7 @@ func snapshotMachine(t *testing.T, n *localcluster.Node) (rollBack func()) {
 	rollBackVolume := snapshotVolume(t, n)
 	return func() {
 		rollBackVolume()
-		require.NoError(t, os.RemoveAll(n.StateDir()))
+		loseStateDir(t, n)
 	}
 }
 

@@ -60,7 +60,7 @@ func copyToNewMachine(t *testing.T, n *localcluster.Node) (restore func()) {
 	require.NoError(t, n.SaveDisk(old))
 	return func() {
 		require.NoError(t, n.RestoreDisk(old))
-		require.NoError(t, os.RemoveAll(n.StateDir()))
+		loseStateDir(t, n)
 	}
 }
 

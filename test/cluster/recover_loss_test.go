@@ -99,6 +99,7 @@ func TestAnAnswerThatARecoveryLeftShortSaysSo(t *testing.T) {
 	}
 	require.NoError(t, c.WaitReady(patiently(t)))
 	settle(t, 3, c.Nodes...)
+	awaitUp(t, c.Nodes...)
 	behind.Kill()
 	eventually(t, func(t *assert.CollectT) {
 		_, complete, warnings := countOnce(lost[0], "a", "pulse_value[1h]")

@@ -109,9 +109,10 @@ func TestRecoverKeepsTheSurvivorThatHasMost(t *testing.T) {
 	m.must("POST", "/prometheus/config/v1/rules/n", "{name: g, rules: [{alert: Down, expr: up == 0}]}")
 	m.must("PUT", "/admin/tenants/a", `{"retention_days": 400}`)
 	m.must("DELETE", "/admin/tokens/"+token.ID, "")
-	time.Sleep(2 * time.Second) // The healthy survivor has all of it, in its log and in its saved copy.
+	time.Sleep(2 * time.Second) // The healthy survivor has all of it in its log.
+	// Its copy is saved after a pause, which is the longer the slower the disk is.
+	eventually(t, func(t *assert.CollectT) { require.Len(t, savedCatalog(t, healthy).RuleGroups["a"], 1) })
 	c.Kill()
-	require.Len(t, savedCatalog(t, healthy).RuleGroups["a"], 1)
 
 	recoverAndStart(t, lost, []*localcluster.Node{behind, healthy})
 	for deadline := time.Now().Add(waitLimit); ; time.Sleep(200 * time.Millisecond) {
@@ -454,6 +455,16 @@ func recoverAndStart(t *testing.T, lost, left []*localcluster.Node, flags ...str
 	}
 }
 
+// awaitMergeAndDeletion waits until a node is down to an older block and one for the day, and then until one of some blocks has left
+// the bucket. The merge may be a minute away, and the deletion takes up to two more, which is too much for a single wait.
+func awaitMergeAndDeletion(t *testing.T, n *localcluster.Node, blocks []string) {
+	t.Helper()
+	eventually(t, func(t *assert.CollectT) { require.LessOrEqual(t, ownMetric(n, "tidemark_shard_blocks"), 2.0) })
+	eventually(t, func(t *assert.CollectT) {
+		require.True(t, slices.ContainsFunc(blocks, func(name string) bool { _, err := os.Stat(name); return err != nil }))
+	})
+}
+
 // A replica is down while the others merge a day's blocks, and delete the inputs from the bucket. Then they are lost,
 // and the partition is recovered from that replica. The bucket has every point all the time.
 func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing.T) {
@@ -479,9 +490,7 @@ func TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad(t *testing
 	before, _ := filepath.Glob(root + "/*/*/*.block")
 	behind.Kill()
 
-	eventually(t, func(t *assert.CollectT) {
-		require.True(t, slices.ContainsFunc(before, func(name string) bool { _, err := os.Stat(name); return err != nil }))
-	})
+	awaitMergeAndDeletion(t, c.Nodes[0], before)
 	time.Sleep(2 * time.Second)
 	require.Equal(t, 10*rounds, pointsIn(t, c.Nodes[0], "a", "m[1h]"))
 	c.Kill()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -56,6 +57,7 @@ func TestARestoreGivesWhatTheSourceAnswered(t *testing.T) {
 			source.run(t, "backup s3://metrics/backups/incremental --since earlier", 0)
 			for _, from := range []string{"s3://metrics/backups/full", "s3://metrics/backups/incremental", "--from-bucket s3://metrics/history"} {
 				if from[0] == '-' {
+					letSealingCatchUp(c.Nodes)
 					time.Sleep(25 * time.Second) // Lists, documents and the catalog are each saved within ten seconds.
 				}
 				fresh := start(t, 1).Nodes[0]
@@ -67,6 +69,14 @@ func TestARestoreGivesWhatTheSourceAnswered(t *testing.T) {
 			}
 		})
 	}
+}
+
+// letSealingCatchUp waits while a node has more than a few periods to seal, as it has on a slow machine after a history of so
+// many days. Only sealed points are in the bucket. The rules go on writing, so there may always be some, and that is no failure.
+func letSealingCatchUp(nodes []*localcluster.Node) {
+	comesTrue(waitLimit, func() bool {
+		return !slices.ContainsFunc(nodes, func(n *localcluster.Node) bool { return ownMetric(n, "tidemark_shard_unsealed_periods") > 3 })
+	})
 }
 
 // answerOf returns the result of a query, which must be complete.

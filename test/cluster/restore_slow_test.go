@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -186,6 +185,7 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	time.Sleep(day - time.Duration(time.Now().UnixNano())%day)
 	writeHosts(t, original, "a", "m", 10, time.Now())
 	time.Sleep(4 * time.Second)
+	eventually(t, func(t *assert.CollectT) { require.GreaterOrEqual(t, ownMetric(original, "tidemark_shard_blocks"), 2.0) })
 	before := blocksIn(bucket)
 	original.Stop()
 	disk := filepath.Join(t.TempDir(), "disk")
@@ -206,9 +206,7 @@ func TestARehearsalDoesNotBreakARestoreFromTheBucket(t *testing.T) {
 	markers, _ := filepath.Glob(bucket + "/*/shared")
 	require.Len(t, markers, 1)
 	require.NoError(t, os.Remove(markers[0]))
-	eventually(t, func(t *assert.CollectT) {
-		require.True(t, slices.ContainsFunc(before, func(name string) bool { _, err := os.Stat(name); return err != nil }))
-	})
+	awaitMergeAndDeletion(t, original, before)
 	time.Sleep(2 * time.Second)
 	require.Equal(t, 20, pointsIn(t, original, "a", "m[1h]"))
 	original.Kill()
