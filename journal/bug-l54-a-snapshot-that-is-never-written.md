@@ -18,6 +18,9 @@ Its patience doubles with each source that it leaves, so a snapshot that is only
 
 All are in `internal/multiraft`. `TestANewReplicaIsFilledThoughItsSnapshotIsNeverWrittenOnTheLeader` is the first case. It was marked as expected to fail, and passes. `TestAReplicaCatchesUpThoughItsSnapshotIsNeverWrittenOnTheLeader` has a replica with a log, and `TestANewReplicaIsFilledThoughEverySnapshotIsSlowToWrite` rejects leaving every source too soon. The case was not run on real processes.
 
+500 seeds of the log's simulation pass. So do 200 with the first wait cut to 0.3 s and requests repeated every 0.1 s, in which a voter stood in for an unwritten snapshot 144 times, 119 of them for a replica without a log.
+`TestANewNodeCatchesUpThroughATightLimitOnSnapshots` fails with such short waits, with or without the fix. A first try also cut the time for which a source keeps its log. Two seeds then never healed, and one did not without the fix.
+
 ## What it cost
 
 A new kind of message. A snapshot that takes over 30 s to write is written again on another voter, and if that takes over 60 s, again on the leader. Until an upgrade is finalized, the replica waits as before.
