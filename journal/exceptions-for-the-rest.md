@@ -54,7 +54,7 @@ What is left is a whole machine that is rolled back. [L19's page](bug-l19-volume
 Deleted points stay deleted if any survivor knows of the deletion, by the fix of [L11](bug-l11-recover-brings-back-deletions.md). `TestRecoverBringsBackNoDeletedSeries` shows it. If none does, [no fix is possible](bug-l11-recover-brings-back-deletions.md#what-is-left-and-why). The bucket counts as a survivor since [L62](bug-l62-the-bucket-forgets-deletions.md), and later deletions push none out of the catalog since [L61](bug-l61-later-deletions-push-one-out.md).
 
 Answers that may lack lost points are marked, since the fix of [L55](bug-l55-a-recovery-leaves-short-answers.md). `TestAnAnswerThatARecoveryLeftShortSaysSo` shows it. That needs cluster version 5.
-"No data" rules still fire for them, which is [L56](bug-l56-rules-page-for-lost-points.md). One fix was built and undone, and **a narrower one is left to try**.
+"No data" rules still fire for them, which is [L56](bug-l56-rules-page-for-lost-points.md). Two fixes were built and undone, since they lost real pages. Its page shows why any fix would.
 
 ## X23: marked answers at a node that is cut off, or without the bucket
 
