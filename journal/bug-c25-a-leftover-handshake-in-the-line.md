@@ -1,6 +1,6 @@
 # C25: the tests of the throttle hung on a leftover handshake
 
-This was a bug of a test's helper, and not of the server.
+This was a bug of the tests' setup, and not of the server.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ the stranger's last connection waited in line beside the test's own, and the lin
 
 ## The fix
 
-The helper waits until the server has closed the wasted connections.
+It now waits until the server has closed the wasted connections.
 
 ## The tests
 

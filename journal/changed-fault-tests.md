@@ -1174,3 +1174,8 @@ After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests ma
 | `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Took a block for sealed after 4 s | Also waits for that block |
 
 The last two rows come from reading, and not from a failure. By the compactor's schedule, the merge is up to 45 s away and the deletion up to two minutes more, which left a correct server some ten seconds to spare. And had the block been sealed late, the test would have waited for the deletion of a block that is never replaced.
+
+## Three causes of chance failures in `test/e2e`
+
+The hosts of the tests of stuck senders go on measuring during an upload of over half a second ([C26](bug-c26-a-slow-upload-left-a-true-gap.md)). The Prometheus that is stuck on the series limit has a flush deadline of an hour, so that it stays stuck
+([C27](bug-c27-prometheus-freed-itself.md)). `putRules` tries again after a 503 ([C28](bug-c28-a-test-did-not-retry-its-rules.md)). The faults, the waits and the pages that the tests demand are the same.

@@ -75,7 +75,12 @@ func (s *site) query(expr string) []result {
 }
 
 func putRules(t *testing.T, node, group string) {
-	status, answer := call("POST", node+"/prometheus/config/v1/rules/e2e", group)
+	var status int
+	var answer string
+	await(t, "the catalog to answer", func() bool {
+		status, answer = call("POST", node+"/prometheus/config/v1/rules/e2e", group)
+		return status != http.StatusServiceUnavailable
+	})
 	require.Equal(t, http.StatusAccepted, status, answer)
 }
 

@@ -50,12 +50,13 @@ func TestATenantFreesAPrometheusThatIsStuckOnTheSeriesLimit(t *testing.T) {
 	require.Equal(t, http.StatusOK, status, answer)
 	putRules(t, s.url, "{name: load, interval: 2s, rules: [{alert: Busy, expr: load > 1}]}")
 	address := localcluster.FreeAddress()
+	// The flood may make Prometheus reshard. It then drops the stuck request at its flush deadline, and so frees itself.
 	launch(t, fmt.Sprintf(`
 global: {scrape_interval: 1s}
 scrape_configs: [{job_name: shop, static_configs: [{targets: [%q]}]}]
 remote_write: [{url: "%s/api/v1/write", authorization: {credentials: %q}}]
 `, target.Listener.Addr(), node, issued.Token), "http://"+address+"/-/ready", program(t, "prometheus"),
-		"--web.listen-address", address, "--storage.tsdb.path", t.TempDir(), "--config.file")
+		"--web.listen-address", address, "--storage.tsdb.path", t.TempDir(), "--storage.remote.flush-deadline", "1h", "--config.file")
 	await(t, "the first points", func() bool { return len(s.query("load")) > 0 })
 
 	sessions.Store(flood)

@@ -53,13 +53,19 @@ func startTeam(t *testing.T, warmUp time.Duration, part func(length int) int, fo
 	return c
 }
 
-// runHost adds its new points to what it has not been able to send.
+// runHost adds its new points to what it has not been able to send. It measures at least once a second however long an
+// upload takes, since a gap in its points would be a true reason to page.
 func (c *team) runHost(host int, headers string, part func(int) int) {
-	for unsent := ""; clock.Sleep(c.t.Context(), 500*time.Millisecond); {
+	for unsent, measured := "", time.Now(); clock.Sleep(c.t.Context(), 500*time.Millisecond); {
+		now := time.Now()
 		if c.dead[host].Load() {
+			measured = now
 			continue
 		}
-		unsent += fmt.Sprintf("cpu,host=h%d load=0 %d\n", host, time.Now().UnixNano())
+		for measured.Before(now) {
+			measured = measured.Add(min(time.Second, now.Sub(measured)))
+			unsent += fmt.Sprintf("cpu,host=h%d load=0 %d\n", host, measured.UnixNano())
+		}
 		sent := unsent
 		if c.stuck[host].Load() {
 			sent = unsent[:part(len(unsent))]
