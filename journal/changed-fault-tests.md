@@ -1170,6 +1170,7 @@ After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests ma
 | `TestRecoverKeepsTheSurvivorThatHasMost` | Took a saved catalog for granted after 2 s | Waits for it ([C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md)) |
 | `TestARestoreGivesWhatTheSourceAnswered` | Gave sealing 25 s | First lets a backlog of periods drain ([C22](bug-c22-a-test-that-restored-before-sealing-caught-up.md)) |
 | Those that lose a machine | Deleted the nodes' state folder file by file | Move it away ([C23](bug-c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)) |
+| `TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits` | Failed once on the 503 of the node that was joining again, which is the right answer until it has | Asks each node every 5 ms until it has a complete answer. A short one fails the test as before, and a refusal does not |
 | `TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad`, `TestARehearsalDoesNotBreakARestoreFromTheBucket` | One wait of three minutes, for a merge and then for the deletion of its inputs | One such wait for each |
 | `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Took a block for sealed after 4 s | Also waits for that block |
 

@@ -117,7 +117,10 @@ func TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits(t *testing.T) {
 	require.NoError(t, knowing.Wipe())
 	require.NoError(t, os.Rename(knowing.Data+".volume", knowing.Data))
 	require.NoError(t, knowing.Start())
-	f.check(t, c.Nodes...)
+	// A node whose copy is found old answers 503 until it has joined again.
+	for _, n := range c.Nodes {
+		askUntilComplete(t, f, n)
+	}
 }
 
 // The volume is saved just as the lagging node leaves, so only the note of progress outside it shows that it is old.
