@@ -411,6 +411,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that misses the end of a gap can seem whole.
 - [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) (open): an alert that overwrites a label resolves late while its range covers a hole.
 - [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) (open): a revived catalog forgets the gap of a rule that has just moved.
+- [W61](bug-w61-a-failing-recorder-ends-its-gap.md): a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 
 ### Storage, backups and imports
 

@@ -1,6 +1,6 @@
 # W22: a total over series of which one was left out misses a breach
 
-**This bug is open.**
+**Part of this bug is open.**
 
 ## How it shows
 
@@ -10,11 +10,32 @@ A tenant is a tenth over `max_series`, so the recorded series of a new host is l
 
 The rule's answer could be wrong, so it is suspended, and its group's windows go on. They are never evaluated again. This is what [W9](bug-w9-one-left-out-series-suspends-whole-rules.md) left.
 
-## The test
+## The fix
 
-`TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut`, in `internal/ruler`.
+The window that had no room for a point still has its value. So an alerting rule that reads the newest points of an earlier rule of its group is no longer suspended.
+The points that were left out are written into its expression, as in `sum(label_replace(vector(1), …) or each)`, and its result is what it would have been with room. It still shows an error, and the readers of its `ALERTS` are still suspended.
 
-## What was tried
+Two other ways were weighed, and not built. The stored series give no bound for a sum, since a missing value may be negative. To put the recorder's expression in place of its name needs no limit on the series,
+but evaluates it twice, and a `topk` that breaks a tie the other way would then count a series too many.
+
+## What is left
+
+The rule is suspended as before if it is in another group, comes before its recorder, has a range or an offset on the short series, or reads them through a second recorder or `ALERTS`.
+So it is if over 100 series of one rule are left out, if one is a histogram, or if they do not fit into a query.
+
+In general the values exist nowhere once their window is over, since the limit forbids storing them. They could only be worked out again afterwards, which [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) tells of.
+
+## The tests
+
+All are in `internal/ruler/left_out_test.go`. `TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut` was the marked one. `TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored` plays eleven expressions with room and without, and demands the same pages at the same times.
+Both fail without the fix. `TestAnAlertStaysSuspendedUnlessItsWindowHasAllThatWasLeftOut` guards against false pages in what is left, and a case that was written for it found [W61](bug-w61-a-failing-recorder-ends-its-gap.md).
+`TestABreachOfATotalInAnotherGroupPagesThoughOneOfItsSeriesIsLeftOut` is marked as expected to fail.
+
+## What it cost
+
+Such a rule is parsed again in each window, and is queried by itself, with the series brought to one node. More rules now go on though promise R12 says that they stop, which is [W30](bug-w30-a-rule-with-left-out-series-goes-on.md). A missed page is worse.
+
+## What failed first
 
 A window was made to wait for room whenever a series that a rule reads was left out, with early passes meanwhile, as for [a lost block](bug-d15-lost-block-stops-a-group.md). That took four lines, and passed this test and both of W9's.
 But it failed the scenario `short-inputs`: the group and its readers stood still, and no rule showed an error. Their other recording rules, and their alerts that cannot be evaluated early, would wait for as long as the tenant stays over its limit.

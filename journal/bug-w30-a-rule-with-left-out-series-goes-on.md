@@ -19,3 +19,6 @@ Promise R12 says of a rule that reads series which were left out that its alerts
 
 In that history R12 forbids the page while the series is left out, and W9 is that the page did not come. Undoing W9's fix would bring back a missed page, which is worse, so the fix stays.
 Making the window wait leaves no series out, and so keeps both. But it breaks the rest of R12, as [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) tells.
+
+So no fix is possible that keeps both R12 and W9's page. The two tests have one history. At 200 s one demands that the alert has not fired, and the other that it fires while the series is still left out, which may be for good.
+To fire it some time between would break R12 just the same, only later. W22's fix has since let totals and joins go on too, where their result is exact, for the same reason.

@@ -1180,3 +1180,8 @@ The last two rows come from reading, and not from a failure. By the compactor's 
 
 The hosts of the tests of stuck senders go on measuring during an upload of over half a second ([C26](bug-c26-a-slow-upload-left-a-true-gap.md)). The Prometheus that is stuck on the series limit has a flush deadline of an hour, so that it stays stuck
 ([C27](bug-c27-prometheus-freed-itself.md)). `putRules` tries again after a 503 ([C28](bug-c28-a-test-did-not-retry-its-rules.md)). The faults, the waits and the pages that the tests demand are the same.
+
+## An alert beside the recorder of a series that is left out
+
+In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
+It must still show an error and send no page, and nothing else has changed. No second reader has checked this yet.

@@ -3,7 +3,9 @@ package ruler
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -117,19 +119,93 @@ func TestWhileMemoryIsShortAlertsPageAndRecordedInputsAreWaitedFor(t *testing.T)
 	})
 }
 
-// The total passes its threshold from 100 s to 200 s, on the stored series alone. There is room again at 300 s.
+const (
+	eachRecorder = `{record: each, expr: 'max by (host) (load)'}`
+	highTotal    = `{alert: High, expr: sum(each) > 5}`
+)
+
+// pagesOfAShortTotal has the total pass its threshold from 100 s to 200 s, on the stored series alone. There is room again at 300 s.
+func pagesOfAShortTotal(t *testing.T, groups ...string) string {
+	w := newWorld(t, "http://a")
+	w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="y"} 50-500=1`)
+	for i, rules := range groups {
+		w.load(fmt.Sprintf(`{name: g%d, interval: 20s, rules: [%s]}`, i, rules), i)
+	}
+	w.runTo(40)
+	w.fail("headroom", true)
+	pages := w.runTo(300)
+	w.fail("headroom", false)
+	return pages + w.runTo(500)
+}
+
 func TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		assert.Contains(t, pagesOfAShortTotal(t, eachRecorder+", "+highTotal), "High{} fires", "a missed page")
+	})
+}
+
+func TestABreachOfATotalInAnotherGroupPagesThoughOneOfItsSeriesIsLeftOut(t *testing.T) {
 	if knownbug.Open(t, "W22", "a missed page") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="y"} 50-500=1`)
-		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'max by (host) (load)'}, {alert: High, expr: sum(each) > 5}]}`, 0)
-		w.runTo(40)
-		w.fail("headroom", true)
-		pages := w.runTo(300)
-		w.fail("headroom", false)
-		assert.Contains(t, pages+w.runTo(500), "High{} fires", "a missed page")
+		assert.Contains(t, pagesOfAShortTotal(t, eachRecorder, highTotal), "High{} fires", "a missed page")
 	})
+}
+
+// pagesAroundLimit returns what is paged if some hosts begin at 50 s, while there is room for their recorded series or not until 300 s.
+func pagesAroundLimit(t *testing.T, full bool, hosts int, rules string) (pages string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-100=1 100-200=9 200-500=1` + "\n" + `load{host="$1\\é"} 50-150=-20 150-250=0.5`)
+		for i := range hosts {
+			w.send(fmt.Sprintf(`load{host="y%d"} 50-500=1`, i))
+		}
+		w.load(`{name: g, interval: 20s, rules: [`+rules+`]}`, 0)
+		w.runTo(40)
+		w.fail("headroom", full)
+		pages = w.runTo(300)
+		w.fail("headroom", false)
+		pages += w.runTo(400)
+	})
+	return pages
+}
+
+func TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored(t *testing.T) {
+	rules := eachRecorder + `, {record: again, expr: 'min by (host) (load)', labels: {kind: least}}`
+	for i, expr := range []string{
+		`sum(each) > 12`, `sum(each) < 0`, `count(each) == 5`, `sum(each{host=~"y.*"}) == 3`, `bottomk(1, each) < 0`, `load unless each`,
+		`absent(each{host="y1"})`, `sum(each offset 0s) / count(again{kind="least"}) > 2`, `-min(each) > 5`, `count by (__name__) (each) > 4`,
+		`scalar(again{host="y0"}) * max(each) > 5`,
+	} {
+		rules += fmt.Sprintf(`, {alert: A%d, expr: '%s', for: 20s}`, i, expr)
+	}
+	want := pagesAroundLimit(t, false, 3, rules)
+	assert.Equal(t, 9, strings.Count(want, "fires"), want)
+	assert.ElementsMatch(t, strings.Split(want, "\n"), strings.Split(pagesAroundLimit(t, true, 3, rules), "\n"))
+}
+
+// None of these alerts fires if there is room.
+func TestAnAlertStaysSuspendedUnlessItsWindowHasAllThatWasLeftOut(t *testing.T) {
+	const fewer = `{alert: False, expr: 'count(each) < count(load)'}`
+	for name, c := range map[string]struct {
+		hosts int
+		rules string
+	}{
+		"too many":            {120, eachRecorder + ", " + fewer},
+		"before its recorder": {3, `{alert: False, expr: 'count(each) < count(load)', for: 1m}, ` + eachRecorder},
+		"a range":             {3, eachRecorder + `, {alert: False, expr: 'count(last_over_time(each[1m])) < count(load)'}`},
+		"an offset":           {3, eachRecorder + `, {alert: False, expr: 'count(each offset 20s) < count(load offset 20s)'}`},
+		"a second recorder":   {3, `{record: first, expr: load}, {record: each, expr: first}, ` + fewer},
+	} {
+		assert.Empty(t, pagesAroundLimit(t, false, c.hosts, c.rules), name)
+		assert.Empty(t, pagesAroundLimit(t, true, c.hosts, c.rules), name)
+	}
+}
+
+// The recorder fails from 160 s to 260 s, so its readers go on by its last points. Those of the new hosts were left out.
+func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem(t *testing.T) {
+	const rules = `{record: each, expr: 'load * on () group_left () (load == 0.5 or vector(1))'}, {alert: False, expr: 'count(each) < count(load)'}`
+	assert.Empty(t, pagesAroundLimit(t, false, 3, rules))
+	assert.Empty(t, pagesAroundLimit(t, true, 3, rules), "a false page")
 }

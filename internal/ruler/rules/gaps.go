@@ -15,7 +15,7 @@ import (
 // that read such an output would miss a breach, or see an absence that is not real. So the windows in
 // which a rule's output was short are kept in its state, as its gap. While a rule can see another's gap,
 // it shows an error and has a gap of its own. If it is an alerting rule, its alerts stay as they were,
-// unless each of them depends only on series of its own. Those that are stored are then judged as usual.
+// unless each of them depends only on series of its own. Those that are stored are then judged as usual. See also left_out.go.
 
 const (
 	// longestHold is how long after the last series was left out its gap can still suspend a rule. Without it, a range
@@ -170,6 +170,13 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	}
 	all[1] = joined
 	return all[1:]
+}
+
+// prolongGap is for a rule that fails. Its readers go on by its last points, so if those were short, its gap lasts for as long as they are seen.
+func (w *Window) prolongGap(r *Rule) {
+	if gap, ok := w.gaps[r]; ok && r.Recording && gap.To == w.state.Last && w.state.Next-gap.Cause <= lookback.Milliseconds() {
+		w.noteGap(r, gap.Cause)
+	}
 }
 
 // checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own. A rule that

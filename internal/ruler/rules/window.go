@@ -99,11 +99,14 @@ type Window struct {
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
+	// recorded has the recording rules that have had a result in this window.
+	recorded map[*Rule]bool
 }
 
 // NewWindow begins the window state.Next. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
+	w.recorded = map[*Rule]bool{}
 	if gaps := state.Gaps(); len(gaps) > 0 {
 		for _, r := range g.Rules {
 			if gap, ok := gaps[r.Key]; ok {
@@ -221,10 +224,14 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		// Its input is there, so its readers must neither take the hole for an absence nor go on by its last points.
 		w.noteGap(r, w.state.Next-1)
 	}
+	if r.Recording {
+		w.recorded[r] = err == nil && !w.expiry.covers(r, out.at)
+	}
 	if err != nil {
 		if !isFault(err) {
 			return err
 		}
+		w.prolongGap(r)
 		change = rulestate.Change{Rule: r.Key, Error: clip(err)}
 		out = output{at: out.at}
 		for _, a := range before.Alerts {
@@ -291,8 +298,12 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	}
 	// A recording rule goes on with what there is, since its series would otherwise end.
 	suspended, shortInput := w.checkInputs(r)
+	var completed *query.Prepared
 	if suspended {
-		return rulestate.Change{}, shortInput
+		if completed = w.withLeftOut(r); completed == nil {
+			return rulestate.Change{}, shortInput
+		}
+		shortInput = faultf("max_series: series that this rule reads were not stored; it goes on with their values for as long as they are few")
 	}
 	old, oldGap := w.checkOldGaps(r)
 	shortInput = cmp.Or(shortInput, oldGap)
@@ -318,7 +329,7 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 		}
 		return rulestate.Change{Rule: r.Key}, err
 	}
-	breaches, err := w.breaches(ctx, store, r, before, old)
+	breaches, err := w.breaches(ctx, store, r, before, old, completed)
 	if err != nil {
 		return rulestate.Change{}, err
 	}
@@ -331,8 +342,15 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	return change, nil
 }
 
-// breaches evaluates an alerting rule.
-func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, old oldGaps) (map[string]rulestate.Alert, error) {
+// breaches evaluates an alerting rule, by the expression from withLeftOut if there is one.
+func (w *Window) breaches(ctx context.Context, store Store, r *Rule, before rulestate.Rule, old oldGaps, completed *query.Prepared) (map[string]rulestate.Alert, error) {
+	if completed != nil {
+		vector, err := instant(ctx, store, completed, w.state.Next)
+		if err != nil {
+			return nil, err
+		}
+		return w.breachesIn(ctx, store, r, vector)
+	}
 	if old.flaws != nil {
 		return w.breachesDespite(ctx, store, r, before, old)
 	}
