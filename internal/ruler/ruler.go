@@ -54,6 +54,8 @@ type Config struct {
 	Writer     Writer
 	Network    rpc.Caller
 	Notifier   *notify.Client
+	// Members, if set, lists the nodes that have not left for good. See witness.go.
+	Members func() []rpc.NodeID
 	// Partitions is how many the cluster has.
 	Partitions int
 	// ExternalURL is what templates know as $externalURL.

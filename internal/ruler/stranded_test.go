@@ -30,7 +30,7 @@ func TestATenantIsToldOfADelayEvenIfAllReplicasOfItsGroupAreDown(t *testing.T) {
 	})
 }
 
-// The first node holds no replica, and reaches nothing but the Alertmanager. The others evaluate on time.
+// The first node holds no replica, and reaches nothing but a receiver that only takes alerts. The others evaluate on time.
 func TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime(t *testing.T) {
 	if knownbug.Open(t, "W24", "a false page") {
 		return

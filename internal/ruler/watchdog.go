@@ -170,6 +170,9 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	if !slices.ContainsFunc(late, func(g GroupStatus) bool { return g.Confirmed }) {
 		outlook = "Their alerts will be late, unless the node that says this is only cut off from the others."
 		v.notice.Lifetime = doubtfulLifetime
+		v.notice.Refuted = func(ctx context.Context, destination string) bool {
+			return w.cfg.Notifier.IsVouchedFor(ctx, destination, id, w.cfg.Catalog.RulesVersion())
+		}
 	}
 	v.notice.Alert = notify.Alert{
 		Labels: model.FromStrings("alertname", delayedAlert, "severity", "critical"),

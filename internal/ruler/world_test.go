@@ -68,6 +68,7 @@ type world struct {
 
 	database
 	alertmanagers
+	silences
 }
 
 type node struct {
@@ -92,6 +93,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 	}
 	w.database.init()
 	w.destinations = destinations
+	w.byAuthor = map[any]map[string]any{}
 	for i, network := range rpctest.New(t, nodes) {
 		w.nodes[i] = &node{network: network, clock: steppedClock{Clock: clock.System()}}
 		for p := range partitions {
@@ -117,7 +119,8 @@ func (w *world) start(i int) {
 		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
-		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w}),
+		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),
+		Members:  func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {
 			w.mu.Lock()
 			defer w.mu.Unlock()

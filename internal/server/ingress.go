@@ -105,6 +105,16 @@ func (n *node) livingMembers(role catalog.Role) (ids []rpc.NodeID) {
 	return ids
 }
 
+// memberIDs includes the members that seem dead, since they may only be cut off.
+func (n *node) memberIDs() (ids []rpc.NodeID) {
+	for _, m := range n.catalog.Members() {
+		if !m.State.Gone() {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
 // probeOf returns a function that reports whether any node answers at externalURL, or nil if that is empty.
 // If that node is ready, it tells serving which it is.
 func probeOf(externalURL string, serving func(rpc.NodeID)) func(context.Context) bool {

@@ -94,7 +94,7 @@ func (a *Announcer) drain(ctx context.Context, now int64, mono time.Duration, po
 	_ = underWay.Wait() // None fails.
 }
 
-// post reports whether the destination took the alerts.
+// post reports whether the destination took the alerts, or has no need of them.
 func (a *Announcer) post(ctx context.Context, now int64, mono time.Duration, p post) bool {
 	alerts := make([]notify.Alert, len(p.spells))
 	for i, s := range p.spells {
@@ -104,7 +104,9 @@ func (a *Announcer) post(ctx context.Context, now int64, mono time.Duration, p p
 			alerts[i] = s.Alert.Resolved(s.endedAt, now)
 		}
 	}
-	taken := a.notifier.Post(ctx, p.destination, p.spells[0].Tenant, alerts) == nil
+	first := p.spells[0]
+	refuted := first.endedAt == 0 && first.Refuted != nil && first.Refuted(ctx, p.destination)
+	taken := refuted || a.notifier.Post(ctx, p.destination, first.Tenant, alerts) == nil
 	for _, s := range p.spells {
 		d := s.deliveries[p.destination]
 		d.triedAt = mono

@@ -96,6 +96,8 @@ type Config struct {
 	ExternalLabels func(tenant string) map[string]string
 	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
+	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
+	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
 	Link    string
 	Metrics prometheus.Registerer
