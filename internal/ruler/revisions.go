@@ -32,7 +32,15 @@ func (r revisions) newest() *catalog.RuleGroup { return r[len(r)-1] }
 func (r revisions) changed() uint64 { return max(r.newest().Revision, r.newest().EndedBy) }
 
 // from leaves out the revisions that a group has left behind. The state is nil for a new group.
+//
+// It is also nil for a group whose deletion a recovered catalog has lost. That has finished its revisions from before the
+// recovery, and must not judge their windows again. They are known by a successor that has been given a new number.
 func (r revisions) from(state *rulestate.Group) revisions {
+	for i := len(r) - 1; state == nil && i > 0; i-- {
+		if r[i-1].EndedBy != r[i].Revision {
+			return r[i:]
+		}
+	}
 	for state != nil && len(r) > 1 && r[0].Revision < state.Revision {
 		r = r[1:]
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
@@ -169,6 +170,55 @@ func TestADeletedGroupThatARecoveredCatalogHasRunsAgain(t *testing.T) {
 		w.groups, w.superseded = append(w.groups, &recovered), nil
 		w.mu.Unlock()
 		assert.Contains(t, w.runTo(200), "fires")
+	})
+}
+
+// recoverCatalog does to a copy of the catalog, with one group, what catalog.Snapshot.Restarted does.
+func (w *world) recoverCatalog(revisions []*catalog.RuleGroup) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.version += 1000
+	last := len(revisions) - 1
+	current := *revisions[last]
+	current.Revision = w.version
+	w.groups, w.superseded = []*catalog.RuleGroup{&current}, revisions[:last]
+}
+
+// Host b breaches from 100 s to 160 s, in an outage. Then the threshold is raised, and the catalog is lost.
+func TestAnEditDuringAHoldLosesNoPageThoughTheCatalogIsRecovered(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-250=1 250-400=9`)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(60)
+		w.fail("agents", true)
+		w.runTo(200)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 10}]}`, 0)
+		w.runTo(210)
+		w.recoverCatalog(w.RuleRevisions(""))
+		w.runTo(220)
+		w.fail("agents", false)
+		assert.Regexp(t, `^a: High{host="b"} fires from 10\ds\na: High{host="b"} resolved at 16\ds\n$`, w.runTo(400))
+		assert.Len(t, w.RuleRevisions(""), 1)
+	})
+}
+
+// The copy is from just after an edit, and lacks the group's deletion.
+func TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-30=1 30-60=9 60-450=1 450-600=11`)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(100)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 10}]}`, 0)
+		copied := w.RuleRevisions("")
+		w.runTo(150)
+		w.delete("g")
+		w.runTo(400)
+		assert.Empty(t, w.nodes[0].replicas[0].state.Groups())
+		w.recoverCatalog(copied)
+		assert.Regexp(t, `^a: High{host="b"} fires from 45\ds\n$`, w.runTo(500))
+		assert.Len(t, w.RuleRevisions(""), 1)
 	})
 }
 

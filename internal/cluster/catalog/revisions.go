@@ -58,6 +58,15 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 	return slices.Concat(superseded, current)
 }
 
+// revisionsOf returns those of the superseded revisions that belong to one of the groups.
+func revisionsOf(groups, superseded []*RuleGroup) []*RuleGroup {
+	exists := make(map[uint64]bool, len(groups))
+	for _, g := range groups {
+		exists[g.Created] = true
+	}
+	return slices.DeleteFunc(slices.Clone(superseded), func(g *RuleGroup) bool { return !exists[g.Created] })
+}
+
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
 func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
 	finish.Gaps = newestGaps(finish.Gaps, maxGapBytes) // All of them might not fit into an entry.

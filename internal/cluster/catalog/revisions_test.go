@@ -50,6 +50,20 @@ func TestARevisionIsKeptUntilItIsFinished(t *testing.T) {
 	require.Zero(t, s.roomUsed)
 }
 
+func TestARecoveredCatalogKeepsTheRevisionsOfTheGroupsThatItHas(t *testing.T) {
+	s := roomyState(t, release.LastingRevisions, 1<<30)
+	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1), put("n", "g", "second", 1), put("n", "h", "other", 1),
+		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "h", At: 7}})
+	var saved bytes.Buffer
+	require.NoError(t, s.Restarted(1).WriteJSON(&saved))
+	restored, err := decodeState(saved.Bytes())
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "second"}, revisionTexts(restored))
+	require.Equal(t, s.Superseded["a"][0].Revision, restored.Superseded["a"][0].Revision)
+	require.Greater(t, restored.RuleGroups["a"][0].Revision, restored.Superseded["a"][0].EndedBy)
+	require.Len(t, s.Superseded["a"], 2, "the original has changed")
+}
+
 func TestSupersededRevisionsStayWithinTheRoomAndCostNoChange(t *testing.T) {
 	s := roomyState(t, release.SupersededRevisions, 16<<20)
 	s.proposeKeeping(t, configure("a", `{}`))
