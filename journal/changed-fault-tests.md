@@ -1185,3 +1185,8 @@ The hosts of the tests of stuck senders go on measuring during an upload of over
 
 In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
 It must still show an error and send no page, and nothing else has changed. No second reader has checked this yet.
+
+## A total that waits for a lost block
+
+Two tests of taking out the rule that needs a lost block, one in `internal/ruler` and one in `test/cluster`, need an alert that waits with its group. They used a total of recorded series, which [no longer waits](bug-d15-lost-block-stops-a-group.md).
+Its selector now has `@ end()`, which changes no result and keeps it from being evaluated early. A third test, of a recorder that no rule reads, shares that rule. Their faults, times and assertions are the same. No second reader has checked this yet.
