@@ -18,4 +18,15 @@ It is the price of [W39's fix](bug-w39-a-long-range-sees-an-old-hole.md). The me
 
 W39's fix lets an alert fire whenever its expression shows that the hole cannot be the reason. Nothing shows that of an average, since the missing points could have had any value.
 
-The page can only come if the hole is filled: the rule must record those windows once it can be evaluated again, and so must the recorders that read it. That needs the old definition to be kept and a committed window for each rule, as [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) does, and has not been built. It is no help if the block is gone for good.
+For any stored points and any threshold, one missing point can put the mean on either side. So the page can only come if the hole is filled.
+
+That was built, in the commit "ruler: try filling the hole of a recorder that was set aside", and taken out in the next. A recorder that worked again recorded the windows that it had missed, if its group had not been edited and it read no other rule.
+Its readers then found its series whole, by counting their points. It needed no new state, and passed the marked test. But:
+
+- **It paged falsely.** A total was always 10. One of its hosts ended during the hole, and that host's series was deleted. The hole was filled with 1, and `avg_over_time(holed[2h]) < 9.5` fired for 52 minutes. Without the filling it does not fire.
+  Filled points count as whole, but the input need no longer be what it was. The ruler would have to know of every deletion since, which it does not.
+- A breach that ended in the first hour after the hole still never paged, since the rule is suspended then.
+- It runs again, in one step, the very windows that were too costly or met a bug. If that was for their data, they fail again, and the hole stays.
+
+Where the input is gone, or can never be evaluated, no fix is possible. Take two histories that differ only in the input during the hole, so that the mean breaches in one and not in the other. All that can be read is the same in both, so a page in the first is a false one in the second.
+For a hole whose input is unchanged, a filling that knows of deletions could work. It has not been built.

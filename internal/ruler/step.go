@@ -224,7 +224,6 @@ func (s *step) evaluate(ctx context.Context, state *rulestate.Group) error {
 		s.work.window = rules.NewWindow(inForce, state, s.tenantGroups.graph(), s.external())
 	}
 	s.work.window.SetSuccession(s.work.succession.Succession)
-	s.work.window.DefinedAt = s.source.UpdatedAt
 	s.work.window.SetExpiry(s.expiry())
 	s.showGaps(state)
 	s.work.window.SetUnrecorded(s.tenantGroups.unrecorded(s.id, state.Next))

@@ -164,7 +164,7 @@ func (w *Window) recordersReach() (longest time.Duration) {
 // ofWholeSeries returns the bounds that come from the series which have a point in every window of the gaps that a rule reads. It knows
 // of none unless the gaps are of series that were left out, and each of the rule's alerts depends only on series with its own labels.
 func (old oldGaps) ofWholeSeries(r *Rule, window int64) (bounds, error) {
-	if !r.analysis.keepsSeriesApart() || slices.ContainsFunc(old.seen, func(o seenGap) bool { return o.derived || o.dropped || o.gap.Cause < o.gap.To-1 }) {
+	if !r.analysis.keepsSeriesApart() || slices.ContainsFunc(old.seen, func(o seenGap) bool { return !o.onlyLacksSeries() }) {
 		return bounds{}, nil
 	}
 	expr, err := query.Parse(r.Expr.String())
@@ -271,26 +271,4 @@ func (w *Window) resultOf(ctx context.Context, store Store, expr parser.Expr) (p
 		return nil, fault{err}
 	}
 	return instant(ctx, store, prepared, w.state.Next)
-}
-
-// fillGap records the windows in which a rule was set aside. Its readers then find its series whole.
-func (w *Window) fillGap(ctx context.Context, store Store, r *Rule, gap rulestate.Gap) error {
-	for at := gap.From; at <= gap.To; at += w.group.Interval.Milliseconds() {
-		filled, out := output{at: at, graph: w.out.graph}, output{at: at}
-		err := store.Guard(ctx, r, func(ctx context.Context) error {
-			vector, err := instant(ctx, store, r.Expr, at)
-			if err == nil {
-				_, err = r.record(vector, rulestate.Rule{}, &out)
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		filled.merge(r, out)
-		if err := filled.flush(ctx, store); err != nil {
-			return err
-		}
-	}
-	return nil
 }

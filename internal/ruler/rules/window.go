@@ -80,9 +80,6 @@ type Window struct {
 	external External
 	expiry   Expiry
 
-	// DefinedAt is when the group was last edited.
-	DefinedAt int64
-
 	// batch is the one that Run was given, and filled says that it has filled that.
 	batch  *Batch
 	filled bool
@@ -239,11 +236,6 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		out = output{at: out.at}
 		for _, a := range before.Alerts {
 			out.alert(a)
-		}
-	}
-	if gap := w.gaps[r]; w.recorded[r] && gap.To == w.state.Last && gap.Cause == gap.To-1 && w.DefinedAt <= gap.From && !w.out.graph.readsRules(r.reads) {
-		if err := w.fillGap(ctx, store, r, gap); err != nil && !isFault(err) {
-			return err
 		}
 	}
 	w.out.merge(r, out)
