@@ -33,7 +33,7 @@ So the merge cannot mend it.
 
 The merge now also says where it has changed halves after less than an interval, and what the halves' interval is there. We call that a *takeover*. In a window that has one, `rate`, `increase` and `delta` take the average gap to be no less than that interval. Every other window is computed as before, and no point is changed.
 
-The nodes' kernels get the takeovers with the points. For Prometheus's engine they [travel with the points](../docs/formats/query.md#halves-of-pairs), and its three functions are wrapped, as they are for deltas. Native histograms are corrected in both. It all begins at cluster version 6, so that every node gives the same answer.
+The nodes' kernels get the takeovers with the points. For Prometheus's engine they [travel with the points](../docs/formats/query.md#halves-of-pairs), and its three functions are wrapped, as they are for deltas. Native histograms are corrected in both. It all begins at cluster version 6, so that every node gives the same answer. The exception is the time around a resharding, whose halves a coordinator merges itself. One of this release corrects those rates at any version.
 
 The table has the lowest and highest `rate` of the same counter, every half second while the preferred half goes and comes back. It covers eight offsets from 0.5 to 14.5 s.
 
@@ -55,6 +55,8 @@ What remains with wrong clocks over three intervals or more is their difference,
 ## What it cost
 
 In a window with a takeover, the result is not what Prometheus computes from the same points, so a remote reader still sees the dip. A series that has a takeover in a query's range loses the kernel's fastest loop, and each takeover adds about 9 bytes to its points. We did not time either. With clocks 7 s apart, slightly more moments are over a tenth off than before, 1,517 and not 1,478 of 11,208 over a minute, since the dip had cancelled some that are too high.
+
+A burst in a window with a takeover is stretched further than before, which is [Q40](bug-q40-a-pair-stretches-a-burst.md).
 
 ## What is still open
 

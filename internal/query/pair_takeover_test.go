@@ -108,3 +108,17 @@ func TestAPairsRateOverTwoIntervalsDoesNotDip(t *testing.T) {
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
 	require.InDelta(t, 1, p.at(`min_over_time(rate(n[30s])[8m:1s])`, 600)[0], 0.01, "the lowest rate over two intervals")
 }
+
+// One server's points span all of a window but one interval, so over four it stretches a burst by a third at most.
+func TestAPairStretchesABurstNoMoreThanOneServerDoes(t *testing.T) {
+	if knownbug.Open(t, "Q40", "the highest increase") {
+		return
+	}
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/290)) }
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, burst, scrapeTimes(15, 4, 900)...)
+	p.send("alone", "h", p.other, burst, scrapeTimes(15, 4, 900)...)
+	highest := func(metric string) float64 { return p.at(`max_over_time(increase(`+metric+`[1m])[8m:1s])`, 600)[0] }
+	require.InDelta(t, highest("alone"), highest("n"), 1, "the highest increase")
+}
