@@ -632,6 +632,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
 - [P32](bug-p32-a-pairs-rate-dips.md) **(partly open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [Q40](bug-q40-a-pair-stretches-a-burst.md) **(open)**: a pair's `rate` stretches a burst further than one server's when a half takes over.
+- [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
 - [P34](bug-p34-an-election-marks-a-list-of-rules.md): a list of rules was marked incomplete if the catalog was silent for over a second.

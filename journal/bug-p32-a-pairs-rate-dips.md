@@ -68,4 +68,8 @@ At an interval of over ten minutes the merge does not know the interval from the
 
 ## How it was attacked
 
-The first version missed `histogram_count(rate(…))`, for which the engine wraps its series, and the test with histograms found that. No second reader has attacked the fix, or checked the search.
+The first version missed `histogram_count(rate(…))`, for which the engine wraps its series, and the test with histograms found that. Nobody else has checked the search among subsets.
+
+A second reader took the takeovers out, and three tests failed. The story `pairs` held with the seed that had shown the bug, and so did the tests with real Prometheus servers. In random histories at intervals from 1 s to 10 minutes, the nodes and the engine gave the same bits, with offsets, `@` and subqueries, on one node and three, around reshardings, and beside series of one sender. A panel that was refreshed while points came ended as a fresh one does. For targets that stamp their own points, 1,719 of 10,826 rates were over 1% off, where 1,740 had been and one server has 1,711. An uneven counter showed [Q40](bug-q40-a-pair-stretches-a-burst.md).
+
+They also ran the rolling upgrade and `verify --pairs --items`, twice each. The first run of each broke promise 5 with `writes-stalled`, 60 and 9 times, and kept the others. Other work had saturated the machine's disk. In the upgrade, the median write took from 0.5 to 2.7 s around the stall and 0.03 s in a quiet spell, while reads took milliseconds. Writes were slow with the old release too, and so were those of a separate cluster at the same moments. With the nodes' folders in memory, both runs kept every promise.

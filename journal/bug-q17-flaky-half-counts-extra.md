@@ -49,3 +49,5 @@ Since the fix of [P32](bug-p32-a-pairs-rate-dips.md), a function knows where the
 A second reader ran 1,500 random histories each at 15 s and at a minute, with true and with skewed clocks, in which either half missed nothing and the other came and went. None had a reset, a stale marker or a 0 of `up`, and with true clocks none had a gap of over an interval. The most points for 200 scrapes were 207, where the old merge had 271.
 
 They also cut 400 such histories off at 30 moments each, with the flaky half up to four intervals late, as a rule would meet them. With true clocks the newest two intervals always had two points. With skewed ones, one of the 12,000 did not, and four with the old merge.
+
+A second reader ran the attempt that skips takeovers. The marked test passed, and `TestAPairCountsOnceWhileEachHalfDiesInTurn` failed. They did not repeat the measurements, whose programs were not kept.

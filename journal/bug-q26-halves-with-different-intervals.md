@@ -67,3 +67,5 @@ It prevented 4 of 240 false pages, and caused 40 new ones. It also failed `TestA
 ## How it was attacked
 
 A second reader saw the test fail without the fix, and found that it delayed the pages of pairs with one interval. That was [Q27](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md).
+
+A second reader ran the attempt that excuses the rest of a run, and the test of a half that misses scrapes failed as this page says. They did not repeat the table, whose program was not kept.

@@ -45,3 +45,5 @@ The random histories have clocks up to half an interval apart, and a half that g
 A second reader ran the first case again, and it passed. Their [histories with skewed clocks and a late half](bug-q6-pair-has-no-rate.md#how-it-was-attacked) showed no reset at the newest end either.
 
 Another reader checked the proof by hand, and found no fault. Neither half has another point between 344 and 375 s, so the three choices are all that there are. The hole in that history lasts for a second.
+
+A second reader ran the attempt that takes the slope across a gap, and the two tests ended as this page says. They did not repeat the four histories, which were not kept.

@@ -49,3 +49,5 @@ Storing the longest interval of each tenant's pairs would make only such a tenan
 The random histories include intervals of 2, 5 and 10 minutes.
 
 A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. A second reader tried 400 random histories each at 5, 15 and 30 minutes, in which one half missed nothing. With true clocks a pair had no gap and no reset. But from 15 minutes on it paged for one half's failures, which was [Q22](bug-q22-a-slow-pair-pages-for-one-half.md). The part for intervals of up to an hour is newer. A second reader saw its test fail without it, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests) at ordinary intervals. They also compared the limits on memory and points that a short query passes, with a healthy pair, a flaky one and a single sender, and 10 and 45 minutes after a resharding. Series that had ended made a difference, which was [Q28](bug-q28-ended-series-took-a-pair-querys-memory.md). The longer seam does too, on a node with very little memory for queries. For 40 pairs with an interval of 15 s, 256 KiB is enough in the hour after a resharding, and at 5 s it takes 512 KiB. On `16d2cac` it took 128 and 384 KiB after 10 minutes, and 64 KiB after 45. They made no new histories of hourly pairs.
+
+A second reader ran the attempt that looks only back. The tests that this page names passed. `TestThePointsOfAnyNumberOfHalvesDoNotDependOnTheRange` in `internal/shard/pair` failed, so the attempt was not complete in that respect either. They did not repeat the timings, whose program was not kept.

@@ -58,7 +58,7 @@ Two deltas of one series and millisecond in different requests still count once 
 
 No fix is possible for that test. In one history, a Collector has dropped the attribute that told two streams apart, and sends each in a request of its own. In the other, it has missed the answer to the first request and sends it again. The same bytes come from the same address. The first history must count 2 or be refused, and the second must count 1 and be acknowledged, or a stored retry would be reported as lost.
 
-Equal deltas whose start times or nanoseconds differ also count once if the leader has changed between them, or its node has taken over 200,000 deltas. Only storing the origins would mend that. We built that without a new format, in `77ad5986`: beside each delta the decoder wrote a hash of the two, as a delta of a second series, and the leader read it back. On a real node, an equal delta with another start time or 5 ns later then got 400, and a retry got 200. We took it back, for these reasons:
+Equal deltas whose start times or nanoseconds differ also count once if the leader has changed between them, their tenant has [deleted series](bug-q41-a-delta-after-a-deletion-got-400.md), or the node has taken over 200,000 deltas. Only storing the origins would mend that. We built that without a new format, in `77ad5986`: beside each delta the decoder wrote a hash of the two, as a delta of a second series, and the leader read it back. On a real node, an equal delta with another start time or 5 ns later then got 400, and a retry got 200. We took it back, for these reasons:
 
 - It misses the usual cause. OpenTelemetry's Go SDK gave all three streams of one counter the same start time and the same time, to the nanosecond, in both exports that we looked at. Once an attribute is dropped, they are the bytes of the proof above. It helps only where two processes have the same labels, the same millisecond and the same value.
 - The second delta still did not count. It was only refused.
@@ -76,4 +76,4 @@ A second reader ran the first case again, and it passed. The fix made a retry in
 
 Reading back is newer. A second reader sent sums with awkward values, such as NaN and -0, stale markers, and exponential histograms whose scales and buckets change, from four days old to five minutes ahead. They sent them all again once they were in blocks, after a resharding, while leaders changed, after restarts, and to a cluster that was restored from a backup. Every retry got 200, and every request with other values for those times was refused. That is now `TestARetryOfDeltasIsNeverTakenForAConflict` in `test/cluster`. They did not run a real Collector.
 
-Origins are newer still, and no second reader has attacked them.
+Origins are newer still. A second reader took them out, and both tests failed. On three real nodes they sent 3,000 sums and as many classic histograms, and then nine overlapping parts of those through each node in turn. Every such retry got 200, and every equal delta with another start time got 400. The second checker's story `deltas` held, and so did the slow tests of OTLP's memory. After a deletion a delta got a false 400, which was [Q41](bug-q41-a-delta-after-a-deletion-got-400.md). Their runs of the rolling upgrade are on the page of [P32](bug-p32-a-pairs-rate-dips.md#how-it-was-attacked). Its load has no deltas, so nodes of two releases were checked only by reading.

@@ -2,6 +2,7 @@ package intake_test
 
 import (
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -9,11 +10,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -130,5 +133,24 @@ func TestOnlyOneOfSomeEqualDeltasThatRaceIsAcknowledged(t *testing.T) {
 		})
 		require.Equal(t, 1, acknowledged)
 		c.expect("team", 1, 1)
+	})
+}
+
+func TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().UnixNano()
+		deleteAll := func(id uint64, tenant string) {
+			all := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "host", "a")}}
+			for p := range c.leaders {
+				require.NoError(t, c.leader(model.Partition(p)).DeleteSeries(t.Context(), shard.Deletion{ID: id, Tenant: tenant, Selectors: all, MaxT: math.MaxInt64}))
+			}
+		}
+		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
+		deleteAll(1, "other")
+		c.export("team", otlpDelta{"a", 2, at, 1}).is(t, 400, "another delta")
+		deleteAll(2, "team")
+		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 200, "")
+		c.export("team", otlpDelta{"a", 3, at, 7}).is(t, 400, "another delta")
+		c.expect("team", 1, 7)
 	})
 }

@@ -92,9 +92,18 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 		r.shard.Delete(d)
 		if len(d.Selectors) > 0 {
 			r.recentDeletions.add(d.ID)
+			r.lastDeletions.Store(d.Tenant, d.ID)
 		}
 	}
 	return err
+}
+
+// LastDeletion returns the ID of the last deletion of a tenant's series that this replica has applied from the log since
+// it was opened, or 0.
+func (r *Replica) LastDeletion(tenant string) uint64 {
+	stored, _ := r.lastDeletions.Load(tenant)
+	id, _ := stored.(uint64)
+	return id
 }
 
 // recentDeletions lets a leader know a repeated deletion by its ID, also where that has left no tombstone. Copies come
@@ -143,6 +152,7 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.deletedTenants[e.Tenant] = e.CatalogVersion
 		r.fencedAtDeletion[e.Tenant] = r.FencedShardSize(e.Tenant)
 		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
+		r.lastDeletions.Delete(e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)

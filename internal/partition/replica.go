@@ -75,6 +75,7 @@ type Replica struct {
 	deleting chan struct{}
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
 	recentDeletions recentDeletions
+	lastDeletions   sync.Map // has a uint64 for each tenant; see LastDeletion
 	// These keep late calls from taking effect. orders has an *rpc.Order for each orderKey.
 	deletions *rpc.Order
 	orders    sync.Map

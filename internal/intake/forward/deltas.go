@@ -47,7 +47,7 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 	forgottenMaxT := replica.Watermark().Clock() - (limits.SeriesIdle - limits.MaxAhead).Milliseconds()
 	positions, err := replica.Shard().ConflictingDeltas(ctx, p.Tenant, p.Series, forgottenMaxT)
 	if err == nil {
-		positions = h.origins.addConflicts(positions, &p, t.origins)
+		positions = h.origins.addConflicts(positions, &p, t.origins, replica.LastDeletion(p.Tenant))
 	}
 	switch {
 	case err != nil:

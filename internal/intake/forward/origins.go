@@ -71,8 +71,9 @@ type originMemory struct {
 }
 
 // addConflicts is given the rising positions of the series in a stored batch that have another value at some time. It
-// adds those that have the same value from another origin.
-func (m *originMemory) addConflicts(conflicts []int, p *batch.Batch, origins []Origin) []int {
+// adds those that have the same value from another origin. A deletion may have freed any time for another delta, so
+// origins from before the tenant's last one do not count.
+func (m *originMemory) addConflicts(conflicts []int, p *batch.Batch, origins []Origin, lastDeletion uint64) []int {
 	byValue := len(conflicts)
 	var key []byte
 	for _, o := range origins {
@@ -81,6 +82,7 @@ func (m *originMemory) addConflicts(conflicts []int, p *batch.Batch, origins []O
 			continue
 		}
 		key = binary.AppendVarint(model.AppendID(key[:0], p.Series[o.Series].ID), o.T)
+		key = binary.AppendUvarint(key, lastDeletion)
 		if m.first(xxh3.HashSeed(key, p.Stamp.Generation), o.Hash) != o.Hash {
 			conflicts = append(conflicts, o.Series)
 		}

@@ -26,6 +26,6 @@ func FuzzOrigins(f *testing.F) {
 		again, rest := cutOrigins(append(AppendOrigins(nil, origins), 2))
 		require.ElementsMatch(t, origins, again)
 		require.Equal(t, []byte{2}, rest)
-		new(originMemory).addConflicts(nil, &batch.Batch{Series: make([]model.Series, 2)}, origins)
+		new(originMemory).addConflicts(nil, &batch.Batch{Series: make([]model.Series, 2)}, origins, 0)
 	})
 }

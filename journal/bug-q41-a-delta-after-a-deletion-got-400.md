@@ -1,0 +1,29 @@
+# Q41: a delta that took the place of a deleted one got 400, though it counted
+
+## How it showed
+
+We found it on three real nodes, by attacking the origins of [Y9](bug-y9-deltas-of-one-series.md#equal-deltas). We sent a delta, deleted its series, and sent one for the same millisecond with another start time. The answer was 400, and said that this delta "does not count". A query returned it. Whoever corrects deltas in that way might send them again at another time, and count them twice.
+
+## The cause
+
+The leader still remembered the origin of the deleted delta. It was new with origins, which no release has had.
+
+## The fix
+
+A leader remembers an origin together with the ID of the tenant's last deletion in that partition. After another deletion it goes by the value, as a new leader does.
+
+## The test
+
+`TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged` in `internal/intake` got 400 without the fix. It also checks that another tenant's deletion changes nothing.
+
+## What it cost
+
+Two equal deltas of one series and millisecond count once, and are both acknowledged, if their tenant deletes any series between the two requests. All equal deltas did so before origins. A replica keeps one number for each tenant that has deleted series.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it. By reading, a delta that is deleted between its being applied and its being read back is still remembered.
