@@ -227,6 +227,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
 - [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md): a recovery repeated the deletions that a copy of the cluster had left in its bucket.
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
+- [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.

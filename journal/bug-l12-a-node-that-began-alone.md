@@ -1,6 +1,6 @@
 # L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket, and for a restored process that is killed at once.
 
 ## How it showed
 
@@ -57,4 +57,9 @@ If the peers file names members that the disk has forgotten, the machine was not
 
 **What it cost.** A new file, and at such a start a read of up to two segments and one change of the catalog. The catalog's 256 notes now cover 128 runs. A copy that was taken while the node ran alone waits for the operator, if the peers file is gone too. It ends where no run did, just as the restored machine's disk does, and the cluster would have to remember every write to tell them apart.
 
-**What it does not cover.** A disk from before version 6, and a process whose memory and data folder are restored while its folder for state is not. That folder is taken to be part of the machine. This fix has not been attacked yet.
+**What it does not cover.** A machine that is restored whole from before version 6.
+
+**How it was attacked.** A second reader confirmed on real processes that the writes were still lost if the memory and the data folder were restored while the folder for state was not, as with a checkpoint of one process or a home folder on a file server. After a restart, that looks just like an old disk on the same machine.
+Only the restored process can tell, since it runs alone while its peers file names members that it has never known. So a node that is alone and has taken writes now reads that file five times a second, and once more as it stops. If it finds such a member it makes a new note, which its cluster lacks, and so keeps its disk. `TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites` covers this, again with no real memory.
+
+**What is left.** The process may acknowledge a write and be killed before it has read the file. `TestARestoredProcessThatIsKilledBeforeItReadsItsPeersFileKeepsItsWrites` is expected to fail. Its disks then differ from an old copy's only in where the log ends. We know two ways to close that, and built neither. One is to read the file before each acknowledgement, but a folder for state that hangs then stops all writes, as [the attempt at L19](bug-l19-volume-saved-as-a-node-left.md#what-failed-first) showed. The other is to keep every copy of a running node's disk for the operator, which promise G18 forbids.

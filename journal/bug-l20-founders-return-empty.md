@@ -38,3 +38,5 @@ The same holds if the bucket does not answer, since a cluster must be able to st
 ## How it was attacked
 
 A second reader reused the emptied machines for other clusters, and found [L36](bug-l36-new-clusters-merge-with-former-peers.md). Three emptied founders at the old addresses, on the old bucket, formed a new cluster as they should.
+
+Another attacked the part about spelling, on real processes with `localhost` in `--join`. Three founders were ready within 3 s at a first start, with their folders deleted, with all five folders of a grown cluster deleted, with other folders at the same addresses, and emptied on their old bucket. They waited when two later members had kept their folders.

@@ -37,6 +37,8 @@ Nothing was built and dropped. Noting the folder's file system was considered, b
 Nothing tested the loop that looks for neighbours, so a second reader wrote `TestANodeNotesOnlyTheNeighboursThatRunOutOfSight` in `internal/server`, which fails if no note is made. A neighbour that never answers gets no note, and nor does one whose folder is deleted after it was seen.
 By reading, a note is dropped once a new member at that address is seen, or the node belongs to another cluster, and no start was found that now waits without cause. The run with mount namespaces was not repeated.
 
+Another found that the mount point in a former cluster's file counted too, which is [L94](bug-l94-a-former-clusters-volume.md). By reading, every build that has a peers file ignores fields that it does not know, so the new one needs no cluster version.
+
 ## What is left, and why
 
 A peer that the node has never seen running still counts as emptied if its data is on a mount point that the node has too, such as each container's own root. That is one that joined in its absence, or less than 5 seconds before either stopped.

@@ -31,4 +31,5 @@ We first thought that the leader must give up the group, and that the state mach
 
 ## How it was attacked
 
-It has not been yet.
+A second reader switched the new message off, and both tests of a hung write failed. Then every manifest took 100 s to write on every node, in a simulation. One new replica voted after 305 s, with the message and without. Sixteen at once all voted too, after 835 s where they had taken 605 s, since the snapshots that they left were written in vain.
+By reading, the announced index is taken only after the leader's empty entry has been committed, so it covers all that a replica without a log could have acknowledged.

@@ -30,4 +30,5 @@ We meant to use `ConfirmPatiently`, as the settings do. By reading, the first li
 
 ## How it was attacked
 
-It has not been yet.
+A second reader timed lists of four groups on three real processes. With one node killed, each was complete at once. With a second paused for 3.5 s as well, all seven lists that began in the pause were complete.
+With the second killed, a marked list took 4 s in the first second, and then 1 s. With two paused it took up to 4.9 s in the first four seconds, and later 1.6 s. What is beyond 4 s and 1 s is spent after the wait for the catalog, in code that the fix did not change. No checker judges how soon an answer is marked, and those of `verify` allow a list 12 s.

@@ -101,6 +101,36 @@ func (n *node) noteEndOfLoneWrites(ctx context.Context) error {
 	return nil
 }
 
+// watchForRestoredMemory makes a new note of lone writes if the peers file names members that this process has never known.
+// The process has then been restored with its memory and its disk, and its folder for state has not. After a restart, that
+// would look as if only the disk had been put back. Writes do not wait for this, since that folder may hang.
+func (n *node) watchForRestoredMemory(ctx context.Context) error {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	for running := err == nil; running; {
+		running = clock.Sleep(ctx, diskCheckEvery)
+		if n.lone.taken.Load() && n.alone() && n.hasForgottenPeers(state) && n.dir.SaveWroteAlone(time.Now().UnixMilli()) == nil {
+			n.cfg.Logger.Warn("this process seems to have been restored from before its cluster grew, and will keep its disk for the operator; "+
+				"restart it, so that it waits for the other members", "file", state.PeersFile())
+			break
+		}
+	}
+	return nil
+}
+
+// hasForgottenPeers reports whether the peers file has a member of this cluster that the catalog lacks.
+func (n *node) hasForgottenPeers(state datadir.State) bool {
+	was, err := state.Peers()
+	if err != nil || was.Cluster.ID != n.catalog.Cluster().ID {
+		return false
+	}
+	for id := range was.Members {
+		if _, known := n.catalog.Member(id); !known {
+			return true
+		}
+	}
+	return false
+}
+
 // mayHaveStrayWrites reports whether the real cluster of a displaced node may lack writes that the node has acknowledged.
 func (n *node) mayHaveStrayWrites(d *bootstrap.Displaced) bool {
 	run, err := n.dir.WroteAlone()

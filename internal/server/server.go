@@ -318,7 +318,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener) (err error) {
 	n.recordLoneWrites()
 	follow := func(ctx context.Context) error { return n.followCatalog(ctx, snapshot) }
 	n.tasks = append(n.tasks, n.bootstrapper.CheckSeeds, n.bootstrapper.PingFirstMember, n.openOnceVerified, n.warnOfMissingJoin,
-		n.followDiskCheck, n.stopIfDuplicate, n.lookForNeighbours, n.noteEndOfLoneWrites, follow)
+		n.followDiskCheck, n.stopIfDuplicate, n.lookForNeighbours, n.noteEndOfLoneWrites, n.watchForRestoredMemory, follow)
 	return n.run(ctx)
 }
 

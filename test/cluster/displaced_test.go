@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -277,6 +278,53 @@ func requireStrayWritesKept(t *testing.T, noted func(beforeGrowth int64) int64) 
 	require.NoError(t, dir.SaveWroteAlone(noted(beforeGrowth)))
 	require.NoError(t, c.first.Restart(patiently(t)))
 	for _, n := range c.others {
+		require.NoError(t, n.Start())
+	}
+	eventually(t, func(t *assert.CollectT) {
+		log, _ := os.ReadFile(c.first.Log())
+		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
+	})
+	kept, err := dir.Displaced()
+	require.NoError(t, err)
+	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")
+}
+
+func TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
+		showState()
+		awaitLog(t, n, "seems to have been restored")
+		n.Kill()
+	})
+}
+
+func TestARestoredProcessThatIsKilledBeforeItReadsItsPeersFileKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
+		return
+	}
+	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
+		n.Kill()
+		showState()
+	})
+}
+
+// requireRestoredProcessKeepsWrites has the first node take a write on its old disk, under a note that its cluster knows. A restored
+// process has read its peers file long before, so that is hidden at first. end must kill the node, and bring the file back.
+func requireRestoredProcessKeepsWrites(t *testing.T, end func(n *localcluster.Node, showState func())) {
+	c := growFromOne(t)
+	c.Kill()
+	hidden := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.Rename(c.first.StateDir(), hidden))
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	dir := datadir.Dir{FS: vfs.OS(c.first.Data)}
+	beforeGrowth, err := dir.WroteAlone()
+	require.NoError(t, err)
+	require.NoError(t, c.first.Restart(patiently(t)))
+	(&feed{tenant: "a"}).write(t, c.first.URL)
+	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
+	end(c.first, func() { require.NoError(t, os.Rename(hidden, c.first.StateDir())) })
+	for _, n := range c.Nodes {
 		require.NoError(t, n.Start())
 	}
 	eventually(t, func(t *assert.CollectT) {

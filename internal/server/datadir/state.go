@@ -163,7 +163,7 @@ func (s State) LaterMembers(own Peers) []string {
 // served from belongs to the cluster any more. A file or folder that cannot be read proves nothing, and nor does the
 // file of another machine that shares the user's home. Nor does this node's own folder: another container may have one at that path,
 // or the address may have been this node's before it went to a peer. Nor does a folder that could not be seen even while its node ran,
-// or one whose volume is not mounted here.
+// or one of this cluster whose volume is not mounted here.
 func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 	if own, _ := s.Peers(); own.Cluster.ID == cluster && slices.Contains(own.OutOfSight, address) {
 		return false
@@ -181,6 +181,9 @@ func (s State) Emptied(address string, cluster uint64) (emptied bool) {
 			continue
 		}
 		if p.Volume != "" && volumeOf(p.Volume) != p.Volume {
+			if p.Cluster.ID != cluster {
+				continue // Such files are never deleted, and may be from long ago.
+			}
 			return false
 		}
 		dir := Dir{FS: vfs.OS(p.Data)}

@@ -112,6 +112,24 @@ func TestAPeerWhoseVolumeIsNotMountedHereDoesNotCountAsEmptied(t *testing.T) {
 	}
 }
 
+// Another cluster once ran at the peer's address, on a volume that has been taken away since.
+func TestAFormerClustersVolumeDoesNotKeepAPeerFromCountingAsEmptied(t *testing.T) {
+	t.Setenv("XDG_STATE_HOME", t.TempDir())
+	own, err := StateOf(t.TempDir(), "10.0.0.1:9500")
+	require.NoError(t, err)
+	peer, err := StateOf(t.TempDir(), "10.0.0.2:9500")
+	require.NoError(t, err)
+	former, err := StateOf(filepath.Join(t.TempDir(), "missing"), peer.address)
+	require.NoError(t, err)
+	require.NoError(t, own.dir().FS.MkdirAll("."))
+	file := Peers{Host: former.host, Data: former.data, Volume: former.data, Address: former.address, Cluster: catalog.Cluster{ID: 6}}
+	require.NoError(t, former.dir().save(former.name(peersKind), file))
+	require.False(t, own.Emptied(peer.address, 7), "that file alone proves nothing")
+
+	require.NoError(t, peer.SavePeers(catalog.Cluster{ID: 7}, 1, map[rpc.NodeID]string{1: own.address}))
+	require.True(t, own.Emptied(peer.address, 7))
+}
+
 // Two containers share a host name and a folder for state, and neither sees the other's data, which is on no mount of its own.
 // The node has not seen its peer run.
 func TestAPeerWhoseVolumeIsOutOfSightDoesNotCountAsEmptied(t *testing.T) {
