@@ -15,7 +15,7 @@ None is ever forgotten. When there is no room, the oldest two become one that al
 
 ## The tests
 
-`TestAHoleIsRememberedThoughAnotherFollowsADayLater`, in `internal/ruler/rules`, is the first case, and also demands that the time between the holes is judged. The simulated world of `ruler` showed the page itself, but takes over a minute for those 27 hours, so we did not run that again.
+`TestAHoleIsRememberedThoughAnotherFollowsADayLater`, in `internal/ruler/rules`, is the first case, and also demands that the time between the holes is judged. The simulated world of `ruler` showed the page itself, but takes over a minute for those 27 hours, so that is not among the tests.
 `TestTheOldestHolesAreJoinedAndNoneIsForgotten` has 21 holes, `TestEarlierGapsOutlastASnapshotAndARewind` is the rule state's part, and `TestAGapHasItsOldFormatUntilTheUpgradeIsFinalized` has the older cluster version.
 
 ## What it cost
@@ -27,3 +27,9 @@ After more than eight holes, a reader whose offset reaches back between the olde
 ## What failed first
 
 Nothing that was built. Always to extend the gap would have ended the false page too, but every later hole would then blind a reader with an offset of a week for that whole week.
+
+## How it was attacked
+
+A second reader ran the first case in the simulated world, for all its 27 hours, with every node restarted after the second hole. The code from before the fix paged for the first hole. The fix did not, and a true alert with the same offset paged at the same time in both.
+They found the rewritten test as strict as the marked one: it has the same holes and the same reader, and demands more. They read how the log's entries are applied, and found no difference from the last release for a gap of the old format.
+Joining the oldest gaps held back more alerts than it had to, which is [W66](bug-w66-no-series-is-whole-in-joined-gaps.md).

@@ -30,3 +30,19 @@ A circle blinds its alerts for up to an hour longer than it did, if a range of i
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader saw all four cases page with the code from before the fix. The first is the marked test, run for longer, so it is as strict.
+They made a circle of three groups with three intervals, a range and a selector without a name. It gave no page and it ended, both with the upgrade finalized halfway, and with ten edits, ten restarts and a rule moved. Without finalizing it paged, as is said above.
+
+They also timed the search for circles, on crowded cores. It is repeated after each change to the tenant's rules, and the groups of the cycle wait for it if they have or read a gap. So pages can be that much later.
+
+| Recording rules in one cycle of groups | Parsing, once for each revision | The search |
+|---|---|---|
+| 20,000, each reading one other | 1.7 s | 0.2 s |
+| 4,000, of which half read a metric that the other half record | 0.7 s | 1.6 s |
+| 1,000 whose selectors name no metric | 0.1 s | 1.7 s |
+| 4,000 whose selectors name no metric | 0.5 s | 25 s |
+
+Where most rules may read most others, the time grows with the square of their number. Groups outside the cycle are not parsed.

@@ -22,8 +22,12 @@ W52's page also suspected a series that begins in the last interval. Our two tri
 ## What it cost
 
 Two fields of a gap, from cluster version 6. A gap from before the upgrade was finalized does not say its interval, so the bug is as it was for that one.
-Such edits use up a rule's seven earlier gaps sooner, and no series counts as whole in gaps that have been joined.
+Such edits use up a rule's seven earlier gaps sooner, and no series counts as whole in gaps that have been joined across an edit.
 
 ## What failed first
 
 Nothing that was built. To ask for a point at the gap's very end would not have been enough, since the host that pauses has one.
+
+## How it was attacked
+
+A second reader saw both ways page with the code from before the fix. They then let the range slide off a gap whose recorder had become much slower, and the alert failed there. That is [W65](bug-w65-no-window-of-a-gap-to-count.md).

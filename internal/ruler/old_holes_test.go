@@ -320,3 +320,21 @@ func TestASeriesThatLiesWhollyInAHoleKeepsAnAlertThatOverwritesItsLabel(t *testi
 		})
 	}
 }
+
+// Host y is left out from 200 s to 900 s, and later its recorder runs a sixth as often. The range leaves the gap at about 4,800 s,
+// but the gap counts for one of the longer intervals more. Host x is high for a part of that time.
+func TestAnAlertPagesAsItsRangeLeavesAGapWhoseRecorderIsNowSlower(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-5200=1` + "\n" + `load{host="y"} 200-5200=1` + "\n" + `costly{host="x"} 0-4900=1 4900-5000=9 5000-5200=1`)
+		w.load(`{name: g, interval: 50s, rules: [{record: each, expr: load}]}`, 0)
+		w.load(`{name: reader, interval: 1m, rules: [{alert: High, expr: 'costly > 5 and max_over_time(each[65m]) > 0'}]}`, 1)
+		w.runTo(180)
+		w.fail("headroom", true)
+		w.runTo(900)
+		w.fail("headroom", false)
+		w.runTo(1200)
+		w.load(`{name: g, interval: 5m, rules: [{record: each, expr: load}]}`, 0)
+		assert.Contains(t, w.runTo(5200), `High{host="x"} fires`, "a missed page")
+	})
+}

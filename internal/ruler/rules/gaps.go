@@ -164,8 +164,12 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	}
 	first, second := all[0], all[1]
 	joined := rulestate.Gap{From: first.From, To: second.To, Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
-	// These two causes would tell readers that all of it only lacks series, or lacks nothing.
-	if joined.Cause == joined.To || joined.Cause == joined.To-longestHold.Milliseconds() {
+	if first.Revision == second.Revision && first.Interval == second.Interval {
+		// Its windows are evenly spaced, so readers can still tell which series have all their points.
+		joined.Interval, joined.Revision = second.Interval, second.Revision
+	}
+	// These two causes would have readers count the points in it, or tell them that it lacks nothing.
+	if (joined.Cause == joined.To && joined.Interval == 0) || joined.Cause == joined.To-longestHold.Milliseconds() {
 		joined.Cause--
 	}
 	all[1] = joined

@@ -177,7 +177,8 @@ func (old oldGaps) ofWholeSeries(r *Rule, window int64) (bounds, error) {
 	for _, o := range old.seen {
 		interval := cmp.Or(o.gap.Interval, o.interval.Milliseconds())
 		oldest, _ := r.reads[o.selector].times(window)
-		windows := (o.gap.To-max(o.gap.From, oldest-interval))/interval + 1
+		// A gap counts for one of its recorder's present intervals after the range has left it. That may be longer than its own.
+		windows := max(0, o.gap.To-max(o.gap.From, oldest-interval))/interval + 1
 		v := selectors[o.selector]
 		// If the gap does not say its interval, that may have been shorter, so that a part of it has as many points. Its last window shows that.
 		for _, n := range []int64{windows, 1} {

@@ -55,6 +55,22 @@ func TestTheOldestHolesAreJoinedAndNoneIsForgotten(t *testing.T) {
 	}
 }
 
+// Series are left out once a day. If the group has been edited meanwhile, it may have had any interval between two holes.
+func TestASeriesCanBeWholeInJoinedHolesUnlessTheGroupWasEdited(t *testing.T) {
+	for _, edited := range []bool{false, true} {
+		w := windowWithHoles(t, true)
+		r := w.group.Rules[0]
+		for day := range 2 * maxEarlierGaps {
+			if edited && day == 3 {
+				w.state.Revision++
+			}
+			w.state.Next += (25 * time.Hour).Milliseconds()
+			w.noteGap(r, w.state.Next)
+		}
+		assert.Equal(t, !edited, w.ownOutput(r, w.gaps[r].Earlier[0]).onlyLacksSeries(), "edited: %v", edited)
+	}
+}
+
 // The group may have had any interval between the first two holes.
 func TestAGapIsNotExtendedAcrossWindowsOfAnotherRevision(t *testing.T) {
 	w := windowWithHoles(t, true, time.Hour)
