@@ -5,7 +5,7 @@
 ## How it shows
 
 As [W19](bug-w19-an-edit-reaches-back-into-a-hold.md) did: a threshold is raised in an outage, and an earlier breach never pages. A recorder that is renamed leaves [a hole](bug-w3-a-new-recorder-leaves-a-hole.md).
-It took more edits in one hold than fit in the tenant's share of the catalog. It can still happen before an upgrade is finalized, or to a deleted group if the catalog is recovered in the same hold.
+It took more edits in one hold than fit in the tenant's share of the catalog. It can still happen before an upgrade is finalized, or to a deleted group's newest alerts if the catalog is recovered in the same hold.
 
 ## The cause
 
@@ -23,15 +23,15 @@ A group that has no state starts with its newest, since it may have been deleted
 
 Before an upgrade is finalized, the catalog must stay readable by the last release. An edit could be refused while its group is behind, but that could not cover the lateness, by which every group always is. It was not built, since finalizing ends the fault.
 Nor could any fix be whole then: a node of release 0.1.0 may take the edit and lead the group, and it goes by the newest definition at once.
-A recovered catalog still drops the revisions of a deleted group. Its partition forgets a group that has finished, so one without a state may have all its windows left or none, and to evaluate them again would repeat old pages.
-One that still has a state could go on, but the catalog would have to say that the revision is from before a recovery, which is a new field. That has not been built.
+A partition forgets a group that has finished, so one without a state may have all its windows left or none, and to evaluate them again would repeat old pages.
+So since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog dates a deleted group's revisions to the deletion. One that still has a state goes on. But by the code, an alert that a revision adds which it had not yet begun judges no window.
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept`, in `internal/ruler`, is still marked as expected to fail.
 
 ## The tests
 
 `TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished` and `TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom`, in `internal/cluster/catalog`, fail if an entry's `keep_all` is ignored.
 The ruler's tests of W19 show what a kept revision is good for.
-`TestARecoveredCatalogKeepsTheRevisionsOfTheGroupsThatItHas` fails without the second fix. In the ruler, `TestAnEditDuringAHoldLosesNoPageThoughTheCatalogIsRecovered` shows the page that this saves, with a simulated catalog,
+`TestARecoveredCatalogKeepsItsRevisions` fails without the second fix. In the ruler, `TestAnEditDuringAHoldLosesNoPageThoughTheCatalogIsRecovered` shows the page that this saves, with a simulated catalog,
 and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group without a state starts with its oldest revision.
 
 ## What it cost

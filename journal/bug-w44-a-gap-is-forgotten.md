@@ -28,7 +28,7 @@ Two formats, from cluster version 5: Define's `keep_gaps`, and the catalog's `dr
 Moving a rule no longer frees its readers, so [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) lasts for their whole range. To record under another name does free them.
 
 A tenant's gaps take up to 256 KiB of the catalog. That is about 600 with names of 40 characters. They do not expire, and beyond the bound the oldest are forgotten.
-We know from the code of two more ways to lose one. A catalog that `recover` revives has no superseded revisions to finish, which a test has since shown as [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). And a node whose copy of the catalog lacks both the finishing and a further edit of the group finds the gap in neither place.
+We know from the code of two more ways to lose one. A catalog that `recover` revives had no superseded revisions to finish, which a test has since shown as [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). And a node whose copy of the catalog lacks both the finishing and a further edit of the group finds the gap in neither place.
 
 ## What failed first
 

@@ -1,22 +1,36 @@
 # W57: a revived catalog forgets the gap of a rule that has just moved
 
-This bug is open.
+**Part of this bug is open.**
 
-## How it shows
+## How it showed
 
 [W44's page](bug-w44-a-gap-is-forgotten.md) suspected it from the code, and a test showed it. A recording rule with a hole was moved to another group. The catalog was lost before it had finished the old revision, and was revived.
 An alert that counted the metric's points over two hours paged for the hole in its next window.
 
 ## The cause
 
-A gap reaches the catalog with the change that finishes its rule's last revision. A revived catalog has no superseded revisions, since the partitions may have finished and forgotten them.
-So the readers no longer ask the old group, and its next Define drops the gap. A catalog that is revived from a copy that is older than the finishing lacks the gap too.
+A gap reaches the catalog with the change that finishes its rule's last revision. A revived catalog had no superseded revisions, since the partitions may have finished and forgotten them.
+So the readers no longer asked the old group, and its next Define dropped the gap.
 
-## The test
+## The fix
 
-`TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` is marked as expected to fail. It imitates the revival, and runs no real processes.
+A revived catalog keeps its superseded revisions, and they are finished as usual, with their gaps. [W25's second fix](bug-w25-an-edit-without-a-kept-revision.md) did that for the groups that still exist, which covers the first case.
+Those of a deleted group are now kept too. A partition that has finished and forgotten the group would evaluate its windows again, so they are dated to the deletion, and have none left there. One that still knows the group goes on where it was.
 
-## Why it is open
+## What is left
 
-No fix has been built. The rule state knows a rule only by a hash, so without the revision nothing says which metric the gap is of. A gap would have to name its metric, and stay in the state until a new kind of change had put it into the catalog.
-After a recovery every reader would also have to wait until each partition had done so. Even that would not bring back a gap that only the lost catalog had.
+The lost catalog may have taken the gap after the copy was made, and the partition may have dropped it since, because the group was deleted or edited again. Then no survivor has it, so nothing that a recovery does can bring it back.
+Only another place for every such gap, in a new format, would help. That was not built.
+
+## The tests
+
+`TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` has four cases. Three fail if the revisions are dropped, and the one that is left is marked as expected to fail.
+`TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. Both revive a copy by the code that `recover` uses, and run no real processes.
+
+## What it cost
+
+No format. The revisions take their room in the catalog until they are finished, as they would have without the loss.
+
+## What failed first
+
+Nothing.

@@ -1190,3 +1190,11 @@ It must still show an error and send no page, and nothing else has changed. No s
 
 Two tests of taking out the rule that needs a lost block, one in `internal/ruler` and one in `test/cluster`, need an alert that waits with its group. They used a total of recorded series, which [no longer waits](bug-d15-lost-block-stops-a-group.md).
 Its selector now has `@ end()`, which changes no result and keeps it from being evaluated early. A third test, of a recorder that no rule reads, shares that rule. Their faults, times and assertions are the same. No second reader has checked this yet.
+
+## The marked tests of gaps
+
+The marked tests of [W45](bug-w45-a-second-gap-replaces-the-first.md) and [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) were rewritten with their fixes. A second reader found that each keeps its first case and demands more.
+
+That of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) now revives the catalog by the code that `recover` uses, where it had imitated that. Its first case has the same times and demand, and there are three more.
+`TestARevisionIsKeptUntilItIsFinished` and the test that is now `TestARecoveredCatalogKeepsItsRevisions` demanded that a revived catalog has no revisions of a deleted group, which was the bug.
+They now demand that those are kept and dated. A second reader has yet to check these three.

@@ -119,12 +119,12 @@ func (s *state) removeLost(ids []rpc.NodeID) {
 // Restarted returns the catalog with which a node starts the catalog's log anew, as its only voter. The nodes' copies and
 // the partitions may have seen changes that s lacks. So the version leaps, and each rule group gets a new revision,
 // since its partition would otherwise wait for the one that it last saw. Its superseded revisions keep their numbers, by which the
-// partition knows whether it has finished them. Those of a deleted group are dropped, since it may have finished and forgotten them.
+// partition knows whether it has finished them.
 func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted := state{Snapshot: s.clone()}
 	restarted.Version += recoveryLeap
 	restarted.RulesVersion = restarted.Version
-	restarted.Superseded = nil
+	restarted.Superseded = s.supersededAfterRestart()
 	restarted.UnconfirmedRetentions = s.Versions.Current >= release.UnconfirmedRetentions
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {
@@ -134,7 +134,6 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 			groups[i].Revision = restarted.Version
 		}
 		restarted.RuleGroups[id] = groups
-		restarted.setSuperseded(id, revisionsOf(groups, s.Superseded[id]))
 	}
 	return restarted.Snapshot
 }

@@ -58,15 +58,6 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 	return slices.Concat(superseded, current)
 }
 
-// revisionsOf returns those of the superseded revisions that belong to one of the groups.
-func revisionsOf(groups, superseded []*RuleGroup) []*RuleGroup {
-	exists := make(map[uint64]bool, len(groups))
-	for _, g := range groups {
-		exists[g.Created] = true
-	}
-	return slices.DeleteFunc(slices.Clone(superseded), func(g *RuleGroup) bool { return !exists[g.Created] })
-}
-
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
 func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
 	finish.Gaps = newestGaps(finish.Gaps, maxGapBytes) // All of them might not fit into an entry.
@@ -94,6 +85,31 @@ func (s *state) supersede(c Change, tenant string, before []*RuleGroup) {
 		}
 	}
 	s.setSuperseded(tenant, kept)
+}
+
+// supersededAfterRestart returns the superseded revisions of a catalog whose log starts anew. Those of a deleted group are kept too, since
+// only they say which metric a rule's gap is of. But its partition may have finished and forgotten the group, and must not evaluate
+// those windows again. So they are dated to the deletion, which is where a partition then begins if it does not know the group.
+func (s Snapshot) supersededAfterRestart() map[string][]*RuleGroup {
+	superseded := maps.Clone(s.Superseded)
+	for tenant, revisions := range s.Superseded {
+		deletedAt := map[uint64]int64{}
+		for _, g := range revisions {
+			deletedAt[g.Created] = max(deletedAt[g.Created], g.EndedAt)
+		}
+		for _, g := range s.RuleGroups[tenant] {
+			delete(deletedAt, g.Created)
+		}
+		revisions = slices.Clone(revisions)
+		for i, g := range revisions {
+			if at, deleted := deletedAt[g.Created]; deleted {
+				revisions[i] = new(*g)
+				revisions[i].UpdatedAt = at
+			}
+		}
+		superseded[tenant] = revisions
+	}
+	return superseded
 }
 
 func (s *state) finishRevisions(c FinishRevisions) {

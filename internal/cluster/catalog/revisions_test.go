@@ -44,13 +44,14 @@ func TestARevisionIsKeptUntilItIsFinished(t *testing.T) {
 	require.Equal(t, []string{"second", "other"}, revisionTexts(restored))
 	require.Equal(t, restored.Version, restored.RulesVersion)
 
-	require.Empty(t, s.Restarted(1).Superseded)
+	restarted := s.Restarted(1).Superseded["a"]
+	require.Equal(t, []any{2, int64(7), int64(7)}, []any{len(restarted), restarted[0].UpdatedAt, restarted[1].UpdatedAt})
 	s.proposeKeeping(t, Change{DeleteTenant: "a"})
 	require.Empty(t, s.Superseded)
 	require.Zero(t, s.roomUsed)
 }
 
-func TestARecoveredCatalogKeepsTheRevisionsOfTheGroupsThatItHas(t *testing.T) {
+func TestARecoveredCatalogKeepsItsRevisions(t *testing.T) {
 	s := roomyState(t, release.LastingRevisions, 1<<30)
 	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1), put("n", "g", "second", 1), put("n", "h", "other", 1),
 		Change{DeleteGroups: &DeleteGroups{Tenant: "a", Name: "h", At: 7}})
@@ -58,7 +59,9 @@ func TestARecoveredCatalogKeepsTheRevisionsOfTheGroupsThatItHas(t *testing.T) {
 	require.NoError(t, s.Restarted(1).WriteJSON(&saved))
 	restored, err := decodeState(saved.Bytes())
 	require.NoError(t, err)
-	require.Equal(t, []string{"first", "second"}, revisionTexts(restored))
+	require.Equal(t, []string{"first", "other", "second"}, revisionTexts(restored))
+	require.Equal(t, s.Superseded["a"][0].UpdatedAt, restored.Superseded["a"][0].UpdatedAt)
+	require.EqualValues(t, 7, restored.Superseded["a"][1].UpdatedAt, "a deleted group would be evaluated again")
 	require.Equal(t, s.Superseded["a"][0].Revision, restored.Superseded["a"][0].Revision)
 	require.Greater(t, restored.RuleGroups["a"][0].Revision, restored.Superseded["a"][0].EndedBy)
 	require.Len(t, s.Superseded["a"], 2, "the original has changed")
