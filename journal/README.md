@@ -648,6 +648,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C26](bug-c26-a-slow-upload-left-a-true-gap.md): a slow upload left a true gap in the points of a test's host.
 - [C27](bug-c27-prometheus-freed-itself.md): a test's stuck Prometheus freed itself after a minute.
 - [C28](bug-c28-a-test-did-not-retry-its-rules.md): tests took a 503 for a refusal of their rules.
+- [C29](bug-c29-a-bucket-swapped-under-a-call.md): a test swapped a bucket under a call that was still running.
 - [Running the tests again and again](steady-tests.md): the search for tests that fail by chance.
 - [C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md): a test killed the catalog's only replica.
 - [C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md): a test slept two seconds for a saved catalog.

@@ -1198,3 +1198,7 @@ The marked tests of [W45](bug-w45-a-second-gap-replaces-the-first.md) and [W49](
 That of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) now revives the catalog by the code that `recover` uses, where it had imitated that. Its first case has the same times and demand, and there are three more.
 `TestARevisionIsKeptUntilItIsFinished` and the test that is now `TestARecoveredCatalogKeepsItsRevisions` demanded that a revived catalog has no revisions of a deleted group, which was the bug.
 They now demand that those are kept and dated. A second reader has yet to check these three.
+
+## A bucket that is swapped
+
+Six places in the tests of `shard` give a replica another bucket by `Replace`, where they assigned a field ([C29](bug-c29-a-bucket-swapped-under-a-call.md)). Nothing else about them changed.

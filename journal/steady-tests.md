@@ -12,3 +12,25 @@ So we repeated them on seven cores that were kept crowded, and read the new test
 | `TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone` | [C26](bug-c26-a-slow-upload-left-a-true-gap.md): its hosts measured nothing during a slow upload |
 | `TestATenantFreesAPrometheusThatIsStuckOnTheSeriesLimit` | [C27](bug-c27-prometheus-freed-itself.md): Prometheus resharded, and dropped the stuck request |
 | `TestFromPrometheusToAPage`, `TestAnAlertOutlivesItsNodeAndItsCluster` | [C28](bug-c28-a-test-did-not-retry-its-rules.md): they did not try again after a 503 |
+| `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` | [C29](bug-c29-a-bucket-swapped-under-a-call.md): a data race on a field of its bucket |
+
+## Two failures that we could not trace
+
+Both came while `test/cluster`, `test/e2e` and other runs shared the seven cores, and other work used the same disk. Neither test was changed.
+
+- **`TestARollingRestartGoesUnnoticed`** had a write refused once, because partition 8 had no leader in time, during the first node's restart. That restart took 25 s. The nodes logged no warning.
+  A test of a single node that ran beside it took 25 s too, and 1 to 11 s in its eight other runs, and the kernel counted long waits for the disk in those minutes. So we suspect the disk, but have not shown it. It then passed 60 runs of 60.
+- **`TestThePagesShowATenantAndKeepItsLabelsHarmless`** once waited in vain for the editor to offer a label's name. The test types only once, so one request that fails would do that, but the run kept no record of the browser's requests.
+
+## The runs
+
+| What | How often |
+|---|---|
+| Every package but `test/cluster`, under the race detector | Once |
+| The new and changed tests that start no cluster | 88,000 runs of 577 tests, and 63,000 runs of 612 under the race detector. The cheaper a test, the more often it ran, from once to 321 times |
+| The older tests of the same packages | 67,000 runs of 523 tests |
+| `test/cluster`, under the race detector | Three times in full, once across a full hour, and 56 of its new and changed tests six times more |
+| `test/cluster` without its floods, with periods that end every 12 s where they would end every hour | Once, to find tests that a period's end would upset. It found none |
+| `test/e2e` | Three times in full, and the tests of C26 and C27 five times more |
+
+The tests that need `InS3` and those of the chart were not repeated. A test that fails once in a hundred runs of real processes would most likely have gone unseen.

@@ -146,7 +146,7 @@ func TestNoBlockIsGivenUpWhileAReplicaCannotSaveItsPoints(t *testing.T) {
 	for name, disable := range map[string]func(follower bucketUser, its *buckettest.Faulty){
 		"it is closed":          func(follower bucketUser, _ *buckettest.Faulty) { follower.Close() },
 		"its bucket is down":    func(_ bucketUser, its *buckettest.Faulty) { its.Set(buckettest.Fault{Down: true}) },
-		"it has another bucket": func(_ bucketUser, its *buckettest.Faulty) { its.Bucket = emptyBucket() },
+		"it has another bucket": func(_ bucketUser, its *buckettest.Faulty) { its.Replace(emptyBucket()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			its := &buckettest.Faulty{Bucket: emptyBucket()}
@@ -317,12 +317,12 @@ func TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint(t *
 		require.NoError(t, r[0].blocks.DeleteObject(t.Context(), m.Name))
 	}
 
-	its.Bucket = bucket.InFolder(disk.Crash(nil))
+	its.Replace(bucket.InFolder(disk.Crash(nil)))
 	endPeriod(3, longAgo+30*24*hour, r...)
 	_, err = lead(t, r...)
 	require.ErrorContains(t, err, "too few other replicas have seen")
 	inTheCopy := r[0].adopting.blocks[1]
-	its.Bucket = shared
+	its.Replace(shared)
 	inTheCopy.bytes.DropLocal() // It would not outlast the restart that corrects the flag.
 
 	_, err = lead(t, r[1], r[0])

@@ -301,7 +301,7 @@ func TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards(t 
 	_, files := snapshotNow(t, r[0].Shard)
 	require.Subset(t, files, []string{r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name})
 
-	its.Bucket = shared
+	its.Replace(shared)
 	require.True(t, r[0].AdoptionDue())
 	require.NoError(t, r[0].Adopt(t.Context()))
 	_, files = snapshotNow(t, r[0].Shard)
@@ -472,7 +472,7 @@ func TestEveryReplicaThatHasDisputedABlockKeepsItsSay(t *testing.T) {
 		r := replicasOn(t, copied, copied, copied, quick, slow)
 		slow.Set(buckettest.Fault{Delay: 100 * time.Millisecond})
 		sealADayAgo(t, r)
-		quick.Bucket = copied
+		quick.Replace(copied)
 		slow.Set(buckettest.Fault{Down: true})
 		err := r[0].Adopt(t.Context())
 		slow.Set(buckettest.Fault{})
@@ -487,7 +487,7 @@ func TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent(t *
 	r := replicasOn(t, shared, shared, its)
 	sealADayAgo(t, r)
 	require.ErrorIs(t, r[0].Adopt(t.Context()), blockstore.ErrDisputed)
-	its.Bucket = shared
+	its.Replace(shared)
 	require.NoError(t, r[0].Adopt(t.Context()))
 
 	its.Set(buckettest.Fault{Down: true})

@@ -25,6 +25,7 @@ type Fault struct {
 // Faulty wraps a bucket, and counts what passes through it.
 type Faulty struct {
 	bucket.Bucket
+	replacement           atomic.Pointer[bucket.Bucket]
 	fault                 atomic.Pointer[Fault]
 	Puts, Gets            atomic.Int64
 	PutBytes, GottenBytes atomic.Int64
@@ -34,6 +35,16 @@ var errDown = errors.New("the bucket is down")
 
 // Set replaces the fault.
 func (f *Faulty) Set(fault Fault) { f.fault.Store(&fault) }
+
+// Replace sends later calls to another bucket. Unlike an assignment, it is safe while a call is under way.
+func (f *Faulty) Replace(b bucket.Bucket) { f.replacement.Store(&b) }
+
+func (f *Faulty) current() bucket.Bucket {
+	if b := f.replacement.Load(); b != nil {
+		return *b
+	}
+	return f.Bucket
+}
 
 func (f *Faulty) begin(ctx context.Context) (Fault, error) {
 	fault := f.fault.Load()
@@ -71,7 +82,7 @@ func (f *Faulty) Put(ctx context.Context, name string, r io.Reader, size int64) 
 	}
 	f.Puts.Add(1)
 	f.PutBytes.Add(size)
-	return fault.answer(f.Bucket.Put(ctx, name, r, size))
+	return fault.answer(f.current().Put(ctx, name, r, size))
 }
 
 // Get implements bucket.Bucket.
@@ -82,7 +93,7 @@ func (f *Faulty) Get(ctx context.Context, name string, offset, length int64) (io
 	}
 	f.Gets.Add(1)
 	f.GottenBytes.Add(length)
-	body, err := f.Bucket.Get(ctx, name, offset, length)
+	body, err := f.current().Get(ctx, name, offset, length)
 	if err != nil || !fault.DamageReads {
 		return body, err
 	}
@@ -96,7 +107,7 @@ func (f *Faulty) List(ctx context.Context, folder string) ([]string, error) {
 	if _, err := f.begin(ctx); err != nil {
 		return nil, err
 	}
-	return f.Bucket.List(ctx, folder)
+	return f.current().List(ctx, folder)
 }
 
 // Delete implements bucket.Bucket.
@@ -105,7 +116,7 @@ func (f *Faulty) Delete(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	return fault.answer(f.Bucket.Delete(ctx, name))
+	return fault.answer(f.current().Delete(ctx, name))
 }
 
 func (f Fault) answer(err error) error {
