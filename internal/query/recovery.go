@@ -30,6 +30,12 @@ func (r *read) noteRestoredLoss(minT int64) {
 	}
 }
 
+// acceptsLoss also asks the catalog as it is now, since the change that brings a restored loss may take an acceptance back.
+func (r *read) acceptsLoss(at int64) bool {
+	now, ok := r.cfg.Catalog.Tenant(r.id)
+	return r.tenant.Settings.AcceptsLoss(at) && (!ok || now.Settings.AcceptsLoss(at))
+}
+
 // coverRecoveries adds to the coverage what the nodes have said of recoveries. It must come last, since
 // the partitions that it calls missing have been read.
 func (r *read) coverRecoveries() {
@@ -37,7 +43,7 @@ func (r *read) coverRecoveries() {
 		if r.cfg.Clock.Now().Sub(time.UnixMilli(rec.At).Add(scan.FurthestAhead)) > r.retentionInForce() {
 			continue
 		}
-		if r.options.Background || r.tenant.Settings.AcceptsLoss(rec.At) {
+		if r.options.Background || r.acceptsLoss(rec.At) {
 			continue
 		}
 		r.coverage.RecoveredAt = max(r.coverage.RecoveredAt, rec.At)

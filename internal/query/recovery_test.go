@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -56,5 +57,31 @@ func TestAnAnswerIsMarkedForWhatARecoveryMayHaveLost(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A restore into a cluster that has accepted its own losses sets the mark and takes that acceptance back, in one change.
+func TestANodeThatMissedARestoredLossMarksItsFirstAnswer(t *testing.T) {
+	for name, accepted := range map[string]bool{"no loss was accepted": false, "a later one was": true} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				recovered := time.Now().Add(-time.Hour)
+				cluster := querytest.New(t, querytest.Config{Nodes: 3, Partitions: 1})
+				cluster.AddTenant("t", func(s *tenant.Settings) {
+					if accepted {
+						s.LossAcceptedUntil = time.Now().Unix()
+					}
+				})
+				cluster.Nodes[0].SyncCatalog()
+				cluster.AddTenant("t", func(s *tenant.Settings) { s.RestoredLossAt = recovered.Unix() })
+				cluster.Nodes[1].SyncCatalog()
+				cluster.Nodes[2].SyncCatalog()
+				up, err := query.Prepare("up")
+				require.NoError(t, err)
+				a, err := cluster.Nodes[0].Evaluate(t.Context(), "t", up, recovered, query.Options{})
+				require.NoError(t, err)
+				require.False(t, a.Complete)
+			})
+		})
 	}
 }
