@@ -230,6 +230,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
+- [L84](bug-l84-a-late-handover-is-repeated.md): with a slow disk, a handover that had deposed its leader for nothing was repeated at once.
+- [L85](bug-l85-an-old-acceptance-hides-a-restored-loss.md): a node that had missed the end of a restore hid its mark from one answer.
 - [L65](bug-l65-two-hung-reads-stop-all-offers.md): after two hung reads a leader let no replica of that group be filled, though its followers could have done it.
 - [L66](bug-l66-a-backup-finds-no-replica.md): a backup asked no holder of a moving partition whose nodes had missed one status poll.
 - [L75](bug-l75-a-backup-drops-the-mark.md): a backup dropped the mark of a recovery.

@@ -36,4 +36,8 @@ The restored tenant's history is marked, and its remote reads fail, until somebo
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader gave a query a catalog that had missed the restore, and found [L85](bug-l85-an-old-acceptance-hides-a-restored-loss.md). With the restore's setting of the mark taken out, the test of one tenant waited in vain for it.
+That reader also ran all eight tests that both recover and restore, which pass. Neither `test/e2e` nor `tidemark-lab verify` runs `recover`, so their restores have no mark to bring.
+
+The rest was judged by reading. An interrupted restore leaves no mark, but fails, and lacks other points too. A bucket that is lost within ten seconds of a recovery, and a backup of one tenant from a cluster of version 5, bring no mark and do not say so.
+The guide has those limits. A cluster that is restored in either way answers as it did before the fix.

@@ -27,4 +27,4 @@ Nothing. No format changed. A request in the first moments after the start, befo
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the fix out, and the first case got its 503 again, in spite of the test's new wait. By reading, a placement with no voter left is never confirmed, and one that has lost only one of three is bound as before. Nothing was found.

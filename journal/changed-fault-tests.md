@@ -1144,12 +1144,14 @@ A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sen
 ## A restore brings the mark of a reset
 
 Since [L75](bug-l75-a-backup-drops-the-mark.md), a cluster that is restored from one with an unaccepted loss marks its answers too. `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne` resets a partition, restores the bucket into a new cluster, and demands a complete answer there.
-It now accepts the loss in the new cluster first. Its faults, and the points that it demands and forbids, are the same. A second reader has yet to check this.
+It now accepts the loss in the new cluster first. Its faults, and the points that it demands and forbids, are the same.
+A second reader found it as strict. Accepting a loss only ends a mark, and can neither add a point nor hide one. The test still demands a complete answer with the later tenant's points, and the count that the restore prints.
 
 ## A sole survivor's retention
 
 With the fix of [L81](bug-l81-a-sole-survivor-confirms-no-retention.md), `TestASoleSurvivorConfirmsItsRetention` first waits until the catalog shows the lost nodes as removed, which the survivor proposes as it starts. A 503 before that is right, since
-they may only be silent. It still makes one request, and demands 200. A second reader has yet to check this.
+they may only be silent. It still makes one request, and demands 200.
+A second reader found it as strict. The wait is for evidence that does not depend on the fix, and with the fix taken out the test still fails with the bug's 503.
 
 ## Two tests that failed by chance
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -14,8 +16,8 @@ const (
 	transferBackoffTicks ticks = 30
 	// minHealthyTicks is how long a preferred leader must have been healthy to get its groups back.
 	minHealthyTicks ticks = 50
-	// minRestedTicks is the same for one that was short of CPU. Giving up its groups is often what has cured it, so
-	// a few good seconds do not show that it can lead them again.
+	// minRestedTicks is the same for one that was short of CPU, or too slow to take over. Not leading is often what
+	// has cured it, so a few good seconds do not show that it can lead them again.
 	minRestedTicks ticks = 600
 )
 
@@ -43,6 +45,9 @@ func (l *leaderState) tickTransfer() {
 		if n.now >= h.deadline {
 			n.observe(LeaderTransferAborted)
 			r.raft.TransferLeader(n.raftID)
+			if h.started {
+				l.givenUp = h.to
+			}
 			l.transfer = nil
 			l.noTransferUntil = n.now + transferBackoffTicks
 			r.drainReady()
@@ -79,6 +84,14 @@ func (n *Node) delayPreference(peer *peerState, h batchHeader) {
 		peer.preferredFrom = n.now + minRestedTicks
 	case h.health&unhealthy != 0 || !n.isActive(peer) || peer.congestedFor > 0 || h.latency.worseThan(n.latency):
 		peer.preferredFrom = max(peer.preferredFrom, n.now+minHealthyTicks)
+	}
+}
+
+// noteLateSuccessor takes a request for a vote. If it is from a successor that has been given up, and that lacks the entries
+// since, it ends this leadership and begins no other. The next handover would go the same way, so it is put off.
+func (l *leaderState) noteLateSuccessor(peer *peerState, vote *pb.Message) {
+	if r := l.r; peer.id == l.givenUp && vote.GetTerm() > r.term && vote.GetIndex() < r.log.last {
+		peer.preferredFrom = r.n.now + minRestedTicks
 	}
 }
 

@@ -1,0 +1,33 @@
+package multiraft_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// These syncs are too quick for a stall, and too slow for a successor to ask for votes before its leader gives the handover up.
+func TestAHandoverThatCameTooLateIsNotRepeatedAtOnce(t *testing.T) {
+	for name, slow := range map[string][]rpc.NodeID{"the successor's disk is slow": {3}, "all disks are slow": {1, 2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, func(t *testing.T, c *cluster) {
+				c.bootstrapped(1, 1, 2, 3)
+				require.Equal(t, 1, c.led(1, 1))
+				before := c.terms(1)[0]
+				for _, id := range slow {
+					c.nodes[id].disk.Slow(700*time.Millisecond, time.Minute)
+				}
+				c.setTargetVoters(0, 3, 1, 2)
+				c.stream(1, 50*time.Second)
+				// Each of the other two may try once, which takes the late candidate's term and the next leader's.
+				require.LessOrEqual(t, c.terms(1)[0]-before, uint64(4))
+
+				c.stream(1, 90*time.Second)
+				require.Equal(t, 1, c.led(1, 3), "the disks are quick again")
+			})
+		})
+	}
+}
