@@ -310,6 +310,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
 - [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
 - [F26](bug-f26-a-quiet-route-was-missed-too-late.md): a load balancer that had lost a quiet node was missed too late.
+- [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md): a node that stayed gone kept an earlier loss waiting for a dead host.
+- [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.

@@ -54,4 +54,5 @@ A second reader found that one node in a crash loop kept a dead host from paging
 In 1,000 more random runs of losses, with refusals among them, the watermark never went back. That reader also ran `fault-storm` to its end, with one seed.
 Alerts whose series had arrived took 42 s at the 99th percentile, and 105 s at most. Doubtful ones took 174 s at the median, and 603 s at most.
 
-The rule for a run whose first node stays gone has not been attacked yet.
+Another reader undid the rule for a run whose first node stays gone, and saw its test fail. They found that a dead host never paged if the run's last node stayed gone too, which is [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md), and beside it [F34](bug-f34-an-outage-in-the-last-horizon.md).
+The rule has no cluster version, and needs none. It decides only the outlook, which no entry's application reads, so replicas of two releases keep the same state. One of the older release still answers by the older rule.

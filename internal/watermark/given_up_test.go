@@ -64,6 +64,35 @@ func TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone(t *testing.T)
 	require.Greater(t, markOfASilentRoamer(s), 1000.0, "a dead host is awaited for as long as a node keeps crashing")
 }
 
+// The last node to fail stays gone, and one series knows no other. That keeps the earlier losses holding, but not for a dead host that roamed.
+func TestARunThatEndsWithANodeThatStaysGoneGivesUpSeriesThatRoam(t *testing.T) {
+	for name, story := range map[string][]string{
+		"after a restart":            {"start 1", "wait 30"},
+		"after another that is gone": {"write 1 2 2", "lose 1", "gone 1", "wait 30"},
+		"after its own crash":        {"lose 2", "gone 2", "wait 10", "start 2", "wait 30"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			s.playAll("write 2 1 1", "roam 1 3 20", "roam 2 21 100")
+			s.playAll(story...)
+			s.playAll("roam 2 4 100", "lose 2", "gone 2", "wait 1", "roam 3 4 100", "wait 84")
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up within the last horizon")
+			s.playAll("wait 15")
+			require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited until the node is back")
+			require.Negative(t, relative(s.state.MarkFor(s.terms)), "the series that knows no other node is given up")
+		})
+	}
+}
+
+// The node is found gone long after its loss, so that only the roll of its stranded series is left to hold anything.
+func TestAnOutageInTheLastHorizonKeepsSeriesThatRoam(t *testing.T) {
+	s := newScenario(t)
+	s.playAll("write 1 1 1", "roam 1 2 20", "lose 1", "wait 200", "gone 1", "wait 60", "unreachable 2", "unreachable 3", "wait 240")
+	require.Less(t, markOfASilentRoamer(s), 15.0, "given up while no sender could reach a node")
+	s.playAll("reachable 2", "reachable 3", "wait 120")
+	require.Greater(t, markOfASilentRoamer(s), 600.0, "a dead host is awaited for over a horizon after the outage")
+}
+
 func loseANodeWithBothKindsOfSeries(t *testing.T) *scenario {
 	s := newScenario(t)
 	s.playAll("write 1 1 5", "roam 1 6 20", "lose 1", "gone 1", "wait 60")

@@ -59,11 +59,18 @@ func (s *State) strandedBefore(l *loss) *loss {
 	return nil
 }
 
-// awaitsRoamers reports whether a loss of stranded series that holds a tenant does so for the series that roam, too.
-// Series that know no other node may keep the roll open after the node is gone. A run then keeps those that roam as if it had closed.
-func (l *loss) awaitsRoamers(t Terms, clock int64, later run) bool {
-	if later.silentSince-loadBalancerDelay < l.goneAt {
-		clock = min(clock, later.began)
+// standingForRoamers is standing, as far as the series that roam are concerned.
+//
+// Series that know no other node may keep a roll open after its node is gone. Those that roam are then awaited as if it had
+// closed: for a horizon, through an outage that began in that, and through a run.
+func (later *successors) standingForRoamers(l *loss, t Terms, clock int64) standing {
+	if !l.joinsRuns() || l.goneAt == 0 || !l.hasOpenRoll(t.Tenant) {
+		return later.standing(l, t, clock)
 	}
-	return l.patient && (l.goneAt == 0 || clock < l.goneAt+t.Horizon || !l.hasOpenRoll(t.Tenant))
+	end := l.goneAt + t.Horizon
+	byItself := clock < end || slices.ContainsFunc(later.extenders, func(e extender) bool {
+		return (e.total || e.kind == unreachable) && e.clock < end && clock < e.extendsUntil(l, t)
+	})
+	kept := later.run.began < end && later.run.silentSince-loadBalancerDelay < l.goneAt
+	return standing{holds: byItself || kept, byItself: byItself}
 }

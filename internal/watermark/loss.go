@@ -122,7 +122,8 @@ func (l *loss) retriedBy(since int64) int64 {
 type sequel struct {
 	// extends says that one of them keeps it from expiring.
 	extends bool
-	run     run
+	// awaitsRoamers says that a loss of stranded series holds for those that roam, too.
+	awaitsRoamers bool
 }
 
 // lossesHolding yields the losses that keep a tenant back, newest first, each with its sequel.
@@ -133,28 +134,52 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, sequel] {
 	return func(yield func(*loss, sequel) bool) {
 		clock := s.Clock()
 		released := s.releases[t.Tenant]
-		var holding extenders
-		later := run{began: never, silentSince: never}
+		// A later loss that no longer awaits the series that roam keeps no earlier one waiting for them.
+		later, laterForRoamers := noSuccessors(), noSuccessors()
 		for _, l := range slices.Backward(s.losses) {
-			asOf := clock
-			extended := false
-			for _, e := range holding {
-				if clock < e.extendsUntil(l, t) {
-					asOf = min(asOf, e.clock)
-					extended = true
-				}
-			}
-			byItself := l.holds(t, asOf)
-			if l.at <= released || !(byItself || later.keeps(l, t)) {
+			all := later.standing(l, t, clock)
+			if l.at <= released || !all.holds {
 				continue
 			}
-			if !yield(l, sequel{extends: extended || !byItself, run: later}) {
+			roamers := laterForRoamers.standingForRoamers(l, t, clock)
+			if !yield(l, sequel{extends: all.extended || !all.byItself, awaitsRoamers: l.patient && roamers.holds}) {
 				return
 			}
-			later = later.with(l, t, byItself)
-			holding = holding.with(l, t, clock)
+			later.add(l, t, clock, all.byItself)
+			if roamers.holds {
+				laterForRoamers.add(l, t, clock, roamers.byItself)
+			}
 		}
 	}
+}
+
+// successors are the losses that hold, and are later than the one at hand.
+type successors struct {
+	extenders extenders
+	run       run
+}
+
+func noSuccessors() successors { return successors{run: run{began: never, silentSince: never}} }
+
+func (later *successors) add(l *loss, t Terms, clock int64, byItself bool) {
+	later.run = later.run.with(l, t, byItself)
+	later.extenders = later.extenders.with(l, t, clock)
+}
+
+// A standing says whether a loss holds, whether it would without a run, and whether time stands still for it.
+type standing struct{ holds, byItself, extended bool }
+
+func (later *successors) standing(l *loss, t Terms, clock int64) standing {
+	asOf := clock
+	extended := false
+	for _, e := range later.extenders {
+		if clock < e.extendsUntil(l, t) {
+			asOf = min(asOf, e.clock)
+			extended = true
+		}
+	}
+	byItself := l.holds(t, asOf)
+	return standing{holds: byItself || later.run.keeps(l, t), byItself: byItself, extended: extended}
 }
 
 // extenders are the later losses that may extend an earlier one. Those that are alike extend the same ones, and

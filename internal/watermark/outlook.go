@@ -207,7 +207,7 @@ func (t *trouble) outlook(terms Terms, limit int64, lasting bool) Outlook {
 func (l *loss) outlook(t Terms, clock int64, later sequel) Outlook {
 	// Senders that know only the lost node all come back with it, in no order, so their last horizon holds as much as an ordinary loss.
 	if l.kind == stranded && (later.extends || l.hasOpenRoll(t.Tenant) || !l.hasStickyRoll(t.Tenant)) {
-		return l.strandedOutlook(t, clock, later.run)
+		return l.strandedOutlook(t, clock, later.awaitsRoamers)
 	}
 	mark := l.ceiling(t.Tenant).watermark(t)
 	awaited := Trouble{Span: Span{From: mark + 1, To: l.turnedAwayUntil(t, clock)}}

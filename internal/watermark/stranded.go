@@ -224,11 +224,11 @@ func (s *State) releaseRolls(tenant string) {
 
 // strandedOutlook is outlook for a tenant whose stranded series are still missing. Only those wait,
 // and the series that their senders may have gained since.
-func (l *loss) strandedOutlook(t Terms, clock int64, later run) Outlook {
+func (l *loss) strandedOutlook(t Terms, clock int64, awaitsRoamers bool) Outlook {
 	mark := l.ceiling(t.Tenant).watermark(t)
 	span := Span{From: mark + 1, To: l.stoppedBy()}
 	awaited := []Trouble{{Span: span, Via: l.address, Strangers: true}}
-	if l.awaitsRoamers(t, clock, later) {
+	if awaitsRoamers {
 		awaited = append(awaited, Trouble{Span: span, NoHoles: true})
 	}
 	return Outlook{Tenant: mark, Unseen: clock - t.Lateness, Limit: clock - t.Lateness, Troubles: awaited}
