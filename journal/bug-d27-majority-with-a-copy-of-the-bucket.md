@@ -16,11 +16,13 @@ Nothing in a bucket shows that it is a copy, so the replicas went by their major
 
 Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too. Since the fix of [D32](bug-d32-a-restart-loses-a-disputed-copy.md), every replica that adopts it has a copy. Since that of [D33](bug-d33-a-dispute-ended-with-a-silence.md), the copies also stay if the third falls silent after it has objected.
 
+A node that is started with another `--bucket` than it last ran with now takes the silence of a replica for an objection, until that replica has seen one of the blocks that it asks about. The data folder had the last address already, for `tidemark recover`, so no format has changed.
+
 Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others.
 
 ## What is left, and why
 
-A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened. A single replica has nobody to ask.
+A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened, or has not answered since the address of the bucket changed. A single replica has nobody to ask.
 
 Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both. If the copy is at the original's address, as with a wrong mount, they also see the same as if nobody had touched the bucket. So whatever keeps the copies there keeps them whenever a node is down. A single replica has nobody to wait for, so it would have to keep every block for ever.
 
@@ -31,17 +33,22 @@ We tried two rules on the safe side:
 
 With each, the marked test passed, and three tests of `shard` failed in which a replica is merely silent. The other replicas dropped no copy of a block, and a follower's adoption of a list failed with a dispute. So one node that is down would fill the disks of all that share a partition with it, and a bucket is there for data that those cannot hold. Under the second rule that still follows any restart during the outage. A common fault would end in refused writes, to guard against two mistakes of an operator during one, so neither was kept.
 
-One narrower fix has not been built. A node could remember the address of its bucket, and use the second rule only once that has changed. That takes a new record, and helps neither with a copy at the same address nor with a single replica.
+The second rule is kept for a node whose bucket has a new address, where it costs little. That helps neither with a copy at the same address nor with a single replica. It has two more gaps, which could be closed, and for which nothing has been built:
+
+- It lasts only for the first run with the new address. To outlast another restart during the outage takes a new record, of who has answered.
+- A replica with the original may confirm a block that is older than the copy, and fall silent before the first newer one. It would have to be asked about an object that was written after the change.
 
 ## The tests
 
 `TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint` in `shard` was the marked test, and passes unchanged. `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` and `TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped` check that the fix stops nothing. `TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther` failed without the part about five replicas.
 
-`TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint` is marked as expected to fail. The single replica was only reasoned about, and a majority with a copy was not played with real processes.
+`TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint` and `TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered` fail without the rule for a new address. `TestANodeKnowsThatItLastRanWithAnotherBucket` in `server` checks when it applies.
+
+`TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint`, in which the address stays the same, is marked as expected to fail. The single replica was only reasoned about, and a majority with a copy was not played with real processes.
 
 ## What it cost
 
-From cluster version 4, one more call to each other replica for each copy that is dropped. A replica that is paused holds up each step that drops copies by up to two seconds. While one node has another bucket, the others of its partitions keep their blocks on disk too, and log why. With five replicas, adopting a block waits for a second answer.
+From cluster version 4, one more call to each other replica for each copy that is dropped. A replica that is paused holds up each step that drops copies by up to two seconds. While one node has another bucket, the others of its partitions keep their blocks on disk too, and log why. With five replicas, adopting a block waits for a second answer. If a cluster is moved to another bucket while a node is down, the others keep their copies until it is back or removed, and log why.
 
 ## What failed first
 
@@ -52,3 +59,5 @@ The first account said that no fix was possible. It weighed only whether to wait
 A second reader found that gap in the proof, and wrote the first part of the fix.
 
 A third reader found two ways in which a copy still went too early, [D31](bug-d31-a-paused-replica-silences-the-others.md) and [D32](bug-d32-a-restart-loses-a-disputed-copy.md). By reading, they found none in which a copy stays for ever while all nodes have one bucket. A snapshot no longer drops copies, so a replica that cannot adopt the latest list keeps those of its own list until it can. A dispute keeps the later blocks' copies too, and its failed attempts can put off a follower's next list by up to 30 s.
+
+The rule for a new address has not been attacked yet.

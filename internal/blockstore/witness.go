@@ -91,8 +91,9 @@ func (p *Partition) witnesses() []rpc.NodeID {
 	return p.store.otherReplicas(p.id)
 }
 
-// lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. Any other that does not
-// answer has no say. It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
+// lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. So it does if one that does
+// not answer has seen no block since this node's bucket changed. Any other that does not answer has no say.
+// It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
 // It hears them all, since each that objects keeps its say.
 func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
 	objectors := &b.partition.objectors
@@ -107,6 +108,12 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 		}
 		if _, objected := objectors.Load(id); objected && err != nil && dispute == nil {
 			dispute = fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
+		}
+		if err == nil {
+			b.store.agreed.Store(id, true)
+		}
+		if _, agreed := b.store.agreed.Load(id); b.store.cfg.BucketChanged && !agreed && dispute == nil {
+			dispute = fmt.Errorf("%w: it may still have this node's last --bucket, and must answer or be removed: %v", ErrDisputed, err)
 		}
 		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)

@@ -29,6 +29,12 @@ func (p *process) noteBucket() {
 	}
 }
 
+// bucketChanged reports whether the node last ran with another --bucket. It must be called before noteBucket.
+func (p *process) bucketChanged() bool {
+	was, err := p.dir.Bucket()
+	return err == nil && was != "" && was != p.cfg.Bucket
+}
+
 // A BucketDeletion is one that the bucket has, and that no survivor knows of. A copy of the cluster may have made it, and one with the
 // original's addresses leaves just what the original would have. So only the operator can say whether to repeat it.
 type BucketDeletion struct {

@@ -33,7 +33,12 @@ type bucketUser struct {
 }
 
 // replicasOn returns a replica for each bucket, whose node has written its claim there.
-func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
+func replicasOn(t *testing.T, buckets ...bucket.Bucket) []bucketUser {
+	return replicasAfterAChange(t, 0, buckets...)
+}
+
+// replicasAfterAChange is replicasOn where the first few nodes last ran with another --bucket.
+func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (all []bucketUser) {
 	var ids []rpc.NodeID
 	for i, network := range rpctest.New(t, len(buckets)) {
 		ids = append(ids, network.Self())
@@ -41,6 +46,7 @@ func replicasOn(t *testing.T, buckets ...bucket.Bucket) (all []bucketUser) {
 		require.NoError(t, disk.MkdirAll("replica"))
 		blocks, err := blockstore.New(blockstore.Config{
 			FS: vfs.Sub(disk, "cache"), Bucket: buckets[i], Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
+			BucketChanged: i < changed,
 		})
 		require.NoError(t, err)
 		t.Cleanup(blocks.Close)
@@ -282,6 +288,33 @@ func TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint(t *te
 	sealADayAgo(t, r)
 	its.Set(buckettest.Fault{})
 	refillLast(t, r)
+}
+
+func TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint(t *testing.T) {
+	copied, its := emptyBucket(), &buckettest.Faulty{Bucket: emptyBucket()}
+	r := replicasAfterAChange(t, 2, copied, copied, its)
+	its.Set(buckettest.Fault{Down: true})
+	sealADayAgo(t, r)
+	its.Set(buckettest.Fault{})
+	refillLast(t, r)
+}
+
+// The cluster has moved to another bucket on purpose. The last replica is away for that, and again later.
+func TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered(t *testing.T) {
+	shared := emptyBucket()
+	its := &buckettest.Faulty{Bucket: shared}
+	r := replicasAfterAChange(t, 3, shared, shared, its)
+	its.Set(buckettest.Fault{Down: true})
+	sealADayAgo(t, r)
+	require.ErrorIs(t, r[0].Adopt(t.Context()), blockstore.ErrDisputed)
+	its.Set(buckettest.Fault{})
+	require.NoError(t, r[0].Adopt(t.Context()))
+	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
+
+	its.Set(buckettest.Fault{Down: true})
+	require.NoError(t, r[0].served.blocks[0].bytes.Download(t.Context()))
+	require.NoError(t, r[0].blocks.DropUndisputed(t.Context(), []*blockstore.Block{r[0].served.blocks[0].bytes}))
+	require.False(t, r[0].served.blocks[0].bytes.IsLocal())
 }
 
 // It may as well be the one replica that has the wrong bucket.
