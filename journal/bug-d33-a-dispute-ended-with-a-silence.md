@@ -33,3 +33,5 @@ The first fix stopped listening at the first objection. A second reader found th
 ## How it was attacked
 
 A second reader made the replica forget its objectors, and the test failed for both kinds of silence. By reading, an objection ends when its node is no longer a replica. Only the first objection to a block was remembered, so of two replicas that lacked it, the other had no say while it was silent. That has since been fixed. They did not run it on real processes.
+
+Another reader undid that later fix, and saw its test fail. By reading, hearing every replica adds at most the two seconds named above, and no caller uses the list of nodes that comes with a dispute. They found nothing.

@@ -43,4 +43,7 @@ Nothing.
 
 ## How it was attacked
 
-Storing them beside the points has not been attacked yet. A second reader undid the first part and saw the three slow cases fail. They ran the packages under the race detector, and otherwise only read the code, for attempts that pile up or outlive their request. They found none: the request's deadline allows three, each ends with its context, and a late one cannot look at the sender's connection. They did not run real processes with slow links.
+A second reader undid the first part and saw the three slow cases fail. They ran the packages under the race detector, and otherwise only read the code, for attempts that pile up or outlive their request. They found none: the request's deadline allows three, each ends with its context, and a late one cannot look at the sender's connection. They did not run real processes with slow links.
+
+Another reader undid the storing beside the points, and saw two tests fail. They ran the tests of exemplars 30 times under the race detector, and read the cancellation. It ends only the exemplars' own context, the answer always waits for their goroutine, and the points' refusal goes before theirs.
+Two goroutines may look at the sender's connection at once, which only peeks. The exemplars keep the tenant from before a resharding, which never changes their partition. They found nothing, and did not run real processes.

@@ -67,4 +67,6 @@ The fix that first landed waited after every loss, also of a node that was kille
 
 A second reader found F18, and narrowed the fix. That reader also showed that a firewall which rejects can be told from a process that has died, which this page had denied.
 
-The rule for leaders that have restarted has not been attacked yet.
+Another reader undid the rule for leaders that have restarted, and saw its test fail. They looked for a page that is missed if the leader changes between finding a node lost and calling it gone. In the simulation, all nodes were killed and two started again, and then one of those two was restarted, at 13 moments from 6 s to 22 s after the kill. The dead host paged in all 26 runs.
+A leader calls an absent node from its first round, and needs four to find it lost, so a refusal is in the same tick as the loss. By reading, the two come apart only if the machine begins to refuse later, which is the cost named above.
+The rule needs no cluster version. It changes only what a leader puts into a tick, and every replica applies that as before. A leader of the older release still goes by the refusal. They did not run real processes.

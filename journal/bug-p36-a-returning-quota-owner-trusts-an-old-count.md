@@ -32,7 +32,7 @@ We did not run `verify` with that seed again, since a seed does not repeat the t
 
 ## What it cost
 
-A tenant that keeps making series, and is under half of its limit, is counted once a second where it was once a minute. That is one call to each node that has its partitions, and a request with new series waits for it: for 400 ms at most, if a partition has no replica that answers. Tenants above half paid that already. Requests without new series ask for nothing. It was not timed.
+A tenant that keeps making series, and is under half of its limit, is counted once a second where it was once a minute. That is one call to each node that has its partitions, and a request with new series waits for it: for 400 ms at most, if a partition has no replica that answers. Tenants above half paid that already. Requests without new series ask for nothing. It is timed below.
 
 ## What failed first
 
@@ -40,4 +40,5 @@ A trial counted every 5 s. It passed the marked test, but leaves five seconds' w
 
 ## How it was attacked
 
-It has not been yet.
+A second reader undid the fix and saw both tests fail. They also timed it, with four limiters in one process and 5,000 tenants of eight partitions, each of which made a series every second or so. A request took about 44 µs of processor time with the count, and 26 µs without, on a busy machine.
+That is a tenth of a core for the whole cluster, and more with a real network. The counted shards were stand-ins, but a real one only reads a number under its lock. By reading, a count that waits its full 400 ms still fits into the 600 ms that an intake gives the quota owner. They found nothing, and did not run real processes.

@@ -1162,6 +1162,9 @@ A second reader found it as strict. The wait is for evidence that does not depen
 
 In the simulation of alerts, a process that started after a node had ended, or after a firewall had come up, was told which of the two it was. A real one cannot know. For [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) it now gets the error that a real one gets. No check, timing, load or draw from the seed changed.
 
+A second reader agrees that it is as strict. The simulation now tells a restarted node less than it did, and no more than `rpc` would. The new fields decide only that error, and no check reads them or `refuses`. Both stories that set a firewall also set when it came up.
+It is still kinder than a real network in one way: a process that started before the fault always has a lifeline, even if it has never reached the node. The `mixed` runs of `make test-sim` pass with all the seeds of CI.
+
 ## Slow tests that failed by chance
 
 After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests many times on crowded cores. The test behind D45 was right, and is unchanged. These were wrong. None has lost a fault or an assertion.
