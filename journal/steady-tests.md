@@ -28,9 +28,10 @@ Both came while `test/cluster`, `test/e2e` and other runs shared the seven cores
 |---|---|
 | Every package but `test/cluster`, under the race detector | Once |
 | The new and changed tests that start no cluster | 88,000 runs of 577 tests, and 63,000 runs of 612 under the race detector. The cheaper a test, the more often it ran, from once to 321 times |
+| Some of those again, after later fixes had landed | 32,000 runs of 326 tests, and 43,000 runs of 230 under the race detector |
 | The older tests of the same packages | 67,000 runs of 523 tests |
 | `test/cluster`, under the race detector | Three times in full, once across a full hour, and 56 of its new and changed tests six times more |
 | `test/cluster` without its floods, with periods that end every 12 s where they would end every hour | Once, to find tests that a period's end would upset. It found none |
 | `test/e2e` | Three times in full, and the tests of C26 and C27 five times more |
 
-The tests that need `InS3` and those of the chart were not repeated. A test that fails once in a hundred runs of real processes would most likely have gone unseen.
+The test with a real S3 server ran once, and those of the chart not at all. The slow tests of `ruler`, `heartbeat` and `test/sim` ran only a few times. A test that fails once in a hundred runs of real processes would most likely have gone unseen.
