@@ -466,6 +466,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D42](bug-d42-exemplars-kept-up-a-doubt.md): exemplars that were too new made a node doubt its right clock, and refuse their sender for good.
 - [D45](bug-d45-a-lagging-listing-stops-sealing.md): a listing that lagged made a leader take its bucket for a wrong one, and stop sealing.
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
+- [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
+- [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.
@@ -640,6 +642,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P32](bug-p32-a-pairs-rate-dips.md) **(partly open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [Q40](bug-q40-a-pair-stretches-a-burst.md) **(open)**: a pair's `rate` stretches a burst further than one server's when a half takes over.
 - [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
+- [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
 - [P34](bug-p34-an-election-marks-a-list-of-rules.md): a list of rules was marked incomplete if the catalog was silent for over a second.

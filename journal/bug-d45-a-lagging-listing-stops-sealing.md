@@ -32,3 +32,5 @@ Nothing. A read that fails for another reason than a missing object leaves the b
 ## How it was attacked
 
 By reading, the opposite lag is still believed: a block that has been deleted counts as present for as long as it is listed. A replica reads each new block before it adopts a list, so that does not rest on the listing.
+
+A second reader ran the shard's tests of a wrong bucket and of a copy, which pass as before, and D27's fails as before. A read finds only what a true listing would show, so neither case can get worse. They judged a bucket whose reads hang by reading alone: a listing then takes up to three timeouts of 20 s longer, and nothing can be sealed anyway, since uploads are read back.

@@ -19,7 +19,7 @@ Only the listing said whether another log had gone further. Since [D10](bug-d10-
 
 ## What it cost
 
-One small read with each listing. Until a partition has saved its first list, that read counts in `tidemark_bucket_failures_total`.
+One small read with each listing. Until a partition has saved its first list, that read counted in `tidemark_bucket_failures_total`, which was [D56](bug-d56-a-healthy-bucket-counted-failures.md).
 
 ## What failed first
 
@@ -28,3 +28,5 @@ Nothing.
 ## How it was attacked
 
 By reading, the listing alone still decides if the read of `latest` fails just then, or if the lost replicas died before they had saved the list.
+
+A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.

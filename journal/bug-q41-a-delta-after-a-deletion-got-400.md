@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it. By reading, a delta that is deleted between its being applied and its being read back is still remembered.
+A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). By reading, a delta that is deleted between its being applied and its being read back is still remembered.

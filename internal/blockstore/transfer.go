@@ -376,11 +376,15 @@ func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) e
 	return p.store.metrics.request("put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
-// ReadRecord returns what WriteRecord has stored under a name.
+// ReadRecord returns what WriteRecord has stored under a name. An answer that there is none is no failure of the bucket.
 func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	data, err := bucket.ReadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		_ = p.store.metrics.request("get", nil)
+		return nil, err
+	}
 	return data, p.store.metrics.request("get", err)
 }
 

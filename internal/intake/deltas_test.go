@@ -16,8 +16,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func deltas(from, to int, at time.Time, v float64) []prompb.TimeSeries {
@@ -149,6 +151,26 @@ func TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged(t *testing.T) {
 		deleteAll(1, "other")
 		c.export("team", otlpDelta{"a", 2, at, 1}).is(t, 400, "another delta")
 		deleteAll(2, "team")
+		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 200, "")
+		c.export("team", otlpDelta{"a", 3, at, 7}).is(t, 400, "another delta")
+		c.expect("team", 1, 7)
+	})
+}
+
+// A replica that catches up from a snapshot is opened anew, and never applies the deletion. Its node still has the origins.
+func TestADeltaThatTakesThePlaceOfOneThatASnapshotLacksIsAcknowledged(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().UnixNano()
+		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
+		for _, n := range c.nodes {
+			for _, replica := range n.set.All() {
+				replica.Close()
+				machine, err := n.set.Open(multiraft.Group(replica.ID()), vfstest.NewMemory(), multiraft.Snapshot{})
+				require.NoError(t, err)
+				t.Cleanup(machine.Close)
+			}
+		}
+		time.Sleep(5 * time.Second)
 		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 200, "")
 		c.export("team", otlpDelta{"a", 3, at, 7}).is(t, 400, "another delta")
 		c.expect("team", 1, 7)

@@ -99,11 +99,12 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 }
 
 // LastDeletion returns the ID of the last deletion of a tenant's series that this replica has applied from the log since
-// it was opened, or 0.
+// it was opened. If there is none it returns a number that differs at each opening, since a snapshot may have brought any.
 func (r *Replica) LastDeletion(tenant string) uint64 {
-	stored, _ := r.lastDeletions.Load(tenant)
-	id, _ := stored.(uint64)
-	return id
+	if id, ok := r.lastDeletions.Load(tenant); ok {
+		return id.(uint64)
+	}
+	return r.opening
 }
 
 // recentDeletions lets a leader know a repeated deletion by its ID, also where that has left no tombstone. Copies come

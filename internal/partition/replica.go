@@ -76,6 +76,7 @@ type Replica struct {
 	// recentDeletions has the IDs of the latest deletions of series that this replica has applied.
 	recentDeletions recentDeletions
 	lastDeletions   sync.Map // has a uint64 for each tenant; see LastDeletion
+	opening         uint64   // is random; see LastDeletion
 	// These keep late calls from taking effect. orders has an *rpc.Order for each orderKey.
 	deletions *rpc.Order
 	orders    sync.Map

@@ -18,6 +18,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -87,7 +88,7 @@ func (s *Set) Linger(spread time.Duration) {
 // Open restores a partition's replica from a snapshot, which is empty for a new one. It implements
 // multiraft.Config.Open for the groups that are partitions.
 func (s *Set) Open(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
-	r := &Replica{set: s, id: model.Partition(g), deleting: make(chan struct{}, 1)}
+	r := &Replica{set: s, id: model.Partition(g), deleting: make(chan struct{}, 1), opening: rand.Uint64()}
 	if err := r.restore(dir, from.State); err != nil {
 		return nil, fmt.Errorf("opening partition %d: %w", g, err)
 	}

@@ -2,14 +2,23 @@ package shard
 
 import (
 	"context"
+	"path"
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // A laggingBucket lists only what it had when the partition's listing was frozen.
@@ -95,4 +104,77 @@ func TestALogThatHasGoneBackTakesANewIDThoughTheListingLacksTheLaterList(t *test
 	garbage, err := old.Garbage(t.Context())
 	require.NoError(t, err)
 	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
+}
+
+// A new leader's first job is to save its list, before it has looked at the bucket.
+func TestALogThatHasGoneBackDoesNotHideTheLaterListBySavingItsOwn(t *testing.T) {
+	lagging := &laggingBucket{Bucket: emptyBucket()}
+	r := replicasOn(t, lagging, lagging)
+	original, old := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	lagging.freeze(t)
+	sealPeriod(t, 2, original)
+	require.NoError(t, original.SaveList(t.Context(), nil))
+
+	require.NoError(t, old.SaveList(t.Context(), nil))
+	endPeriod(2, start+10, old)
+	settleBlocks(t, old.Shard, start)
+	require.NoError(t, old.SaveList(t.Context(), nil))
+	require.Equal(t, []string{old.served.ObjectName()}, old.unlistedList(t.Context(), nil), "the pointer follows the new ID")
+	lagging.frozen = nil
+	garbage, err := old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
+}
+
+func TestJunkInThePointerStopsNothingAndIsReplaced(t *testing.T) {
+	pointer := path.Join(blockstore.PartitionFolder(0, 0), block.LatestListPointer)
+	for _, junk := range []string{"", "../../catalogs/x", "a block", "a later list that is not there", "no checksum"} {
+		objects := emptyBucket()
+		r := replicasOn(t, objects)
+		sealPeriod(t, 1, r...)
+		id := r[0].served.ID
+		switch junk {
+		case "a block":
+			junk = r[0].served.Blocks[0].Name
+		case "a later list that is not there":
+			junk = (&block.List{ID: id, Version: 100}).ObjectName()
+		}
+		require.NoError(t, bucket.WriteRecord(t.Context(), objects, pointer, []byte(junk)))
+		if junk == "no checksum" {
+			require.NoError(t, objects.Put(t.Context(), pointer, strings.NewReader(junk), int64(len(junk))))
+		}
+
+		sealPeriod(t, 2, r...)
+		require.Equal(t, id, r[0].served.ID, junk)
+		garbage, err := r[0].Garbage(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, garbage, junk)
+		require.NoError(t, r[0].SaveList(t.Context(), nil))
+		require.Equal(t, []string{r[0].served.ObjectName()}, r[0].unlistedList(t.Context(), nil), junk)
+	}
+}
+
+func TestAHealthyNewBucketCountsNoFailure(t *testing.T) {
+	objects := &buckettest.Faulty{Bucket: emptyBucket()}
+	metrics := prometheus.NewRegistry()
+	blocks, err := blockstore.New(blockstore.Config{FS: vfstest.NewMemory(), Bucket: objects, Network: rpctest.New(t, 1)[0], Metrics: metrics,
+		Replicas: func(model.Partition) []rpc.NodeID { return nil }})
+	require.NoError(t, err)
+	t.Cleanup(blocks.Close)
+	r := []bucketUser{{Shard: openShard(t, New(Config{Blocks: blocks}), 0, vfstest.NewMemory(), nil)}}
+	failures := func() int {
+		count, err := testutil.GatherAndCount(metrics, "tidemark_bucket_failures_total")
+		require.NoError(t, err)
+		return count
+	}
+	sealPeriod(t, 1, r...)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	require.Zero(t, failures())
+
+	objects.Set(buckettest.Fault{DamageReads: true})
+	_, err = r[0].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, 1, failures(), "a pointer that cannot be read is a failure")
 }

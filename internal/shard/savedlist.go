@@ -51,6 +51,10 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
 		return err
 	}
+	// While the listing lags, only the pointer tells a log that has gone back that it must take a new ID.
+	if _, later := served.LatestSuccessor(sh.unlistedList(ctx, nil)); later {
+		return nil
+	}
 	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))
 }
 

@@ -1,0 +1,29 @@
+# D57: a delta in a deleted one's place still got 400 if a snapshot had brought the deletion
+
+## How it showed
+
+We found it by attacking the fix of [Q41](bug-q41-a-delta-after-a-deletion-got-400.md). A node counts a delta as leader, falls behind, catches up from a snapshot in which that series is deleted, and leads again. Another delta for that millisecond then counted, and got 400.
+
+## The cause
+
+Origins belong to the node, and the last deletion to the replica. A replica that is opened anew knew of no deletion, just as before the first one, so the old origins matched again.
+
+## The fix
+
+Until it applies a deletion, a replica gives a random number in its place, which it draws when it is opened.
+
+## The test
+
+`TestADeltaThatTakesThePlaceOfOneThatASnapshotLacksIsAcknowledged` in `internal/intake` got 400 without the fix. It stands in for the snapshot by opening the replicas empty.
+
+## What it cost
+
+A leader goes by the value for deltas from before its replica was opened. The leader has changed in between, for which [Y9](bug-y9-deltas-of-one-series.md) says so already.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it.
