@@ -1175,7 +1175,7 @@ After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests ma
 | `TestRecoverKeepsTheSurvivorThatHasMost` | Took a saved catalog for granted after 2 s | Waits for it ([C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md)) |
 | `TestARestoreGivesWhatTheSourceAnswered` | Gave sealing 25 s | First lets a backlog of periods drain ([C22](bug-c22-a-test-that-restored-before-sealing-caught-up.md)) |
 | Those that lose a machine | Deleted the nodes' state folder file by file | Move it away ([C23](bug-c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)) |
-| `TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits` | Failed once on the 503 of the node that was joining again, which is the right answer until it has | Asks each node every 5 ms until it has a complete answer. A short one fails the test as before, and a refusal does not |
+| `TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits` | Failed once on the 503 of the node that was joining again, which is the right answer until it has | Asks each node until it has a complete answer. A short one fails the test as before, and a 503 or no connection does not |
 | `TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad`, `TestARehearsalDoesNotBreakARestoreFromTheBucket` | One wait of three minutes, for a merge and then for the deletion of its inputs | One such wait for each |
 | `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Took a block for sealed after 4 s | Also waits for that block |
 
@@ -1185,6 +1185,25 @@ The last two rows come from reading, and not from a failure. By the compactor's 
 
 The hosts of the tests of stuck senders go on measuring during an upload of over half a second ([C26](bug-c26-a-slow-upload-left-a-true-gap.md)). The Prometheus that is stuck on the series limit has a flush deadline of an hour, so that it stays stuck
 ([C27](bug-c27-prometheus-freed-itself.md)). `putRules` tries again after a 503 ([C28](bug-c28-a-test-did-not-retry-its-rules.md)). The faults, the waits and the pages that the tests demand are the same.
+
+## A second reader's verdicts on C20 to C29
+
+They read each change beside its test. They also ran the tests of C21 and C24, the first of C20, the two with a merge and that of the copied folder, on crowded cores. They did not run the others.
+
+| Change | Was the test wrong? | Is it as strict? |
+|---|---|---|
+| C20 | Yes. It killed a node before the guide allows that. | Yes, and it now also demands that all nodes come up. |
+| C21 | Yes. The saved copy is its setup, and nothing promises one within 2 s. | Yes. The same assertion holds before the kill. |
+| C22 | Yes. Only what is sealed can be restored from the bucket. | The comparison is the same. It no longer shows by the way that sealing keeps up within 25 s, which is no promise. |
+| C23 | Yes. It raced with the nodes. | Yes. The same files are gone. |
+| C24 | Yes. It is about restores, and its count depended on its own speed. | Yes. Both counts are exact. |
+| C25 | Yes. Its setup had not ended. | Yes. It only adds a wait. |
+| C26 | Yes, since a host that measures nothing is rightly paged for. That this caused the failure is inferred. | Yes. A dead host makes up no points, and quick uploads send what they did. |
+| C27 | Yes. Prometheus could end the fault itself. | More so. Only the tenant's command can free it now. |
+| C28 | Yes. A 503 asks for another try. | Yes. It sets up rules, and any other refusal fails. |
+| C29 | Yes. It had a data race. | Yes. No step or assertion changed. |
+| Two waits for a merge and a deletion | Yes. The compactor's schedule allows nearly all of the three minutes. | The assertions are the same. The setup may take six minutes in all, so a slower collection would show later here. |
+| The copied folder | Yes. A node that joins again may answer 503. | It was not: it had come to accept every error, also a 500. It now fails on any status but 503, and asks every 100 ms as it first did. |
 
 ## An alert beside the recorder of a series that is left out
 

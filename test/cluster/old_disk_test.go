@@ -117,9 +117,14 @@ func TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits(t *testing.T) {
 	require.NoError(t, knowing.Wipe())
 	require.NoError(t, os.Rename(knowing.Data+".volume", knowing.Data))
 	require.NoError(t, knowing.Start())
-	// A node whose copy is found old answers 503 until it has joined again.
+	// A node whose copy is found old answers 503 until it has joined again, and one that has just started may not listen yet.
 	for _, n := range c.Nodes {
-		askUntilComplete(t, f, n)
+		for deadline := time.Now().Add(waitLimit); ; time.Sleep(100 * time.Millisecond) {
+			if a := f.ask(n.URL, ""); a.status != 0 && a.status != http.StatusServiceUnavailable && f.judge(t, a) {
+				break
+			}
+			require.True(t, n.Running() && time.Now().Before(deadline), "%s gives no complete answer", n.Name)
+		}
 	}
 }
 
