@@ -61,5 +61,6 @@ If the peers file names members that the disk has forgotten, the machine was not
 
 **How it was attacked.** A second reader confirmed on real processes that the writes were still lost if the memory and the data folder were restored while the folder for state was not, as with a checkpoint of one process or a home folder on a file server. After a restart, that looks just like an old disk on the same machine.
 Only the restored process can tell, since it runs alone while its peers file names members that it has never known. So a node that is alone and has taken writes now reads that file five times a second, and once more as it stops. If it finds such a member it makes a new note, which its cluster lacks, and so keeps its disk. `TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites` covers this, again with no real memory.
+Another reader found that this read could [keep a node from stopping](bug-l95-a-lone-node-did-not-stop.md). On real processes, a lone node was then killed, stopped, grown to three, killed with them, and emptied, twice over at the same addresses and beside another lone node with the same folder for state. It was done again with a folder for state that cannot be made. Every write was taken, and no node took itself for restored or waited for the operator.
 
 **What is left.** The process may acknowledge a write and be killed before it has read the file. `TestARestoredProcessThatIsKilledBeforeItReadsItsPeersFileKeepsItsWrites` is expected to fail. Its disks then differ from an old copy's only in where the log ends. We know two ways to close that, and built neither. One is to read the file before each acknowledgement, but a folder for state that hangs then stops all writes, as [the attempt at L19](bug-l19-volume-saved-as-a-node-left.md#what-failed-first) showed. The other is to keep every copy of a running node's disk for the operator, which promise G18 forbids.

@@ -26,4 +26,4 @@ Nothing.
 
 ## How it was attacked
 
-It has not been yet.
+By reading, a file that is passed over never makes a peer count as emptied, and one of the node's own cluster with an unmounted volume still keeps it waiting. On real processes, a node started afresh at the addresses of an emptied cluster of three. No volume was unmounted for that.

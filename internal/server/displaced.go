@@ -24,6 +24,8 @@ const (
 	remindEvery = time.Minute
 	// noteTimeout is how long a node's first write waits for a catalog that does not work.
 	noteTimeout = 2 * time.Second
+	// lastReadTimeout is how long a node that is stopping waits for a read of its peers file.
+	lastReadTimeout = 500 * time.Millisecond
 )
 
 // loneWrites remembers whether this node has taken writes while it was its cluster's only member.
@@ -108,7 +110,7 @@ func (n *node) watchForRestoredMemory(ctx context.Context) error {
 	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
 	for running := err == nil; running; {
 		running = clock.Sleep(ctx, diskCheckEvery)
-		if n.lone.taken.Load() && n.alone() && n.hasForgottenPeers(state) && n.dir.SaveWroteAlone(time.Now().UnixMilli()) == nil {
+		if n.lone.taken.Load() && n.alone() && n.hasForgottenPeers(ctx, state) && n.dir.SaveWroteAlone(time.Now().UnixMilli()) == nil {
 			n.cfg.Logger.Warn("this process seems to have been restored from before its cluster grew, and will keep its disk for the operator; "+
 				"restart it, so that it waits for the other members", "file", state.PeersFile())
 			break
@@ -118,9 +120,9 @@ func (n *node) watchForRestoredMemory(ctx context.Context) error {
 }
 
 // hasForgottenPeers reports whether the peers file has a member of this cluster that the catalog lacks.
-func (n *node) hasForgottenPeers(state datadir.State) bool {
-	was, err := state.Peers()
-	if err != nil || was.Cluster.ID != n.catalog.Cluster().ID {
+func (n *node) hasForgottenPeers(ctx context.Context, state datadir.State) bool {
+	was := readPeers(ctx, state)
+	if was.Cluster.ID != n.catalog.Cluster().ID {
 		return false
 	}
 	for id := range was.Members {
@@ -129,6 +131,29 @@ func (n *node) hasForgottenPeers(state datadir.State) bool {
 		}
 	}
 	return false
+}
+
+// readPeers returns the peers file, or the zero value if it cannot be read. A read that hangs is left behind soon after ctx has ended.
+func readPeers(ctx context.Context, state datadir.State) datadir.Peers {
+	read := make(chan datadir.Peers, 1)
+	go func() {
+		was, err := state.Peers()
+		if err != nil {
+			was = datadir.Peers{}
+		}
+		read <- was
+	}()
+	select {
+	case was := <-read:
+		return was
+	case <-ctx.Done():
+	}
+	select {
+	case was := <-read:
+		return was
+	case <-time.After(lastReadTimeout):
+		return datadir.Peers{}
+	}
 }
 
 // mayHaveStrayWrites reports whether the real cluster of a displaced node may lack writes that the node has acknowledged.
