@@ -228,6 +228,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md): a recovery repeated the deletions that a copy of the cluster had left in its bucket.
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
+- [L95](bug-l95-a-lone-node-did-not-stop.md): a node that was alone did not stop while its folder for state hung.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
 - [L84](bug-l84-a-late-handover-is-repeated.md): with a slow disk, a handover that had deposed its leader for nothing was repeated at once.
@@ -646,6 +647,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.
 - [P34](bug-p34-an-election-marks-a-list-of-rules.md): a list of rules was marked incomplete if the catalog was silent for over a second.
+- [P46](bug-p46-the-waits-of-a-marked-list-added-up.md): the waits of a marked list of rules added up to more than was promised.
+- [P47](bug-p47-a-list-late-in-a-stall.md): a list of rules that began late in a short stall was marked.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md): a quota owner that took over again within a minute granted series beyond `max_series`.
 - [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md): `verify --delete` got a sender stuck on `max_series`, and waited for it in vain.

@@ -13,7 +13,7 @@ We did not establish why the logs stood still just then. A change of leaders wou
 
 ## The fix
 
-The lists use `Catalog.ConfirmForAnswer`, which goes by whether most of the catalog's replicas answer on the network. While they do, it waits for up to 6 s. If they fall silent it gives up after 4 s, as a query does. If they were known to be gone already, or a whole attempt of 8 s has just failed, it waits one second, as before.
+The lists use `Catalog.ConfirmForAnswer`, which goes by whether most of the catalog's replicas answer on the network. While they do, it waits for up to 6 s. If they fall silent it gives up once that has lasted 4 s, as a query does. If they have been gone for longer, or a whole attempt of 8 s has just failed, it waits 0.9 s. The state of the groups is read [during that wait](bug-p46-the-waits-of-a-marked-list-added-up.md).
 
 ## The tests
 
@@ -22,7 +22,7 @@ In `internal/cluster/catalog`, `TestAnAnswerWaitsOutAnElection` has an election 
 
 ## What it cost
 
-In the first seconds of a real outage a marked list takes 4 s, where it took one. It takes 6 s if the replicas answer but elect nobody, until the first attempt has run for 8 s.
+In the first seconds of a real outage a marked list takes up to 4 s, where it took 1.0 to 1.6 s. It takes 6 s if the replicas answer but elect nobody, until the first attempt has run for 8 s.
 
 ## What failed first
 
@@ -31,4 +31,5 @@ We meant to use `ConfirmPatiently`, as the settings do. By reading, the first li
 ## How it was attacked
 
 A second reader timed lists of four groups on three real processes. With one node killed, each was complete at once. With a second paused for 3.5 s as well, all seven lists that began in the pause were complete.
-With the second killed, a marked list took 4 s in the first second, and then 1 s. With two paused it took up to 4.9 s in the first four seconds, and later 1.6 s. What is beyond 4 s and 1 s is spent after the wait for the catalog, in code that the fix did not change. No checker judges how soon an answer is marked, and those of `verify` allow a list 12 s.
+With the second killed, a marked list took 4 s in the first second, and then 1 s. With two paused it took up to 4.9 s in the first four seconds, and later 1.6 s. What is beyond 4 s and 1 s is spent after the wait for the catalog, in code that the fix did not change. That broke promise Q2, and is [P46](bug-p46-the-waits-of-a-marked-list-added-up.md). No checker judges how soon an answer is marked, and those of `verify` allow a list 12 s.
+Another found that a list which began late in a stall of 3.9 s was still marked, which is [P47](bug-p47-a-list-late-in-a-stall.md).

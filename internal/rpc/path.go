@@ -51,6 +51,7 @@ type path struct {
 	called    bool   // this node has called the peer, and has not only been called by it
 	checking  bool
 	failed    bool // the last check found no path
+	unheard   int  // ticks of silence, which a failed check does not reset
 	pause     time.Duration
 	checkedAt time.Time
 }
@@ -99,6 +100,22 @@ func (n *Network) Reachable(id NodeID) bool {
 	return !p.failed
 }
 
+// SilentFor returns for how long a peer has been silent. That leaves out the second before it is pinged, since not every message
+// gets an answer. Asking has it checked, as Reachable does.
+func (n *Network) SilentFor(id NodeID) time.Duration {
+	if id == n.cfg.Self {
+		return 0
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	p := n.pathTo(id)
+	p.noteSent()
+	if p.heard.Load() {
+		return 0
+	}
+	return time.Duration(max(0, p.unheard-silentTicks)) * tick
+}
+
 // Relays gives, for each peer that this node cannot reach directly, the node through which it does.
 func (n *Network) Relays() map[NodeID]NodeID {
 	n.mu.RLock()
@@ -125,6 +142,9 @@ func (n *Network) watchPaths() {
 			silence := p.silence.Load()
 			if silence > 0 {
 				p.silence.CompareAndSwap(silence, silence+1)
+			}
+			if p.unheard++; silence <= 1 && !p.failed {
+				p.unheard = 0
 			}
 			since := time.Since(p.checkedAt)
 			silent := silence >= silentTicks && since >= p.pause

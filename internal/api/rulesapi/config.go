@@ -69,12 +69,6 @@ func Routes(c Catalog, r Reporter, watermark func(ctx context.Context, tenant st
 	}
 }
 
-// groups returns the tenant's groups, and whether the list is sure to be current.
-func (a api) groups(r *http.Request, tenant string) (groups []*catalog.RuleGroup, current bool) {
-	current = a.catalog.ConfirmForAnswer(r.Context())
-	return a.named(r, tenant), current
-}
-
 // named returns the tenant's groups that the path names, from this node's copy of the catalog.
 func (a api) named(r *http.Request, tenant string) []*catalog.RuleGroup {
 	namespace := r.PathValue("namespace")
@@ -84,7 +78,7 @@ func (a api) named(r *http.Request, tenant string) []*catalog.RuleGroup {
 	})
 }
 
-// configured is groups for the configuration endpoints. Their YAML has no place for a warning, and tools
+// configured is named for the configuration endpoints. Their YAML has no place for a warning, and tools
 // decide from it what to delete. So it answers 503 and returns false unless the list is sure to be current.
 func (a api) configured(w http.ResponseWriter, r *http.Request, tenant string) ([]*catalog.RuleGroup, bool) {
 	if err := a.catalog.Sync(r.Context()); err != nil {

@@ -2,6 +2,7 @@ package rulesapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -96,9 +97,41 @@ type alertJSON struct {
 	Value           string        `json:"value"`
 }
 
+// headStart is how long a list waits for the catalog alone. That is nearly always enough, so that it reads the state once.
+const headStart = 100 * time.Millisecond
+
+// whileConfirming calls read, and reports whether its last call had a catalog that is sure to be current. If the catalog is slow,
+// read runs during the wait for it, so that in an outage the waits do not add up. If the catalog then answers, read runs again.
+func (a api) whileConfirming(ctx context.Context, read func(context.Context)) (current bool) {
+	confirmed := make(chan bool, 1)
+	meanwhile, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		ok := a.catalog.ConfirmForAnswer(ctx)
+		confirmed <- ok
+		if ok {
+			cancel()
+		}
+	}()
+	select {
+	case current = <-confirmed:
+	case <-time.After(headStart):
+		read(meanwhile)
+		if current = <-confirmed; !current {
+			return false
+		}
+	}
+	read(ctx)
+	return current
+}
+
 func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
-	groups, current := a.groups(r, tenant)
-	statuses := a.reporter.Status(r.Context(), groups)
+	var statuses []ruler.GroupStatus
+	var watermark int64
+	current := a.whileConfirming(r.Context(), func(ctx context.Context) {
+		statuses = a.reporter.Status(ctx, a.named(r, tenant))
+		watermark = a.watermark(ctx, tenant)
+	})
 	var alerts []alertJSON
 	for _, g := range statuses {
 		for _, status := range g.Rules {
@@ -106,7 +139,7 @@ func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 		}
 	}
 	slices.SortFunc(alerts, func(a, b alertJSON) int { return labels.Compare(a.Labels, b.Labels) })
-	a.answer(w, r, tenant, statuses, warningsAbout(statuses, current, true), func() {
+	answer(w, r, watermark, statuses, warningsAbout(statuses, current, true), func() {
 		list := jsonList{w: w}
 		fmt.Fprint(w, `"alerts":[`)
 		for _, alert := range alerts {
@@ -125,14 +158,21 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	all, current := a.groups(r, tenant)
-	sources, next, err := a.page(r, tenant, all, f)
+	var next *catalog.RuleGroup
+	var statuses []ruler.GroupStatus
+	var watermark int64
+	current := a.whileConfirming(r.Context(), func(ctx context.Context) {
+		var sources []*catalog.RuleGroup
+		if sources, next, err = a.page(r, tenant, a.named(r, tenant), f); err == nil {
+			statuses = a.reporter.Status(ctx, sources)
+			watermark = a.watermark(ctx, tenant)
+		}
+	})
 	if err != nil {
 		rest.Fail(w, http.StatusBadRequest, "%v", err)
 		return
 	}
-	statuses := a.reporter.Status(r.Context(), sources)
-	a.answer(w, r, tenant, statuses, warningsAbout(statuses, current, !f.excludeAlerts), func() {
+	answer(w, r, watermark, statuses, warningsAbout(statuses, current, !f.excludeAlerts), func() {
 		if next != nil {
 			fmt.Fprintf(w, `"groupNextToken":%q,`, base64.RawURLEncoding.EncodeToString([]byte(position(next))))
 		}
@@ -220,7 +260,7 @@ func warningsAbout(statuses []ruler.GroupStatus, current, listsAlerts bool) (war
 }
 
 // answer writes Prometheus's envelope around the fields that writeData writes.
-func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statuses []ruler.GroupStatus, warnings []string, writeData func()) {
+func answer(w http.ResponseWriter, r *http.Request, watermark int64, statuses []ruler.GroupStatus, warnings []string, writeData func()) {
 	switch partial, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("partial_response"), "true")); {
 	case err != nil:
 		rest.Fail(w, http.StatusBadRequest, "partial_response must be true or false")
@@ -231,7 +271,7 @@ func (a api) answer(w http.ResponseWriter, r *http.Request, tenant string, statu
 	}
 
 	coverage := map[string]any{
-		"complete": warnings == nil, "watermark": float64(a.watermark(r.Context(), tenant)) / 1000, "missing_partitions": unknownPartitions(statuses),
+		"complete": warnings == nil, "watermark": float64(watermark) / 1000, "missing_partitions": unknownPartitions(statuses),
 	}
 	w.Header().Set("Content-Type", "application/json")
 	fmt.Fprint(w, `{"data":{`)

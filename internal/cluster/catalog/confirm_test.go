@@ -40,6 +40,23 @@ func TestAnAnswerIsMarkedPromptlyWithoutAMajority(t *testing.T) {
 	}
 }
 
+// The network gives a peer up sooner than that.
+func TestAnAnswerIsNotMarkedBeforeASilenceHasLastedFourSeconds(t *testing.T) {
+	for _, silentFor := range []time.Duration{0, time.Second, 2 * time.Second, 2800 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			nodes, _ := copies(t)
+			go func() { _ = nodes[2].Run(t.Context()) }()
+			require.True(t, nodes[2].ConfirmForAnswer(t.Context()))
+			nodes[1].cfg.Network.Close()
+			time.Sleep(silentFor)
+			_, took := confirmForAnswer(t, nodes[2])
+			require.GreaterOrEqual(t, silentFor+took, 4*time.Second, "after a silence of %v", silentFor)
+			require.LessOrEqual(t, took, 4*time.Second, "after a silence of %v", silentFor)
+			time.Sleep(2 * changeTimeout) // The Sync outlasts its caller.
+		})
+	}
+}
+
 func TestAMajorityThatNeverElectsDelaysOnlyTheFirstAnswers(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		nodes, log := copies(t)

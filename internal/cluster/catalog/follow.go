@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -30,9 +31,9 @@ const (
 	// Confirm waits for confirmTimeout beyond what the links take. If that was in vain it does not try again for
 	// confirmPause, unless a Sync succeeds.
 	confirmTimeout, confirmPause = 500 * time.Millisecond, 2 * time.Second
-	// ConfirmForAnswer waits for outageWait if there is known to be no majority, for stallWait if it has only just
-	// fallen silent, and for electionWait if it answers. That leaves time for the rest of an answer within ten seconds.
-	outageWait, stallWait, electionWait = time.Second, 4 * time.Second, 6 * time.Second
+	// ConfirmForAnswer waits for at least outageWait, until a majority has been silent for stallWait, and for electionWait
+	// if it answers. That leaves time for the rest of an answer within ten seconds, and in an outage within one.
+	outageWait, stallWait, electionWait = 900 * time.Millisecond, 4 * time.Second, 6 * time.Second
 
 	snapshotTimeout = 30 * time.Second
 	retryAfter      = 25 * time.Millisecond
@@ -193,30 +194,34 @@ func (c *Catalog) ConfirmPatiently(ctx context.Context) bool {
 // but takes no longer than a query does to find that a majority is missing.
 func (c *Catalog) ConfirmForAnswer(ctx context.Context) bool {
 	wait := electionWait
-	if c.inOutage.Load() || !c.reachesMajority() {
+	if c.inOutage.Load() {
 		wait = outageWait
 	}
 	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	go func() {
 		defer cancel()
-		for pause := stallWait; clock.Sleep(ctx, pause) && c.reachesMajority(); {
+		// A silence is counted from up to a second and a half after it began, so a shorter one is enough after the first pause.
+		pause := max(outageWait, stallWait-c.silenceOfMajority())
+		for clock.Sleep(ctx, pause) && c.silenceOfMajority() < stallWait/2 {
 			pause = retryAfter
 		}
 	}()
 	return c.Sync(ctx) == nil
 }
 
-// reachesMajority reports whether enough of the catalog's replicas answer to make a majority of its voters.
-func (c *Catalog) reachesMajority() bool {
+// silenceOfMajority returns for how long too few of the catalog's replicas have answered to make a majority of its voters.
+func (c *Catalog) silenceOfMajority() time.Duration {
 	p := read(c, func(s *state) Placement { return s.Placements[Group] })
-	reached := 0
+	var silences []time.Duration
 	for _, id := range p.Holders() {
-		if c.cfg.Network.Reachable(id) {
-			reached++
-		}
+		silences = append(silences, c.cfg.Network.SilentFor(id))
 	}
-	return reached > len(p.Voters)/2
+	if len(silences) <= len(p.Voters)/2 {
+		return stallWait
+	}
+	slices.Sort(silences)
+	return silences[len(p.Voters)/2]
 }
 
 // JSON returns that of a Snapshot which is no older than the call. Concurrent callers share one, so they must not change it.
