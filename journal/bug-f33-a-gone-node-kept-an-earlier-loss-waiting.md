@@ -32,3 +32,6 @@ Nothing.
 ## How it was attacked
 
 Only by its author, with the random runs and the simulations of `make test-sim`.
+
+Of 200 further seeds of `mixed`, which CI does not play, one fails with "alerts stalled": `go test ./test/sim/alerts -run TestFleets -scenarios mixed -seed 147`. An ordinary roll call waits up to its ten minutes for 3 of 45 series, and keeps two earlier losses holding.
+It fails in the same way without this fix, and without the latest rules of F14 and P14. We have not found out whether the wait or the check is wrong.
