@@ -17,15 +17,13 @@ A group evaluates each window as a whole, and waited while any of its answers wa
 - A replica now says whether the block is lost or only out of reach. If all say that it is lost, a recording rule that no rule reads fails, and the window goes on.
 - So does a rule that has since been taken out, or an alert whose expression has changed. A recording rule with a new expression records by that. Every other rule is still judged by its old definition, so W19 stays fixed.
   While the bucket is only down, even a deleted rule is waited for, and pages.
-- A total or a join of the group's own recorded series is evaluated early too, while the group waits for a block. For the windows behind the tenant's watermark, a recorder's early pass writes all that it ever will.
-  It notes how far it has got with no point undecided or left out, and the next pass evaluates its readers that far. That is kept in memory only, so a new leader records those windows again first.
 
 Failing every rule that needs the block would have been simpler. But its breaches would never page, though the block may be put back.
 
 ## What is left
 
-While an alert, or a recording rule that another reads, needs the block, the rules that cannot be evaluated early wait with it: totals of another group's recorded series or of a chain of recorders, readers of `ALERTS`, and groups with a `limit`. So does any total once its group has been edited, or one of its series left out. `TidemarkAlertsDelayed` says so.
-They page once the block is back or given up, or the rule is taken out. `TestAReaderOfAlertsPagesThoughAnotherAlertWaitsForALostBlock` is marked as expected to fail. Mending that needs a committed window for each rule, which was not built.
+While an alert, or a recording rule that another reads, needs the block, the rules that cannot be evaluated early wait with it: totals of recorded series, readers of `ALERTS`, and groups with a `limit`. `TidemarkAlertsDelayed` says so.
+They page once the block is back or given up, or the rule is taken out. `TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` is marked as expected to fail. Mending that needs a committed window for each rule, which was not built.
 
 ## The tests
 
@@ -33,12 +31,9 @@ They page once the block is back or given up, or the rule is taken out. `TestARe
 `TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup`, beside it, passes on real nodes. The program from before the fix fails it at its first step, since it does not say that a block is lost. `internal/ruler/lost_block_test.go` has the other cases. All of those fail when the ruler ignores why an answer is incomplete,
 but for the one that a deleted rule still pages after an outage of the bucket.
 
-`TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` was the marked test until totals went on. `TestTotalsBesideALostBlockPageOnlyForWhatIsTrue` adds seven other troubles to the lost block, and has seven alerts that would page for a short total.
-It shows false pages if a recorder's progress is ignored, or that its series were left out. Totals were shown with a simulated lost block only.
-
 ## What it cost
 
-A total that goes on pages about one interval later than it would have. A new field in a scan's reply and one in a group's progress, which older nodes ignore. A recording rule that no rule reads has a hole for as long as the block is lost, also if it is then put back, or if every node's bucket folder is empty for a while.
+A new field in a scan's reply and one in a group's progress, which older nodes ignore. A recording rule that no rule reads has a hole for as long as the block is lost, also if it is then put back, or if every node's bucket folder is empty for a while.
 A breach of the rule that was taken out or changed does not page. The readers of a recording rule that was taken out or changed are suspended for those windows, with the error that speaks of `max_series`.
 
 ## What failed first

@@ -1210,11 +1210,6 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
 It must still show an error and send no page, and nothing else has changed. No second reader has checked this yet.
 
-## A total that waits for a lost block
-
-Two tests of taking out the rule that needs a lost block, one in `internal/ruler` and one in `test/cluster`, need an alert that waits with its group. They used a total of recorded series, which [no longer waits](bug-d15-lost-block-stops-a-group.md).
-Its selector now has `@ end()`, which changes no result and keeps it from being evaluated early. A third test, of a recorder that no rule reads, shares that rule. Their faults, times and assertions are the same. No second reader has checked this yet.
-
 ## The marked tests of gaps
 
 The marked tests of [W45](bug-w45-a-second-gap-replaces-the-first.md) and [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) were rewritten with their fixes. A second reader found that each keeps its first case and demands more.

@@ -8,14 +8,15 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // In these tests, a range of a week needs a block. That is lost while "block" is out of order, and only out of reach while "bucket" is.
 const (
 	weeklyAlert    = `{alert: Weekly, expr: 'load > 5 and count_over_time(load[1w])'}`
 	weeklyRecorder = `{record: weekly, expr: 'count_over_time(load[1w])'}`
-	// totalAlert cannot be evaluated early, because of its "@ end()", which changes no result.
-	totalAlert = `{record: each, expr: load}, {alert: Total, expr: sum(each @ end()) > 5}`
+	// totalAlert cannot be evaluated early.
+	totalAlert = `{record: each, expr: load}, {alert: Total, expr: sum(each) > 5}`
 )
 
 // withoutABlock returns a world whose host breaches from 100 s to 160 s. Its group g has the given rules, and the trouble begins at 60 s.
@@ -158,55 +159,29 @@ func TestARuleThatIsDeletedWhileTheBucketIsDownStillPages(t *testing.T) {
 }
 
 func TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyAlert+", {record: each, expr: load}, {alert: Total, expr: sum(each) > 5}")
-		assert.Contains(t, w.runTo(300), "Total{} fires", "the alert has not fired")
-	})
-}
-
-func TestAReaderOfAlertsPagesThoughAnotherAlertWaitsForALostBlock(t *testing.T) {
 	if knownbug.Open(t, "D15", "the alert has not fired") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		w := withoutABlock(t, "block", weeklyAlert+`, {alert: High, expr: load > 5}, {alert: Any, expr: 'count(ALERTS{alertname="High"}) > 0'}`)
-		assert.Contains(t, w.runTo(300), "Any{} fires", "the alert has not fired")
+		w := withoutABlock(t, "block", weeklyAlert+", "+totalAlert)
+		assert.Contains(t, w.runTo(300), "Total{} fires", "the alert has not fired")
 	})
 }
 
-// The block is lost from 60 s on, and there is another trouble from 200 s to 500 s. Hosts begin and end in it, and one of them is late.
-// Only TrueTotal ever breaches. The second time is from 700 s on.
-func TestTotalsBesideALostBlockPageOnlyForWhatIsTrue(t *testing.T) {
-	const rules = weeklyAlert + `, {record: each, expr: heat}, {record: lost, expr: 'last_over_time(heat[1w])'}, {record: again, expr: each}` +
-		`, {alert: TrueTotal, expr: sum(each) > 20}, {alert: Fewer, expr: 'count(each) < count(heat)'}, {alert: More, expr: 'count(each) > count(heat)'}` +
-		`, {alert: Lacking, expr: 'heat unless each'}, {alert: Low, expr: 'sum(each) < 2'}, {alert: Gone, expr: 'absent(each{late="yes"})'}` +
-		`, {alert: OfLost, expr: 'heat unless lost'}, {alert: OfSecond, expr: 'heat unless again'}`
-	for _, trouble := range []string{"nothing", "sender", "agents", "headroom", "writes", "log", "answers", "leader"} {
-		t.Run(trouble, func(t *testing.T) {
-			t.Parallel()
-			bubble.Test(t, func(t *testing.T) {
-				w := newWorld(t, "http://a")
-				w.send(`heat{host="a"} 0-100=1 100-140=30 140-700=1 700-1000=30` + "\n" + `heat{host="b",late="yes"} 0-1000=1`)
-				w.send(`heat{host="c",late="yes"} 250-400=1` + "\n" + `heat{host="d"} 300-1000=1` + "\n" + `heat{host="e"} 0-330=1`)
-				w.loadRules(rules)
-				w.runTo(60)
-				w.fail("block", true)
-				assert.Regexp(t, `^a: TrueTotal{} fires from 10\ds\n`, w.runTo(200))
-				w.fail(trouble, true)
-				if trouble == "leader" {
-					w.elect(0, 2, false)
-				}
-				pages := w.runTo(500)
-				w.fail(trouble, false)
-				pages += w.runTo(850)
-				if trouble != "headroom" {
-					assert.Regexp(t, `TrueTotal{} fires from 70\ds`, pages)
-				}
-				w.fail("block", false)
-				pages += w.runTo(950)
-				assert.Regexp(t, `TrueTotal{} fires from 70\ds`, pages)
-				assert.Regexp(t, `^(a: (TrueTotal|`+delayedAlert+`).*\n)*$`, pages, "a false page")
-			})
-		})
-	}
+// The total is always 10. One of its recorded series is deleted while the group waits, and the group's own windows record that again.
+func TestATotalBesideALostBlockDoesNotPageForADeletion(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`heat{host="a"} 0-600=1` + "\n" + `heat{host="b"} 0-600=9`)
+		w.loadRules(weeklyAlert + `, {record: each, expr: heat}, {alert: False, expr: 'sum(each) < 5', for: 1m}`)
+		w.runTo(60)
+		w.fail("block", true)
+		w.runTo(250)
+		w.lock.Lock()
+		delete(w.recorded, string(model.FromStrings("__name__", "each", "host", "b")))
+		w.lock.Unlock()
+		pages := w.runTo(300)
+		w.fail("block", false)
+		assert.Empty(t, pages+w.runTo(400), "a false page")
+	})
 }

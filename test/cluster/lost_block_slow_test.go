@@ -165,14 +165,14 @@ func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
 		"the alert has not fired")
 }
 
-// The total cannot be evaluated early, because of its "@ end()", so it fires only once the group no longer waits for the other alert.
+// The total cannot be evaluated early, so it fires only once the group no longer waits for the other alert.
 func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup(t *testing.T) {
 	t.Parallel()
 	c, _, _, lostAt := loseABlock(t)
 	writeHosts(t, c.Nodes[0], "a", "old", 3, lostAt)
 	a := team{t, c.Nodes[0].URL, "a"}
 	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
-	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one @ end())"}, {alert: Always, expr: "vector(1)"}]}`
+	const group = `{name: g, interval: 1s, rules: [%s {record: one, expr: "vector(1)"}, {alert: Total, expr: "sum(one)"}, {alert: Always, expr: "vector(1)"}]}`
 	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(group, `{alert: Weekly, expr: "count_over_time(old[7d])"},`))
 	eventually(t, func(t *assert.CollectT) {
 		require.Contains(t, a.call("GET", "/api/v1/rules", "").body, "a block that is lost")

@@ -391,7 +391,6 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 	recorded := map[string]int64{}
 	var batch []model.Series
 	var unfinished error
-	whole := e.window(len(windows) - 1)
 	for i, vector := range windows {
 		out := output{at: e.window(i)}
 		if out.at == next.next {
@@ -422,13 +421,10 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 				if out.at > e.progress.recorded[string(point.Labels)] {
 					batch = append(batch, point)
 				}
-			} else {
-				whole = min(whole, e.window(i-1))
 			}
 		}
 		if len(batch) > maxEarlyItems {
 			unfinished = errUnfinished
-			whole = min(whole, out.at)
 			break
 		}
 	}
@@ -444,13 +440,10 @@ func (e *replay) record(ctx context.Context, windows []promql.Vector, from, next
 		}
 		e.batch.forget(metricNames{e.rule.Name: {}}.visibleTo)
 		priority := e.rule.priority(e.Graph)
-		leftOut, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority })
-		if err != nil {
+		if _, err := e.store.Write(ctx, batch, func(model.Labels) Priority { return priority }); err != nil {
 			return err
 		}
-		e.progress.short = e.progress.short || len(leftOut) > 0
 	}
-	e.noteWhole(whole)
 	e.progress.recorded = recorded
 	return unfinished
 }
