@@ -21,7 +21,7 @@ Its age goes by the Alertmanager's clock. If anything fails, the alert is sent a
 ## The tests
 
 In `internal/ruler/witness_test.go`, `TestANodeThatIsCutOffLearnsFromTheAlertmanagerThatTheOthersAreOnTime` fails without the fix, and also demands the page once the others stop.
-`TestATestimonyEndsBeforeItsTenantHasWaitedTooLong` demands that it is not even late. `TestARealAlertmanagerCarriesATestimonyFromOneNodeToAnother` is in `test/e2e`.
+`TestATestimonyEndsBeforeItsTenantHasWaitedTooLong` demands that it is on time. `TestARealAlertmanagerCarriesATestimonyFromOneNodeToAnother` is in `test/e2e`.
 `TestANodeThatIsCutOffRaisesNoAlertForGroupsThatAreOnTime` has a receiver that only takes alerts, and is still marked as expected to fail.
 
 ## What it cost
@@ -41,3 +41,8 @@ and the same 200 from the receiver. G13 demands the page in the first, and nobod
 A refused connection does show that a process is down. But paging only on that would keep quiet about machines that are lost.
 
 A second reader checked the two histories, and found no way to tell them apart.
+
+## How it was attacked
+
+A second reader found that a receiver which is no Alertmanager could be posted a testimony ([W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md)), and that one which hangs delayed pages ([W72](bug-w72-a-silent-witness-delays-pages.md)).
+A real delay was begun at six phases of the testimonies, and its witnesses were stopped just before they would report it. The page came after 302 s at the latest. By the code it can be 20 s late, since a node that has been refuted asks again only when it would repeat the alert.

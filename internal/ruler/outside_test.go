@@ -205,7 +205,7 @@ type alertmanagers struct {
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
-	if strings.HasSuffix(r.URL.Path, "/silences") && w.fails("silences") {
+	if !strings.HasSuffix(r.URL.Path, "/alerts") && w.fails("silences") {
 		return w.serveSilences(r)
 	}
 	if r.Method != http.MethodPost && w.routes == "" {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -24,13 +25,16 @@ func (s *silences) serveSilences(r *http.Request) (*http.Response, error) {
 	s.silencesMu.Lock()
 	defer s.silencesMu.Unlock()
 	var answer any = struct{}{}
-	if r.Method == http.MethodPost {
+	switch {
+	case strings.HasSuffix(r.URL.Path, "/status"):
+		answer = map[string]time.Time{"uptime": time.Now().Add(-time.Hour)}
+	case r.Method == http.MethodPost:
 		posted := map[string]any{"updatedAt": time.Now()}
 		if err := json.NewDecoder(r.Body).Decode(&posted); err != nil {
 			return nil, err
 		}
 		s.byAuthor[posted["createdBy"]] = posted
-	} else {
+	default:
 		list := []any{}
 		for _, silence := range s.byAuthor {
 			list = append(list, silence)

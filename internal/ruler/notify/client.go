@@ -113,32 +113,39 @@ type Config struct {
 
 // A Client posts alerts to Alertmanagers. It is safe for concurrent use.
 type Client struct {
-	cfg          Config
-	http         *http.Client
-	sent, failed prometheus.Counter
+	cfg Config
+	// http posts alerts, and questions makes all other requests. They share no connection, so that no alert waits for an answer.
+	http, questions *http.Client
+	sent, failed    prometheus.Counter
 
 	mu       sync.Mutex
 	failures map[string]*failure // by destination
 }
 
-// NewClient returns a Client. It follows no redirect, since only the addresses
-// that an administrator has set may be called.
-func NewClient(cfg Config) *Client {
-	if cfg.Transport == nil {
-		cfg.Transport = &http.Transport{
+// newHTTPClient returns a client with connections of its own, unless it is given a transport.
+func newHTTPClient(transport http.RoundTripper) *http.Client {
+	if transport == nil {
+		transport = &http.Transport{
 			Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: 90 * time.Second,
 		}
 	}
+	return &http.Client{
+		Transport:     transport,
+		Timeout:       postTimeout,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+// NewClient returns a Client. It follows no redirect, since only the addresses
+// that an administrator has set may be called.
+func NewClient(cfg Config) *Client {
 	metrics := promauto.With(cfg.Metrics)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
-		cfg:      cfg,
-		failures: map[string]*failure{},
-		http: &http.Client{
-			Transport:     cfg.Transport,
-			Timeout:       postTimeout,
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
+		cfg:       cfg,
+		failures:  map[string]*failure{},
+		http:      newHTTPClient(cfg.Transport),
+		questions: newHTTPClient(cfg.Transport),
 		sent: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "tidemark_notifications_sent_total", Help: "Alerts that an Alertmanager has taken, repeats included.",
 		}),

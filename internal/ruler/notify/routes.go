@@ -66,7 +66,7 @@ func (c *Client) status(ctx context.Context, destination, tenant string) (s aler
 	}
 	request.Header.Set("User-Agent", "Tidemark")
 	request.Header.Set("X-Scope-OrgID", tenant)
-	response, err := c.http.Do(request)
+	response, err := c.questions.Do(request)
 	if err != nil {
 		return s, err
 	}

@@ -71,7 +71,7 @@ func (c *Client) tenantHash(tenant string) uint64 {
 }
 
 // Testify leaves a testimony at an Alertmanager, in the name of one of the tenants that use it, and in place of the author's last.
-// It posts nothing to a receiver that has no list of silences.
+// It posts nothing to a receiver that does not show itself to be one.
 func (c *Client) Testify(ctx context.Context, destination, tenant, author string, t Testimony) error {
 	if len(t.Late) > maxLateTenants {
 		return fmt.Errorf("%d tenants are late, and a testimony can name %d", len(t.Late), maxLateTenants)
@@ -115,6 +115,14 @@ func (c *Client) IsVouchedFor(ctx context.Context, destination, tenant string, r
 
 // testimonies returns this cluster's that still count. Their age goes by the Alertmanager's clock, so that no node's wrong date can prolong one.
 func (c *Client) testimonies(ctx context.Context, destination, tenant string) (list []silence, _ error) {
+	// Another kind of receiver may answer every request, and would take a testimony for alerts.
+	status, err := c.status(ctx, destination, tenant)
+	if err != nil {
+		return nil, err
+	}
+	if status.uptime == 0 {
+		return nil, fmt.Errorf("%s does not say when it started, as an Alertmanager does", redact(destination))
+	}
 	header, err := c.callSilences(ctx, http.MethodGet, destination, tenant, nil, &list)
 	if err != nil {
 		return nil, err
@@ -149,7 +157,7 @@ func (c *Client) callSilences(ctx context.Context, method, destination, tenant s
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set("User-Agent", "Tidemark")
 	request.Header.Set("X-Scope-OrgID", tenant)
-	response, err := c.http.Do(request)
+	response, err := c.questions.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		failure.URL = redact(destination)
 	}
