@@ -417,9 +417,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that misses the end of a gap can seem whole.
 - [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) (open): an alert that overwrites a label resolves late while its range covers a hole.
 - [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) (open in part): a revived catalog forgets the gap of a rule that has just moved.
-- [W61](bug-w61-a-failing-recorder-ends-its-gap.md): a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
+- [W61](bug-w61-a-failing-recorder-ends-its-gap.md) **(partly open)**: a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 - [W65](bug-w65-no-window-of-a-gap-to-count.md): an alert failed as its range left a gap whose recorder had become slower.
 - [W66](bug-w66-no-series-is-whole-in-joined-gaps.md): after nine gaps, no series counted as whole for a long range.
+- [W70](bug-w70-two-recorders-of-a-left-out-series.md): an alert went on with the wrong one of two values that were left out.
+- [W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md): a receiver that is no Alertmanager was posted a silence.
+- [W72](bug-w72-a-silent-witness-delays-pages.md): a witness that did not answer delayed pages.
 
 ### Storage, backups and imports
 

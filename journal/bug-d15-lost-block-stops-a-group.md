@@ -38,7 +38,14 @@ A breach of the rule that was taken out or changed does not page. The readers of
 
 ## What failed first
 
-Nothing.
+Totals and joins of the group's own recorded series were evaluated early too, in the commit "ruler: a total of a group's own recorded series pages while the group waits for a block". A recorder's early pass noted how far it had written
+every point, and the next pass evaluated its readers that far. That passed the marked test, and seven other troubles beside the lost block. It was taken out again, because a second reader found that **it paged falsely.**
+
+A total was always 10. One of its recorded series was deleted while the group waited. The recorder's note still said that those windows were whole, so `sum(each) < 5` fired from 110 s to 240 s, in spite of a `for` of a minute.
+Without that change it does not fire, since the group's own windows record the series again just before they read it. `TestATotalBesideALostBlockDoesNotPageForADeletion` guards that.
+The ruler would have to know of deletions, as for [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md). The page that the change saved was only late, so the false one is worse.
+
+On three real nodes it also did nothing for a group that needed the block from its first window: a total that breached twice in 70 s did not fire. A group that had evaluated windows before was only simulated.
 
 ## How it was attacked
 

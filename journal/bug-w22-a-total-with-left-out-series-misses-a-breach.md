@@ -21,7 +21,7 @@ but evaluates it twice, and a `topk` that breaks a tie the other way would then 
 ## What is left
 
 The rule is suspended as before if it is in another group, comes before its recorder, has a range or an offset on the short series, or reads them through a second recorder or `ALERTS`.
-So it is if over 100 series of one rule are left out, if one is a histogram, or if they do not fit into a query.
+So it is if two rules of the group record that name, if over 100 series of one rule are left out, if one is a histogram, or if they do not fit into a query.
 
 In general the values exist nowhere once their window is over, since the limit forbids storing them. They could only be worked out again afterwards, which [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) tells of.
 
@@ -43,3 +43,8 @@ Promise R12 says that the rest of the group goes on, so it was not kept.
 
 While the series is left out, R12 also says that the total's alerts neither fire nor resolve. So the page can only come afterwards, from evaluating the suspended windows again for that rule and those that feed it. That needs a committed window for each rule, and has not been built.
 Never leaving out such a series would do too, but then nothing would bound what a tenant's rules can make.
+
+## How it was attacked
+
+A second reader played further expressions with room and without: a quoted name, a comment, a power, a subquery, `info` and a bare `group_left`. The last three stay suspended, and the others page alike.
+Two rules that record one series gave a false page, which is [W70](bug-w70-two-recorders-of-a-left-out-series.md). All of this was simulated.

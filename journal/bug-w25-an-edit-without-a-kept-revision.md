@@ -47,3 +47,5 @@ Nothing.
 
 A second reader saw both tests fail when `keep_all` is ignored. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` holds a tenant on three real nodes, and raises its threshold until an edit is refused.
 The earlier breach pages, with its true start and end. They also found that a large `tidemark rules apply` now stopped halfway with no fault at all, which is [W34](bug-w34-a-large-apply-stops-halfway.md).
+
+A second reader checked the recovery by reading, for a partition that is before, at or beyond the revisions of the recovered copy, and for a second recovery, and found no fault. It was not run on real nodes.

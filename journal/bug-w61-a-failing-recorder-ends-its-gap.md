@@ -1,5 +1,7 @@
 # W61: a recording rule that failed ended its gap, and its readers paged for the series that had been left out
 
+**Part of this bug is open.**
+
 ## How it showed
 
 In a test for [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md), and also without that fix. New series of `each` were left out, and then its rule failed for 100 s on a bad join. `count(each) < count(load)` fired. With room it did not.
@@ -10,12 +12,23 @@ A rule that fails writes nothing, so nothing is left out, and its gap ended. But
 
 ## The fix
 
-A recording rule that fails straight after a window of its gap prolongs the gap, for as long as a query can still see the points of the last short window.
+A later alerting rule of the same group stays suspended while the recorder goes on failing, for as long as a query can still see the points of the last short window. One that judges each stored series apart goes on, as it does in the gap.
 
-## The test
+## What is left
 
-`TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem`, in `internal/ruler`, fails without the fix.
+An alert can still page so if it is in another group, comes before the recorder, or reads it through a second one. A gap would have to say that its rule has failed since, which is a new field. That has not been built.
+`TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissThem` is marked as expected to fail.
+
+## The tests
+
+`TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem`, in `internal/ruler`, fails without the fix. `TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert` shows that one whole window ends the suspension.
 
 ## What it cost
 
-All alerts that read the rule are suspended for up to five minutes more, in which it has no new values. If the gap ends so, a long range over it is treated as for a rule that was set aside.
+A total or a join that reads the rule is suspended for up to five minutes more, in which it has no new values.
+
+## What failed first
+
+The failing rule prolonged its own gap, which reached the readers in every group. A second reader found that this lost a page which had come before. Host x was stored and breached for 100 s, and `each > 5` with a `for` of 70 s never fired.
+A prolonged gap looked like that of a rule which was set aside, so it suspended even the alerts that need only stored series. Its windows also have no points, so an alert with a long range would later find no series whole.
+That was taken out. `TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSeriesNoPage` fails with it.

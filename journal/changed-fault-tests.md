@@ -1208,7 +1208,17 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 ## An alert beside the recorder of a series that is left out
 
 In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
-It must still show an error and send no page, and nothing else has changed. No second reader has checked this yet.
+It must still show an error and send no page, and nothing else has changed.
+A second reader agrees: the scenario still compares every page and every error exactly, and `load unless each` would page if the value were not used. The suspension that the line used to show is still demanded of `High`.
+
+## A total that waits for a lost block
+
+Three tests of a lost block were given `@ end()` in a total, to keep it from being evaluated early. A second reader found them as strict as before, since it changes no result of an instant query.
+The change that needed it [has been taken out](bug-d15-lost-block-stops-a-group.md#what-failed-first), so they are as they were.
+
+## The simulated witness
+
+The simulated Alertmanager that keeps silences now also says when it started, as a real one does ([W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md)). No fault, time or assertion has changed.
 
 ## The marked tests of gaps
 

@@ -122,6 +122,8 @@ func TestWhileMemoryIsShortAlertsPageAndRecordedInputsAreWaitedFor(t *testing.T)
 const (
 	eachRecorder = `{record: each, expr: 'max by (host) (load)'}`
 	highTotal    = `{alert: High, expr: sum(each) > 5}`
+	// failingRecorder fails while some host's load is 0.5.
+	failingRecorder = `{record: each, expr: 'load * on () group_left () (load == 0.5 or vector(1))'}`
 )
 
 // pagesOfAShortTotal has the total pass its threshold from 100 s to 200 s, on the stored series alone. There is room again at 300 s.
@@ -205,7 +207,54 @@ func TestAnAlertStaysSuspendedUnlessItsWindowHasAllThatWasLeftOut(t *testing.T) 
 
 // The recorder fails from 160 s to 260 s, so its readers go on by its last points. Those of the new hosts were left out.
 func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem(t *testing.T) {
-	const rules = `{record: each, expr: 'load * on () group_left () (load == 0.5 or vector(1))'}, {alert: False, expr: 'count(each) < count(load)'}`
+	const rules = failingRecorder + `, {alert: False, expr: 'count(each) < count(load)'}`
+	assert.Empty(t, pagesAroundLimit(t, false, 3, rules))
+	assert.Empty(t, pagesAroundLimit(t, true, 3, rules), "a false page")
+}
+
+// Host x breaches from 100 s to 200 s, and is stored. The recorder fails from 160 s.
+func TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSeriesNoPage(t *testing.T) {
+	const rules = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}, {alert: High, expr: each > 5, for: 70s}`
+	assert.Contains(t, pagesAroundLimit(t, true, 3, rules), `High{host="x"} fires from 180s`, "a missed page")
+}
+
+// The recorder fails from 160 s, but there has been room for one window or more.
+func TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert(t *testing.T) {
+	for room := 120; room <= 160; room += 20 {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="x"} 0-500=1` + "\n" + `load{host="y"} 50-150=1 150-250=0.5` + "\n" + `busy 200-300=1`)
+			w.load(`{name: g, interval: 20s, rules: [`+failingRecorder+`, {alert: Busy, expr: count(each) * count(busy) == 2}]}`, 0)
+			w.runTo(40)
+			w.fail("headroom", true)
+			w.runTo(room - 10)
+			w.fail("headroom", false)
+			assert.Contains(t, w.runTo(230), "Busy{} fires from 200s", room)
+		})
+	}
+}
+
+func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissThem(t *testing.T) {
+	if knownbug.Open(t, "W61", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-500=1` + "\n" + `load{host="y"} 50-150=1 150-250=0.5`)
+		w.load(`{name: g, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
+		w.load(`{name: h, interval: 20s, rules: [{alert: False, expr: 'count(each) < count(load)'}]}`, 1)
+		w.runTo(40)
+		w.fail("headroom", true)
+		assert.Empty(t, w.runTo(300), "a false page")
+	})
+}
+
+// With room, the first rule's points stay, since they are stored before the second's. No total is then over 12.
+func TestTwoRulesThatRecordOneSeriesMakeNoAlertGoOnWithTheWrongValue(t *testing.T) {
+	rules := `{record: each, expr: load}, {alert: Between, expr: each > 1000}, {record: each, expr: load * 100}`
+	for i := range 8 {
+		rules += fmt.Sprintf(`, {alert: False%d, expr: sum(each) > 50}`, i)
+	}
 	assert.Empty(t, pagesAroundLimit(t, false, 3, rules))
 	assert.Empty(t, pagesAroundLimit(t, true, 3, rules), "a false page")
 }

@@ -176,11 +176,29 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	return all[1:]
 }
 
-// prolongGap is for a rule that fails. Its readers go on by its last points, so if those were short, its gap lasts for as long as they are seen.
-func (w *Window) prolongGap(r *Rule) {
-	if gap, ok := w.gaps[r]; ok && r.Recording && gap.To == w.state.Last && w.state.Next-gap.Cause <= lookback.Milliseconds() {
-		w.noteGap(r, gap.Cause)
+// checkFailedInputs returns an error if an alerting rule must stay suspended, because an earlier rule of its group has failed in each window since
+// series were left out. That rule's last points are short, and a query sees them for a while yet. Its gap must not go on, since it would then
+// have windows without points, and so suspend the readers that need only the series which are stored.
+func (w *Window) checkFailedInputs(r *Rule) error {
+	at := w.state.Next
+	if own, held := w.gaps[r]; r.Recording || !held || own.To < w.state.Last {
+		return nil
 	}
+	for _, writer := range w.group.Rules[:w.done] {
+		gap, known := w.gaps[writer]
+		// A rule that has stored all its series in the last window has no error.
+		if !known || !writer.Recording || w.recorded[writer] || w.state.Rule(writer.Key).Error == "" || gap.Cause != gap.To || at-gap.To > lookback.Milliseconds() {
+			continue
+		}
+		o := w.ownOutput(writer, gap)
+		goesOn := o.onlyLacksSeries() && w.out.graph.judgesSeriesApart(r)
+		o.gap.To = at
+		if !goesOn && slices.ContainsFunc(r.reads, func(s selector) bool { return o.affects(s, at) }) {
+			w.noteGap(r, gap.Cause)
+			return faultf("max_series: the last output of %s lacks series, and that rule now fails, so for now its alerts neither fire nor resolve", clipTo(writer.Name, maxErrorBytes/2))
+		}
+	}
+	return nil
 }
 
 // checkInputs returns an error if the rule can see a gap, and then gives the rule a gap of its own. A rule that

@@ -60,6 +60,8 @@ func (w *Window) leftOutOf(s selector, v *parser.VectorSelector) (points []model
 	if slices.ContainsFunc(w.dependencyGaps, func(o ShortOutput) bool { return o.affects(s, at) }) {
 		return nil, false
 	}
+	// Two rules of one name may record the same series, and which value would have stayed is not known.
+	hasOneRecorder := len(w.group.recorders()[s.name]) == 1
 	readsNewest := s.name != "" && s.reach == 0 && s.ahead == 0 && v.Timestamp == nil
 	for writer, latest := range w.gaps {
 		o := w.ownOutput(writer, latest)
@@ -73,7 +75,7 @@ func (w *Window) leftOutOf(s selector, v *parser.VectorSelector) (points []model
 			continue
 		}
 		kept := w.out.kept[writer]
-		if !readsNewest || !onlyLacksSeries || !w.recorded[writer] || len(kept) < w.out.leftOut[writer] {
+		if !hasOneRecorder || !readsNewest || !onlyLacksSeries || !w.recorded[writer] || len(kept) < w.out.leftOut[writer] {
 			return nil, false
 		}
 		for _, p := range kept {

@@ -231,7 +231,6 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		if !isFault(err) {
 			return err
 		}
-		w.prolongGap(r)
 		change = rulestate.Change{Rule: r.Key, Error: clip(err)}
 		out = output{at: out.at}
 		for _, a := range before.Alerts {
@@ -295,6 +294,9 @@ func size(c rulestate.Change) (n int) {
 func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulestate.Rule, out *output) (rulestate.Change, error) {
 	if w.expiry.covers(r, out.at) {
 		return r.passOver(before, out), nil
+	}
+	if err := w.checkFailedInputs(r); err != nil {
+		return rulestate.Change{}, err
 	}
 	// A recording rule goes on with what there is, since its series would otherwise end.
 	suspended, shortInput := w.checkInputs(r)
