@@ -1204,6 +1204,7 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 | C29 | Yes. It had a data race. | Yes. No step or assertion changed. |
 | Two waits for a merge and a deletion | Yes. The compactor's schedule allows nearly all of the three minutes. | The assertions are the same. The setup may take six minutes in all, so a slower collection would show later here. |
 | The copied folder | Yes. A node that joins again may answer 503. | It was not: it had come to accept every error, also a 500. It now fails on any status but 503, and asks every 100 ms as it first did. |
+| The mark of [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it lets a missing page pass while that bug is open. |
 
 ## An alert beside the recorder of a series that is left out
 
