@@ -420,6 +420,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W61](bug-w61-a-failing-recorder-ends-its-gap.md) **(partly open)**: a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 - [W65](bug-w65-no-window-of-a-gap-to-count.md): an alert failed as its range left a gap whose recorder had become slower.
 - [W66](bug-w66-no-series-is-whole-in-joined-gaps.md): after nine gaps, no series counted as whole for a long range.
+- [W67](bug-w67-the-search-for-circles-delays-pages.md): the search for circles among thousands of recording rules delayed their tenant's pages.
 - [W70](bug-w70-two-recorders-of-a-left-out-series.md): an alert went on with the wrong one of two values that were left out.
 - [W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md): a receiver that is no Alertmanager was posted a silence.
 - [W72](bug-w72-a-silent-witness-delays-pages.md): a witness that did not answer delayed pages.

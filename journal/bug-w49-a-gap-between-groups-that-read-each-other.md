@@ -46,4 +46,4 @@ They also timed the search for circles, on crowded cores. It is repeated after e
 | 1,000 whose selectors name no metric | 0.1 s | 1.7 s |
 | 4,000 whose selectors name no metric | 0.5 s | 25 s |
 
-Where most rules may read most others, the time grows with the square of their number. Groups outside the cycle are not parsed.
+Where most rules may read most others, the time grew with the square of their number, which is [W67](bug-w67-the-search-for-circles-delays-pages.md). Groups outside the cycle are not parsed.

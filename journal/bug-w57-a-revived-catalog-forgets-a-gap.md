@@ -34,3 +34,9 @@ No format. The revisions take their room in the catalog until they are finished,
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader saw the tests fail both with the revisions dropped and with them not dated. In the simulated world they then edited and deleted a group in a hold: its recorder was relabelled, renamed, replaced or made faster, under an alert on its absence in the same group or another.
+They revived the catalog in the hold, twice over with a restart, and after the partition had finished the group. They also moved a recorder out of a deleted group, and revived the catalog during a later hold that hid a true absence.
+Each time the pages were those of a run without a recovery, and every revision was finished. They ran no real processes.

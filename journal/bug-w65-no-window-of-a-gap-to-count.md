@@ -24,3 +24,7 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix. By the code, the count changes only once the range has left the gap, so a series that now counts as whole can lack none of the gap's points there.

@@ -25,3 +25,7 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and read the code for a series that would wrongly count as whole. They found none: revisions only rise, so the same one at both ends means one interval, and a series must also have every point between the two gaps.

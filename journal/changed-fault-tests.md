@@ -1227,7 +1227,9 @@ The marked tests of [W45](bug-w45-a-second-gap-replaces-the-first.md) and [W49](
 
 That of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) now revives the catalog by the code that `recover` uses, where it had imitated that. Its first case has the same times and demand, and there are three more.
 `TestARevisionIsKeptUntilItIsFinished` and the test that is now `TestARecoveredCatalogKeepsItsRevisions` demanded that a revived catalog has no revisions of a deleted group, which was the bug.
-They now demand that those are kept and dated. A second reader has yet to check these three.
+They now demand that those are kept and dated.
+A second reader agrees with all three. W57's first case has the same rules, hole and times, and now also demands that every revision is finished. The three cases that are not marked fail if a recovery drops the revisions.
+The catalog's two tests lost no other assertion. Dropping the revisions served to keep their windows from being evaluated again, and both tests fail if they are kept without being dated.
 
 ## A bucket that is swapped
 
