@@ -40,7 +40,11 @@ Seed 55 seems to have passed by luck: in its record, no host's absence begins be
 So the attempt was undone. It had not been put behind a cluster version, and the simulations were not run on it.
 
 Two of these runs also lacked a partition for a while, in marked answers. With the attempt and seed 57 that was just after a node had logged a stalled disk. Without it and with seed 56, it began when a node was killed 2 s after the third had joined,
-and lasted until 8 s after that node was back. Some writes got 503 then. We have not found out whether the crowded machine explains that one.
+and lasted until 8 s after that node was back. Some writes got 503 then. That one is [L84](bug-l84-a-late-handover-is-repeated.md).
+
+A second reader ran seeds 56 and 57 again without the attempt, and with the nodes' folders in memory. The earlier run of seed 56 without it had met other faults than the run with it, since the clock decides how many come before the recovery.
+This time both seeds met the same faults in the same order as with the attempt, and every promise held. So the missed pages, the wrong starts and the wrong resolutions in the table came only with the attempt.
+The answers that lacked partition 10, with seed 57, did not come again either. That run's folder is gone, so their cause is not proved. A stalled disk fits them, and they were marked or refused.
 
 ## Why no fix keeps both promises
 

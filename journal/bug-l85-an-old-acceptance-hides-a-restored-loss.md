@@ -24,4 +24,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader took the fix out, and the test failed. With it, the test passed 50 times on crowded cores. By reading, the fix can only add a mark, and only to a query during which an acceptance is taken back. Rules never reach it. Nothing was found.
