@@ -196,3 +196,17 @@ func TestThePagesAskForAToken(t *testing.T) {
 	signIn(admin)
 	b.sees("tbody", "up")
 }
+
+// The editor parses for 20 ms after a key, and leaves the rest for later. Here each look at the clock takes longer than that.
+func TestTheEditorCompletesOnABusyMachine(t *testing.T) {
+	t.Parallel()
+	node := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 16}).Nodes[0].URL
+	writeLoad(t, node)
+	b := startBrowser(t, node)
+	b.open("/")
+	b.sees(".metrics", "cpu.load")
+	b.click(".editor")
+	require.True(t, eval[bool](b, `((now, lost) => (Date.now = () => now() + (lost += 25), true))(Date.now, 0)`))
+	b.press("cpu.load{host.n")
+	b.sees(".cm-completionLabel", "host.name")
+}

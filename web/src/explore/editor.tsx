@@ -1,6 +1,12 @@
-import { acceptCompletion, autocompletion, closeBrackets, closeBracketsKeymap } from "@codemirror/autocomplete";
+import {
+  CompletionContext,
+  acceptCompletion,
+  autocompletion,
+  closeBrackets,
+  closeBracketsKeymap,
+} from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap, insertNewlineAndIndent } from "@codemirror/commands";
-import { HighlightStyle, bracketMatching, syntaxHighlighting } from "@codemirror/language";
+import { HighlightStyle, bracketMatching, ensureSyntaxTree, syntaxHighlighting } from "@codemirror/language";
 import { linter } from "@codemirror/lint";
 import { EditorView, keymap, placeholder } from "@codemirror/view";
 import { tags } from "@lezer/highlight";
@@ -8,6 +14,12 @@ import { LanguageType, PromQLExtension, promQLLanguage } from "@prometheus-io/co
 import type { ComponentChildren } from "preact";
 import { useLayoutEffect, useRef } from "preact/hooks";
 import { send } from "../api";
+
+/** On a busy machine the editor puts off its parsing, and a part of the tree would offer nothing until the next key. */
+function fullyParsed({ state, pos, explicit }: CompletionContext) {
+  ensureSyntaxTree(state, state.doc.length, Infinity);
+  return new CompletionContext(state.update({}).state, pos, explicit);
+}
 
 /**
  * PromQL with dotted names. The grammar knows none, so it is given the text with underscores for their dots.
@@ -23,7 +35,7 @@ function promQL(lint: boolean) {
   });
   return [
     language,
-    autocompletion({ override: [(context) => helper.getComplete().promQL(context)], icons: false }),
+    autocompletion({ override: [(context) => helper.getComplete().promQL(fullyParsed(context))], icons: false }),
     linter((view) => (lint && view.state.doc.length ? helper.getLinter().promQL()(view) : [])),
   ];
 }
