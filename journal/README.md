@@ -664,6 +664,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C27](bug-c27-prometheus-freed-itself.md): a test's stuck Prometheus freed itself after a minute.
 - [C28](bug-c28-a-test-did-not-retry-its-rules.md): tests took a 503 for a refusal of their rules.
 - [C29](bug-c29-a-bucket-swapped-under-a-call.md): a test swapped a bucket under a call that was still running.
+- [C33](bug-c33-the-editor-completed-half-a-tree.md): on a busy machine, the query editor offered no completion.
+- [C34](bug-c34-a-stop-on-slow-disks.md) **(open)**: on very slow disks, a rolling restart refuses writes.
 - [Running the tests again and again](steady-tests.md): the search for tests that fail by chance.
 - [C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md): a test killed the catalog's only replica.
 - [C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md): a test slept two seconds for a saved catalog.

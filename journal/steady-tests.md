@@ -14,13 +14,13 @@ So we repeated them on seven cores that were kept crowded, and read the new test
 | `TestFromPrometheusToAPage`, `TestAnAlertOutlivesItsNodeAndItsCluster` | [C28](bug-c28-a-test-did-not-retry-its-rules.md): they did not try again after a 503 |
 | `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` | [C29](bug-c29-a-bucket-swapped-under-a-call.md): a data race on a field of its bucket |
 
-## Two failures that we could not trace
+## Two failures that we traced only later
 
 Both came while `test/cluster`, `test/e2e` and other runs shared the seven cores, and other work used the same disk. Neither test was changed.
 
 - **`TestARollingRestartGoesUnnoticed`** had a write refused once, because partition 8 had no leader in time, during the first node's restart. That restart took 25 s. The nodes logged no warning.
-  A test of a single node that ran beside it took 25 s too, and 1 to 11 s in its eight other runs, and the kernel counted long waits for the disk in those minutes. So we suspect the disk, but have not shown it. It then passed 60 runs of 60.
-- **`TestThePagesShowATenantAndKeepItsLabelsHarmless`** once waited in vain for the editor to offer a label's name. The test types only once, so one request that fails would do that, but the run kept no record of the browser's requests.
+  A test of a single node that ran beside it took 25 s too, and 1 to 11 s in its eight other runs, and the kernel counted long waits for the disk in those minutes. It then passed 60 runs of 60. Slow syncs have since given the same failure, which is [C34](bug-c34-a-stop-on-slow-disks.md).
+- **`TestThePagesShowATenantAndKeepItsLabelsHarmless`** once waited in vain for the editor to offer a label's name. The run kept no record of the browser's requests. A slow browser has since given the same failure, which is [C33](bug-c33-the-editor-completed-half-a-tree.md).
 
 ## The runs
 

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -30,4 +32,27 @@ func TestAHandoverThatCameTooLateIsNotRepeatedAtOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// These syncs are too quick for a stall too. An intake refuses a write after eight seconds.
+func TestAStopOnSlowDisksDelaysNoWriteUntilItIsRefused(t *testing.T) {
+	t.Parallel()
+	if knownbug.OpenByChance(t, "C34", "the write waited too long for a leader") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t).bootstrapped(1, 1, 2, 3)
+		for _, n := range c.nodes {
+			n.disk.Slow(1300*time.Millisecond, 30*time.Second)
+		}
+		c.nodes[1].Propose(0, []byte("a"), func(any, error) {})
+		began := time.Now()
+		_ = c.nodes[1].Resign(t.Context()) // A node stops whether or not it has handed over.
+		c.crash(1)
+		c.eventually("a write is stored", func() bool {
+			_, err := c.leader(0).propose(0, "b")
+			return err == nil
+		})
+		require.Less(t, time.Since(began), 8*time.Second, "the write waited too long for a leader")
+	})
 }
