@@ -51,3 +51,4 @@ On three real nodes it also did nothing for a group that needed the block from i
 
 A second reader saw the tests fail without the fix, and found that it made false pages: an old threshold judged what a new expression recorded ([W31](bug-w31-an-old-threshold-judges-a-new-expression.md)),
 and readers took a recorder's hole for data ([W32](bug-w32-the-hole-of-a-lost-block-pages.md)). Both were shown with a simulated lost block, and not on real nodes.
+Another checked that taking out the early totals left none of their code behind.

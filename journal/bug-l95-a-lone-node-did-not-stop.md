@@ -26,4 +26,5 @@ Nothing.
 
 ## How it was attacked
 
-It has not been yet. A node that has peers writes to that folder, and one that starts reads it. Both did so before, and were not tried with a folder that hangs.
+A second reader saw the test fail without the fix, and pass 30 times under the race detector on crowded cores. A read that hangs also stops the loop that made it, so such reads do not pile up.
+A node that has peers writes to that folder, and one that starts reads it. Both did so before, and were not tried with a folder that hangs.

@@ -27,7 +27,7 @@ If the catalog has not answered after 0.1 s, the list reads the rest while it wa
 ## What it cost
 
 A list whose catalog takes over 0.1 s asks the replicas twice. A marked list shows the state from just after it was asked for, not from the end of its wait.
-A node that holds no replica of a silent partition can still wait 2 s for the state of a group there, and 2 s for the watermark, as it did before. We know that by reading.
+A node that holds no replica of a silent partition can still wait 2 s for the state of a group there, and 2 s for the watermark, as it did before. That is [P48](bug-p48-a-late-list-at-a-node-without-a-replica.md), which is open.
 
 ## What failed first
 
@@ -35,4 +35,4 @@ At first the extra time was only noted in the documents. One deadline for all th
 
 ## How it was attacked
 
-It has not been yet.
+A second reader saw the first test fail without the fix, and both pass 500 times under the race detector on crowded cores. Five real processes, of which three were paused one after another, showed P48 and [P49](bug-p49-a-list-from-a-minority-is-not-marked.md). This fix caused neither. The first list after the pause was complete.

@@ -26,4 +26,6 @@ We counted the silence from the first message that got no answer. Not every mess
 
 ## How it was attacked
 
-It has not been yet. In one of those three runs, on crowded cores, the list that began with the pause was marked after 4.0 s. The count was reset only at the network's next tick then, and now ends as soon as the peer is heard.
+A second reader saw the test fail without the fix, and pass 100 times under the race detector on crowded cores. They read how the count is reset, and found nothing. They did not repeat the pause of 3.9 s on real processes.
+
+In one of the fix's own three runs, on crowded cores, the list that began with the pause was marked after 4.0 s. The count was reset only at the network's next tick then, and now ends as soon as the peer is heard.

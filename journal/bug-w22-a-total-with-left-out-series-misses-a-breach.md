@@ -21,7 +21,7 @@ but evaluates it twice, and a `topk` that breaks a tie the other way would then 
 ## What is left
 
 The rule is suspended as before if it is in another group, comes before its recorder, has a range or an offset on the short series, or reads them through a second recorder or `ALERTS`.
-So it is if two rules of the group record that name, if over 100 series of one rule are left out, if one is a histogram, or if they do not fit into a query.
+So it is if [its recorder fails](bug-w61-a-failing-recorder-ends-its-gap.md#how-it-was-attacked), if two rules of the group record that name, if over 100 series of one rule are left out, if one is a histogram, or if they do not fit into a query.
 
 In general the values exist nowhere once their window is over, since the limit forbids storing them. They could only be worked out again afterwards, which [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) tells of.
 

@@ -25,10 +25,15 @@ An alert can still page so if it is in another group, comes before the recorder,
 
 ## What it cost
 
-A total or a join that reads the rule is suspended for up to five minutes more, in which it has no new values.
+A total or a join that reads the rule is suspended for up to five minutes more, in which it has no new values. A breach whose `for` ends in that time can lose its page, which is a case of [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md).
 
 ## What failed first
 
 The failing rule prolonged its own gap, which reached the readers in every group. A second reader found that this lost a page which had come before. Host x was stored and breached for 100 s, and `each > 5` with a `for` of 70 s never fired.
 A prolonged gap looked like that of a rule which was set aside, so it suspended even the alerts that need only stored series. Its windows also have no points, so an alert with a long range would later find no series whole.
 That was taken out. `TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSeriesNoPage` fails with it.
+
+## How it was attacked
+
+A second reader played ten alerts beside the failing recorder: with room, without room, and without room or this fix. The fix took away the false pages of a count, an `unless` and an `absent`, and added none.
+It cost one true page, that of `max(each) > 5` with a `for` of 70 s. We keep it, since a false page is worse. `TestABreachOfATotalPagesThoughItsRecorderFailsAfterSeriesWereLeftOut` shows that cost, and is marked as expected to fail.

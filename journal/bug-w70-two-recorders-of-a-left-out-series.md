@@ -19,3 +19,7 @@ An alert stays suspended if more than one rule of its group records the name who
 ## What it cost
 
 W22 stays as it was for such groups, also if their rules record different series of that name.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and pass with it on crowded cores. The fix only suspends a rule, as was done before W22's.

@@ -19,3 +19,7 @@ A node first reads `/api/v2/status`, as it already did for late pages. It reads 
 ## What it cost
 
 One more request for each testimony that is read or written. An Alertmanager whose status cannot be read is no witness.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and pass 100 times on crowded cores. A real Alertmanager is still a witness: `TestARealAlertmanagerCarriesATestimonyFromOneNodeToAnother` passes.

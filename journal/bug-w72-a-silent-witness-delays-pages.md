@@ -20,3 +20,7 @@ The questions of a round to one destination share a deadline of five seconds, af
 ## What it cost
 
 Such a receiver still gets an unconfirmed `TidemarkAlertsDelayed` up to five seconds late. If a node cannot ask about all its tenants in that time, it raises the alert for the rest, as it did before there was a witness.
+
+## How it was attacked
+
+A second reader saw both tests fail without the fix, and pass 30 times or more on crowded cores. By reading, the deadline ends only questions, and an alert whose question it ends is sent.

@@ -1220,6 +1220,7 @@ The change that needed it [has been taken out](bug-d15-lost-block-stops-a-group.
 ## The simulated witness
 
 The simulated Alertmanager that keeps silences now also says when it started, as a real one does ([W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md)). No fault, time or assertion has changed.
+A second reader agrees. It serves its status only in the tests that turn its silences on, and their demands for a page and against one are as they were.
 
 ## The marked tests of gaps
 

@@ -218,6 +218,15 @@ func TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSeriesNoPage(t *tes
 	assert.Contains(t, pagesAroundLimit(t, true, 3, rules), `High{host="x"} fires from 180s`, "a missed page")
 }
 
+// The history is that of the test above, but the alert is on an aggregate.
+func TestABreachOfATotalPagesThoughItsRecorderFailsAfterSeriesWereLeftOut(t *testing.T) {
+	if knownbug.Open(t, "W22", "a missed page") {
+		return
+	}
+	const rules = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}, {alert: High, expr: max(each) > 5, for: 70s}`
+	assert.Contains(t, pagesAroundLimit(t, true, 3, rules), "High{} fires", "a missed page")
+}
+
 // The recorder fails from 160 s, but there has been room for one window or more.
 func TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert(t *testing.T) {
 	for room := 120; room <= 160; room += 20 {

@@ -1,0 +1,135 @@
+package rulesapi
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/api/rest"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+	"github.com/harborlight/tidemark/internal/scheduler"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// elsewhere is what a node knows of a tenant whose replicas are all on the nodes 2 to 4.
+type elsewhere struct {
+	ruler.Catalog
+	tenant *tenant.Tenant
+}
+
+func (e elsewhere) Tenant(string) (*tenant.Tenant, bool)        { return e.tenant, true }
+func (elsewhere) Replicas(model.Partition) []rpc.NodeID         { return []rpc.NodeID{2, 3, 4} }
+func (elsewhere) Get(model.Partition) (heartbeat.Replica, bool) { return nil, false }
+func (elsewhere) All() []heartbeat.Replica                      { return nil }
+
+// besideSilentNodes returns the network of node 1, whose connections to all others hang.
+func besideSilentNodes(t *testing.T) *rpc.Network {
+	network, err := rpc.Start(rpc.Config{
+		Self: 1, Address: "1", Listener: idleListener(make(chan struct{})), Logger: slog.New(slog.DiscardHandler),
+		Resolve: func(id rpc.NodeID) (string, bool) { return id.String(), true },
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		},
+	})
+	require.NoError(t, err)
+	t.Cleanup(network.Close)
+	network.Join(1)
+	return network
+}
+
+// Nobody connects to an idleListener.
+type idleListener chan struct{}
+
+func (l idleListener) Accept() (net.Conn, error) { <-l; return nil, net.ErrClosed }
+func (l idleListener) Close() error              { close(l); return nil }
+func (idleListener) Addr() net.Addr              { return &net.UnixAddr{Net: "pipe"} }
+
+const oneAlert = "{name: g, rules: [{alert: High, expr: up}]}"
+
+// listsBy returns a function that asks a node without replicas for a list. It has the real ruler and watermarks, and a catalog that is current.
+func listsBy(network rpc.Caller) func(path string) string {
+	cluster := elsewhere{tenant: tenant.New("a", tenant.Defaults(), 1, 1)}
+	marks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: cluster, Placement: cluster, Network: network, Clock: clock.System()})
+	watermark := func(ctx context.Context, _ string) int64 {
+		return marks.Outlooks(ctx, []*tenant.Tenant{cluster.tenant})[0].Tenant
+	}
+	reporter := ruler.NewScheduler(ruler.Config{Catalog: cluster, Marks: marks, Network: network, Clock: clock.System()})
+	groups := &fake{groups: []*catalog.RuleGroup{{Tenant: "a", Namespace: "n", Name: "g", Created: 1, YAML: []byte(oneAlert)}}}
+	routes := Routes(groups, reporter, watermark, scheduler.New(clock.System(), scheduler.Idle(4), func() int64 { return 1 << 30 }), 1<<30)
+	return func(path string) string {
+		w := httptest.NewRecorder()
+		i := slices.IndexFunc(routes, func(r rest.Route) bool { return r.Pattern == "GET "+path })
+		routes[i].Serve(w, httptest.NewRequest(http.MethodGet, path, nil), "a")
+		return w.Body.String()
+	}
+}
+
+// This is promise Q2. The outage has lasted for a minute, and the network has given the replicas up.
+func TestAListIsMarkedWithinASecondAtANodeWithoutAReplica(t *testing.T) {
+	if knownbug.Open(t, "P48", "the marked list is late") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		network := besideSilentNodes(t)
+		list := listsBy(network)
+		list("/api/v1/rules")
+		time.Sleep(time.Minute)
+		for _, id := range (elsewhere{}).Replicas(0) {
+			require.False(t, network.Reachable(id))
+		}
+		for _, path := range []string{"/api/v1/rules", "/api/v1/alerts"} {
+			began := time.Now()
+			require.Contains(t, list(path), `"missing_partitions":[0]`, path)
+			assert.LessOrEqual(t, time.Since(began), time.Second, "the marked list is late: %s", path)
+		}
+	})
+}
+
+// This is promise R13. The nodes 3 and 4 have committed a window in which the alert fired, and node 2 lags by that window.
+func TestAListFromALaggingReplicaAloneIsWholeOrMarked(t *testing.T) {
+	if knownbug.Open(t, "P49", "an unmarked list lacks an alert") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		group, err := rules.Parse([]byte(oneAlert))
+		require.NoError(t, err)
+		now := time.Now().UnixMilli()
+		alert := rulestate.Alert{Labels: model.FromStrings("alertname", "High"), ActiveAt: now, FiredAt: now}
+		firing := map[rulestate.RuleKey]any{group.Rules[0].Key: map[string]any{"alerts": []any{map[string]any{"alert": alert}}, "firing": true}}
+		networks := rpctest.New(t, 4)
+		for _, n := range networks[1:] {
+			rpc.HandleJSON(n, "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]map[string]any, error) {
+				if n.Self() == 2 {
+					return []map[string]any{{"id": 1, "last": now - 60_000, "next": now}}, nil
+				}
+				return []map[string]any{{"id": 1, "last": now, "next": now + 60_000, "leading": n.Self() == 3, "rules": firing}}, nil
+			})
+		}
+		list := listsBy(networks[0])
+		require.Contains(t, list("/api/v1/alerts"), `"state":"firing"`)
+
+		networks[2].Close()
+		networks[3].Close()
+		time.Sleep(time.Minute)
+		assert.Regexp(t, `"state":"firing"|"complete":false`, list("/api/v1/alerts"), "an unmarked list lacks an alert")
+	})
+}
