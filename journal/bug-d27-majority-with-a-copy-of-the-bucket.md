@@ -60,4 +60,5 @@ A second reader found that gap in the proof, and wrote the first part of the fix
 
 A third reader found two ways in which a copy still went too early, [D31](bug-d31-a-paused-replica-silences-the-others.md) and [D32](bug-d32-a-restart-loses-a-disputed-copy.md). By reading, they found none in which a copy stays for ever while all nodes have one bucket. A snapshot no longer drops copies, so a replica that cannot adopt the latest list keeps those of its own list until it can. A dispute keeps the later blocks' copies too, and its failed attempts can put off a follower's next list by up to 30 s.
 
-The rule for a new address has not been attacked yet.
+A fourth reader saw the two tests of the rule for a new address fail without it, and read when it applies. A first start, a wiped node and an upgrade from a release that kept no address all find none, which is no change. Nor is a file that cannot be read. A restart compares the flag with its own unaltered text.
+The same bucket in another spelling, as with a last slash, counts as a change. That only keeps copies for one run while a replica is silent. A run without `--bucket` forgets the address, so a copy that is given after it counts as a first bucket. None of this was played with real processes.

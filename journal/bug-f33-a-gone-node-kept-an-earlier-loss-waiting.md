@@ -31,7 +31,9 @@ Nothing.
 
 ## How it was attacked
 
-Only by its author, with the random runs and the simulations of `make test-sim`.
+By its author, with the random runs and the simulations of `make test-sim`. One further seed of `mixed` stalls with this fix and without, which is [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md).
 
-Of 200 further seeds of `mixed`, which CI does not play, one fails with "alerts stalled": `go test ./test/sim/alerts -run TestFleets -scenarios mixed -seed 147`. An ordinary roll call waits up to its ten minutes for 3 of 45 series, and keeps two earlier losses holding.
-It fails in the same way without this fix, and without the latest rules of F14 and P14. We have not found out whether the wait or the check is wrong.
+A second reader saw the test fail without the fix, and played 334 random stories of up to six restarts, crashes, stalls and outages. Each was played with and without the fix, and with and without series that know no other node.
+The tenant's watermarks were the same with the fix as without. A dead host that roamed was awaited for ever in 89 stories without the fix, and in none with it.
+It was never given up more than 7 s sooner than where no series kept a roll open, which is less than the time between two calls of a roll.
+In 70 stories it was awaited again later. Each of those has a node's restart or return, and a return is meant to start a last horizon. Nothing else was found.

@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-Only by its author, with the simulations of `make test-sim`.
+By its author, with the simulations of `make test-sim`. A second reader saw the test fail without the fix, and found nothing in [random stories with outages](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md#how-it-was-attacked).
