@@ -474,7 +474,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
-- [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. Open.
+- [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.
 - [S7](bug-s7-old-backup-restores-nothing.md): a backup older than its retention restored nothing, and said that it succeeded.

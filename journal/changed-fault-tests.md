@@ -1212,6 +1212,13 @@ In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value
 It must still show an error and send no page, and nothing else has changed.
 A second reader agrees: the scenario still compares every page and every error exactly, and `load unless each` would page if the value were not used. The suspension that the line used to show is still demanded of `High`.
 
+## A hold that was no refusal
+
+The two tests in `test/cluster/edits_in_a_hold_slow_test.go` meant to hold their tenant by refusing its sender. But they had it answered with 400, so the hold ended by itself after 25 s ([D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md)).
+Their tenant now has `over_series_limit` at `retry` in place of `reject`. That makes Tidemark send `TidemarkSeriesLimit`, which is the one alert that they leave out of what they compare. The pages that they demand, the sender, the lateness and the horizon are the same.
+
+Both now also demand that the watermark is before the breach when they are about to lift the limit. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` waits until 28 s for that, so its hold is longer, and it has lost its mark. No second reader has checked this yet.
+
 ## A total that waits for a lost block
 
 Three tests of a lost block were given `@ end()` in a total, to keep it from being evaluated early. A second reader found them as strict as before, since it changes no result of an instant query.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,15 +15,14 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const rulesOfN = "/prometheus/config/v1/rules/n"
 
 // startHold runs a group on three nodes, and returns 16 s in. The sender is refused from 6 s on, and its load is high from 8 s until the given second.
+// The refusal is a 503, which holds the tenant for as long as the sender tries again. A 400 is final, and would not.
 func startHold(t *testing.T, group string, highUntil int64, args ...string) *scrapeRig {
-	r := startScrapeRig(t, 3, `{"lateness_seconds": 3, "retry_horizon_seconds": 8, "over_series_limit": "reject"}`, args...)
+	r := startScrapeRig(t, 3, `{"lateness_seconds": 3, "retry_horizon_seconds": 8, "over_series_limit": "retry"}`, args...)
 	r.put(group)
 	r.set(`{"max_series": 2}`)
 	r.sender(0, func(at int64) []prompb.TimeSeries {
@@ -40,6 +40,22 @@ func startHold(t *testing.T, group string, highUntil int64, args ...string) *scr
 	return r
 }
 
+// pagesOfRules leaves out the notice that Tidemark itself sends about the refused sender.
+func pagesOfRules(r *scrapeRig) string {
+	isNotice := func(page string) bool { return strings.HasPrefix(page, "TidemarkSeriesLimit ") }
+	return strings.Join(slices.DeleteFunc(strings.Split(r.pages(), "\n"), isNotice), "\n")
+}
+
+// requireHeld demands that the watermark is still before the breach of startHold, and that no rule has paged.
+func requireHeld(t *testing.T, r *scrapeRig) {
+	var status markStatus
+	eventually(t, func(t *assert.CollectT) {
+		status = markOf(t, r.node, "default")
+	})
+	require.Less(t, int64(status.Watermark*1000)-r.began, int64(8000), "the tenant is not held")
+	require.Empty(t, pagesOfRules(r), "the tenant is not held")
+}
+
 func TestARuleThatMovesTwiceInAHoldIsNotResolvedWhileItFires(t *testing.T) {
 	t.Parallel()
 	const group = `{name: %s, interval: 1s, rules: [{alert: High, expr: load > 5}]}`
@@ -49,19 +65,16 @@ func TestARuleThatMovesTwiceInAHoldIsNotResolvedWhileItFires(t *testing.T) {
 		team{t, r.node.URL, "default"}.must("DELETE", rulesOfN+"/"+move[0], "")
 		r.until(int64(20 + 4*i))
 	}
-	require.Empty(t, r.pages(), "the tenant is not held")
+	requireHeld(t, r)
 	r.set(`{"max_series": 1000}`)
 	r.until(75)
-	eventually(t, func(t *assert.CollectT) { require.Regexp(t, `High resolved at 7[56] s`, r.pages()) })
-	require.Equal(t, 1, strings.Count(r.pages(), "resolved"), r.pages())
+	eventually(t, func(t *assert.CollectT) { require.Regexp(t, `High resolved at 7[56] s`, pagesOfRules(r)) })
+	require.Equal(t, 1, strings.Count(pagesOfRules(r), "resolved"), pagesOfRules(r))
 }
 
 // The group is edited until the tenant's share of the catalog is full of its revisions, and then once more by the command.
 func TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom(t *testing.T) {
 	t.Parallel()
-	if knownbug.OpenByChance(t, "D47", `Expect "" to match "\^High fires`) {
-		return
-	}
 	group := func(threshold int) string {
 		filler := strings.Repeat(`, {alert: Never, expr: load < 0, annotations: {a: `+strings.Repeat("x", 16_000)+`}}`, 10)
 		return fmt.Sprintf(`{name: g, interval: 1s, rules: [{alert: High, expr: load > %d}%s]}`, threshold, filler)
@@ -74,7 +87,8 @@ func TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom(t *te
 		}
 		require.Less(t, threshold, 1000, a.body)
 	}
-	require.Empty(t, r.pages(), "the tenant is not held")
+	r.until(28) // A hold that rested only on the repeats of a stored point would have ended by now.
+	requireHeld(t, r)
 
 	sh := shell{node: r.node, dir: t.TempDir()}
 	require.NoError(t, os.WriteFile(filepath.Join(sh.dir, "n.yml"), []byte("groups: ["+group(2000)+"]"), 0o600))
@@ -82,6 +96,6 @@ func TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom(t *te
 	defer release.Stop()
 	sh.run(t, "rules apply n.yml", 0, "updated")
 	eventually(t, func(t *assert.CollectT) {
-		require.Regexp(t, `^High fires from [89] s\nHigh resolved at 1[23] s$`, r.pages())
+		require.Regexp(t, `^High fires from [89] s\nHigh resolved at 1[23] s$`, pagesOfRules(r))
 	})
 }
