@@ -14,7 +14,7 @@ These five take half an hour, and the rest build on them.
 
 For what went wrong, read about [an optimisation that vanished at full size](cores.md#reading-requests-together-and-why-it-came-out),
 [the lock that stopped the log](limits.md#the-lock-that-stopped-the-log), [nine ways to page falsely](alert-simulation.md#bugs-found),
-and [the fault tests that were changed after they failed](changed-fault-tests.md).
+[the fault tests that were changed after they failed](changed-fault-tests.md), and [the bug fixes](the-bug-fixes.md) that followed a search for broken promises.
 
 **Figures.** Most were taken on a shared machine, to choose between two designs, so trust their ratios. The ones to quote are in [the benchmarks](../docs/benchmarks.md).
 *The stand-in* is the load that `tidemark bench` makes by default: 1,000 tenants, 5 million series, 300,000 points a second, 15,000 rules and 50 queries a second. Other terms are in [Words](../docs/words.md).
@@ -159,12 +159,14 @@ These follow a measurement, and each led to several smaller decisions. They are 
 
 ## Bugs
 
-A search of commit 18c2b0d for broken [promises](../docs/promises.md) found 176 bugs, and attacks on their fixes found more. Each has a page: how it showed, its cause, the fix and its cost, and how the fix was attacked.
-The README's [known issues](../README.md#known-issues) are those that are still open, and are marked here. Each area is in the order of its ids.
+A search of commit 18c2b0d for broken [promises](../docs/promises.md) found 176 bugs, and attacks on their fixes found more. **[Read the overview first](the-bug-fixes.md):** the common causes, and what was tried for each bug that is open.
+
+Each bug has a page: how it showed, its cause, the fix and its cost, and how the fix was attacked.
+The README's [known issues](../README.md#known-issues) are those that are still open, in whole or in part, and are marked here.
 
 ### Joining, replacing and recovering
 
-- [K8](bug-k8-a-new-cluster-is-swallowed.md) **(partly open)**: a new cluster is swallowed by one that has had two of its addresses, and is like it. One address used to be enough.
+- [K8](bug-k8-a-new-cluster-is-swallowed.md) **(open)**: a new cluster is swallowed by one that has had two of its addresses, and is like it. One address used to be enough.
 - [L1](bug-l1-a-second-cluster-is-founded.md): a zone that returned with empty disks founded a second cluster.
 - [L2](bug-l2-ready-before-it-counts.md): a node that was still being filled said that it was ready after 10 s.
 - [L3](bug-l3-a-half-full-disk-never-refills.md): a damaged or old disk that was over half full never refilled.
@@ -173,16 +175,16 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L8](bug-l8-intact-disks-are-discarded.md): one start without the volumes made intact disks be thrown away.
 - [L9](bug-l9-recover-keeps-the-worse-replica.md): `recover` kept the survivor with the lowest ID, and deleted the better replica.
 - [L10](bug-l10-a-recovered-catalog-is-behind.md): after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed.
-- [L11](bug-l11-recover-brings-back-deletions.md) **(partly open)**: `recover` brings back deleted data, unless a survivor or the bucket knows of the deletion.
-- [L12](bug-l12-a-node-that-began-alone.md) **(partly open)**: a node that began alone serves an empty or old disk as complete, if it has lost its whole machine.
+- [L11](bug-l11-recover-brings-back-deletions.md) **(open)**: `recover` brings back deleted data, unless a survivor or the bucket knows of the deletion.
+- [L12](bug-l12-a-node-that-began-alone.md) **(open)**: a node that began alone serves an empty or old disk as complete, if it has lost its whole machine.
 - [L13](bug-l13-a-dashboard-saved-alone-is-discarded.md): a node that ran alone by mistake threw away a dashboard that it had acknowledged.
 - [L14](bug-l14-an-unreadable-sector-stops-a-node.md): one unreadable sector in the log or a manifest stopped a node at every start.
 - [L15](bug-l15-a-catalog-without-replicas.md): `recover` said "Done", but could not revive a catalog whose replicas were all lost.
 - [L16](bug-l16-a-halted-partition-cannot-be-reset.md): the runbook's last resort for a halted partition was refused.
 - [L17](bug-l17-a-newcomer-replaces-a-running-member.md): a newcomer with a running member's `--advertise` made that member discard its disk.
 - [L18](bug-l18-the-smallest-messages-never-catch-up.md): with the smallest limits, a replica in the log's simulation might never catch up.
-- [L19](bug-l19-volume-saved-as-a-node-left.md) **(partly open)**: a volume that was saved just as another node left can be rolled back unnoticed, if nothing outside it is left.
-- [L20](bug-l20-founders-return-empty.md) **(partly open)**: founders that all return on new machines while the rest are down serve as a new cluster for a time.
+- [L19](bug-l19-volume-saved-as-a-node-left.md) **(open)**: a volume that was saved just as another node left can be rolled back unnoticed, if nothing outside it is left.
+- [L20](bug-l20-founders-return-empty.md) **(open)**: founders that all return on new machines while the rest are down serve as a new cluster for a time.
 - [L21](bug-l21-recover-brings-back-exemplars.md): `recover` brought back the exemplars of deleted series.
 - [L22](bug-l22-a-refused-copy-runs-on.md): a copy that its peers refused ran on, and lost writes or answered short.
 - [L23](bug-l23-a-survivor-without-storage-is-passed-over.md): `recover` passed over a survivor without storage, and its newer catalog.
@@ -273,7 +275,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z15](bug-z15-far-caller-shut-out.md): a stream of changes shut out a caller on a slow link.
 - [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
-- [Z18](bug-z18-forgotten-deletion.md): a tenant is refused after a recovery that forgets the deletion of an earlier one of its name.
+- [Z18](bug-z18-forgotten-deletion.md): a tenant was refused after a recovery that forgot the deletion of an earlier one of its name.
 - [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 - [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md): a full tenant's rule that was deleted and posted again paged by its old definition.
@@ -306,7 +308,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F19](bug-f19-no-lifeline-to-an-intake.md): a node that had only called the leader was taken for ended behind a firewall.
 - [F20](bug-f20-a-refused-lifeline-forgot-the-firewall.md): a lifeline that could not be renewed forgot the firewall.
 - [F21](bug-f21-a-firewall-that-rejects-by-icmp.md): a firewall that rejects by ICMP looked like a process that had ended.
-- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(partly open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
+- [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
 - [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
 - [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
@@ -333,8 +335,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H16](bug-h16-health-checks-that-stopped.md): health checks that stopped were no sign beside a direct writer, or across a restart.
 - [H17](bug-h17-a-sender-that-is-always-late.md): a sender that was always a little too late paged for good.
 - [H18](bug-h18-a-full-accept-queue.md): senders that a flood of connections kept out were not awaited.
-- [H19](bug-h19-a-tenant-that-feigns-an-outage.md) (open): a tenant with health checks of its own could hold every other for good.
-- [H20](bug-h20-a-flood-of-connections-holds-all.md) (open): a flood of connections holds every tenant's missing-data alerts while it lasts.
+- [H19](bug-h19-a-tenant-that-feigns-an-outage.md) **(open)**: a tenant with health checks of its own could hold every other for good.
+- [H20](bug-h20-a-flood-of-connections-holds-all.md) **(open)**: a flood of connections holds every tenant's missing-data alerts while it lasts.
 - [H21](bug-h21-late-senders-without-a-steady-age.md): a sender that was always late still paged, if its age wandered or it collected its points.
 - [H22](bug-h22-another-agent-on-the-same-host.md): a stuck agent held the series of another agent on its host.
 - [H23](bug-h23-an-irregular-series-waited-too-long.md): an irregular series waited longer than a horizon, and a scenario failed now and then.
@@ -405,20 +407,20 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W40](bug-w40-a-restart-just-before-the-resolution.md): an Alertmanager that restarted just before a late page was resolved lost it.
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
-- [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) (open): a breach never pages if it ends while the alert's range covers a hole.
+- [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) **(open)**: a breach never pages if it ends while the alert's range covers a hole.
 - [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
-- [W45](bug-w45-a-second-gap-replaces-the-first.md): a second gap replaces the first, and a reader with an offset of days pages for that.
+- [W45](bug-w45-a-second-gap-replaces-the-first.md): a second gap replaced the first, and a reader with an offset of days paged for that.
 - [W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md): recording rules passed a gap on for a month, or dropped it after an hour.
 - [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
 - [W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md): series that were left out blinded the alerts of others for their whole range.
-- [W49](bug-w49-a-gap-between-groups-that-read-each-other.md): a gap is dropped too soon between groups that read each other.
+- [W49](bug-w49-a-gap-between-groups-that-read-each-other.md): a gap was dropped too soon between groups that read each other.
 - [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md): dropped gaps took the room of every tenant's rules, for good.
 - [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md): a gap could be written to the catalog before the upgrade was finalized.
 - [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
-- [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that misses the end of a gap can seem whole.
-- [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) (open): an alert that overwrites a label resolves late while its range covers a hole.
-- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) (open in part): a revived catalog forgets the gap of a rule that has just moved.
-- [W61](bug-w61-a-failing-recorder-ends-its-gap.md) **(partly open)**: a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
+- [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that missed the end of a gap could seem whole.
+- [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) **(open)**: an alert that overwrites a label resolves late while its range covers a hole.
+- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) **(open)**: a revived catalog forgets the gap of a rule that has just moved.
+- [W61](bug-w61-a-failing-recorder-ends-its-gap.md) **(open)**: a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 - [W65](bug-w65-no-window-of-a-gap-to-count.md): an alert failed as its range left a gap whose recorder had become slower.
 - [W66](bug-w66-no-series-is-whole-in-joined-gaps.md): after nine gaps, no series counted as whole for a long range.
 - [W67](bug-w67-the-search-for-circles-delays-pages.md): the search for circles among thousands of recording rules delayed their tenant's pages.
@@ -464,7 +466,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D34](bug-d34-acknowledged-exemplars-were-dropped.md): an acknowledged request lost the exemplars that were not stored within a second.
 - [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md): exemplars that waited for their partition took memory that nobody counted.
 - [D36](bug-d36-a-wrong-clock-dropped-exemplars.md): a node with a wrong clock acknowledged exemplars and dropped them.
-- [D37](bug-d37-exemplars-behind-slow-commits.md): where commits are slow, a sender with exemplars is stuck though plain writes succeed. It is narrowed to requests with over a MiB of them, and open.
+- [D37](bug-d37-exemplars-behind-slow-commits.md) **(open)**: where commits were slow, a sender with exemplars was stuck though plain writes succeeded. It still is with over a MiB of them.
 - [D38](bug-d38-exemplars-kept-a-request-out-of-a-full-node.md): the memory for its exemplars kept a request out of a full node.
 - [D39](bug-d39-hung-transfers-took-every-place.md): transfers from a node whose reads hung kept a replica from being filled by a healthy one.
 - [D40](bug-d40-an-old-point-hid-a-wrong-clock.md): a node with a wrong clock still dropped an exemplar that came with an old point.
@@ -587,23 +589,23 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
-- [Q7](bug-q7-pair-looks-like-a-reset.md) **(partly open)**: a rolling restart of a pair could look like a counter's reset.
+- [Q7](bug-q7-pair-looks-like-a-reset.md) **(open)**: a rolling restart of a pair could look like a counter's reset.
 - [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
-- [Q9](bug-q9-slow-pair-counts-twice.md) **(partly open)**: a pair that scraped every five minutes counted twice.
-- [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(partly open)**: one sender was taken for a pair if its own series had the replica label.
+- [Q9](bug-q9-slow-pair-counts-twice.md) **(open)**: a pair that scraped every five minutes counted twice.
+- [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(open)**: one sender was taken for a pair if its own series had the replica label.
 - [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
 - [Q13](bug-q13-retry-in-one-batch.md): an export of deltas counted twice if its retry came in the same request.
 - [Q14](bug-q14-four-senders.md): with four senders of a series, a graph disagreed with its steps.
 - [Q15](bug-q15-restore-drops-a-half.md): a restore lost the points of a pair's other half.
 - [Q16](bug-q16-backslash-after-an-unclosed-quote.md): two lines that were cut short could cost a third.
-- [Q17](bug-q17-flaky-half-counts-extra.md) **(partly open)**: a preferred half that often missed a scrape made a pair count too many.
+- [Q17](bug-q17-flaky-half-counts-extra.md) **(open)**: a preferred half that often missed a scrape made a pair count too many.
 - [Q18](bug-q18-long-dashboards-were-refused.md): making long ranges exact refused dashboards that had been answered.
 - [Q19](bug-q19-a-gap-among-three-senders.md): with three senders or more, a series had a gap that one of them did not have.
 - [Q21](bug-q21-a-hidden-failure-was-not-told.md): an answer did not say that it had hidden one target's `up` of 0 behind another's 1.
 - [Q22](bug-q22-a-slow-pair-pages-for-one-half.md): a pair with an interval of over ten minutes paged when only one half lost the target.
 - [Q23](bug-q23-a-slow-pair-misses-a-page.md): a slow pair did not page for a scrape that both halves failed.
 - [Q24](bug-q24-a-slow-half-starts-with-a-failure.md): a slow pair's failures were judged by the wrong half's interval.
-- [Q26](bug-q26-halves-with-different-intervals.md) **(partly open)**: halves with different intervals paged when only the faster one lost the target.
+- [Q26](bug-q26-halves-with-different-intervals.md) **(open)**: halves with different intervals paged when only the faster one lost the target.
 - [Q27](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md): a half that had missed scrapes was taken for a slower one, which delayed pages.
 - [Q28](bug-q28-ended-series-took-a-pair-querys-memory.md): series that had ended up to an hour before made a query of pairs exceed its memory.
 - [Q29](bug-q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md): one short gap of a slow half made a false page last for several of its scrapes.
@@ -624,7 +626,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [X14](bug-x14-empty-line-after-a-body.md): an empty line after a small write's body lost the connection's next write.
 - [X15](bug-x15-unclosed-quote.md): one unclosed quote in line protocol lost all the lines after it.
 - [Y8](bug-y8-estimate-invents-a-reset.md): an estimate invented a counter's reset.
-- [Y9](bug-y9-deltas-of-one-series.md) **(partly open)**: deltas of two streams that became one series were acknowledged, and only one counted.
+- [Y9](bug-y9-deltas-of-one-series.md) **(open)**: deltas of two streams that became one series were acknowledged, and only one counted.
 - [The exceptions about answers](exceptions-for-answers.md): X13, X16, X17 and X25 of the list of promises, and why some must stay.
 
 ### Checking the fixes
@@ -634,10 +636,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check at version 5](promise-check-at-version-5.md): the same once more, with the stand-in at its full size, pairs through outages and an upgrade under faults.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
-- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of two batches.
+- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of three batches.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
-- [P23](bug-p23-expired-points-in-an-election.md): expired points are returned while the catalog does not answer.
+- [P23](bug-p23-expired-points-in-an-election.md): expired points were returned while the catalog did not answer.
 - [P24](bug-p24-growth-left-the-catalog-for-last.md): three nodes were `up` while the catalog was on one disk.
 - [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md): deleting a tenant that never existed reported success at the end of an outage.
 - [P26](bug-p26-silence-dated-by-a-wrong-clock.md): a silence was dated by a clock that had yet to be compared, and muted nothing.
@@ -646,7 +648,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P29](bug-p29-revoking-no-token.md): revoking a token that never existed reported success.
 - [P30](bug-p30-a-replaced-newcomer-was-promoted.md): a newcomer that had just been replaced was made a voter, and its partition never had a leader again.
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
-- [P32](bug-p32-a-pairs-rate-dips.md) **(partly open)**: a pair's `rate` over a short range dips when one half takes over from the other.
+- [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [Q40](bug-q40-a-pair-stretches-a-burst.md) **(open)**: a pair's `rate` stretches a burst further than one server's when a half takes over.
 - [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
 - [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.

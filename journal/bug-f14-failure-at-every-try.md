@@ -1,6 +1,6 @@
 # F14: a sender that meets a new failure at every try was given up
 
-**This bug is still open for a sender that has never been seen.**
+**This bug is still open** for a sender that has never been seen, and for a known one in the cases under "What is left".
 
 ## How it showed
 

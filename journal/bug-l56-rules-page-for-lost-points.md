@@ -60,4 +60,4 @@ We keep the false pages. They come just after an operator has run `recover`, who
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+There is no fix to attack. A second reader ran seeds 56 and 57 again without the attempt, as told above. Nobody else has checked the argument that no fix is possible.

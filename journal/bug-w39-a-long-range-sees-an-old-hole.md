@@ -41,7 +41,7 @@ The new check also took up gaps that were under an hour old. That stopped the al
 A second reader took out the check of old gaps, and saw its tests fail. They read each case of the bounds, and tried what they doubted in the simulated world of `ruler`. That found five bugs.
 
 - Alerts were blinded that need not be: those of complete series after `max_series` ([W48](bug-w48-left-out-series-blind-others-for-a-whole-range.md)), and those behind a circle of recorders ([W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md)). `long and short` did not resolve either, where `short and long` did.
-- The hole could still page: [W47](bug-w47-a-hole-is-taken-for-harmless.md), the other half of W46, and the open [W49](bug-w49-a-gap-between-groups-that-read-each-other.md).
+- The hole could still page: [W47](bug-w47-a-hole-is-taken-for-harmless.md), the other half of W46, and [W49](bug-w49-a-gap-between-groups-that-read-each-other.md).
 
 By the code, a short range such as `rate(x[5m])` is held no longer than before, unless it reads a recorder with a long one. Gaps go by the metric's name, so a rule that is set aside also holds the readers of other rules' series of that name, which is part of W43.
 The fix keeps no state, so a restart changes nothing, and a leader of the last release just has the old bug. No mixed cluster was run.

@@ -23,7 +23,7 @@ In `ruler`, `TestASeriesThatWasLeftOutDoesNotSeemWholeOnceItsRecorderIsSlower` a
 ## What it cost
 
 One more count, of a single point. After a change of its recorder's interval no series counts as whole, so its alerts are held as in [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md).
-One exception is left, which is open as [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that also ended or paused within the gap's last interval. To close it, a gap would have to keep its interval.
+One exception was left, which has been fixed since as [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that also ended or paused within the gap's last interval. A gap now keeps its interval.
 
 ## What failed first
 

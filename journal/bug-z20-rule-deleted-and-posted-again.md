@@ -28,4 +28,4 @@ Nothing: the first version passed.
 
 Only by reading. A tenant that is at its share of the catalog's room keeps no superseded revisions, so for it the gap remains.
 
-A second reader reproduced that on real nodes, and it is the open bug [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md). With 800 other groups and room to spare, the new definition was refused until the split healed, and nothing paged.
+A second reader reproduced that on real nodes, and it is [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md), which has been fixed since. With 800 other groups and room to spare, the new definition was refused until the split healed, and nothing paged.

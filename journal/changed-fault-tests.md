@@ -1206,6 +1206,10 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 | The copied folder | Yes. A node that joins again may answer 503. | It was not: it had come to accept every error, also a 500. It now fails on any status but 503, and asks every 100 ms as it first did. |
 | The mark of [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it lets a missing page pass while that bug is open. |
 
+A third reader, who wrote neither change, compared the copied folder's loop with the `check` that it replaces. **It is as strict about what is promised.** Both give each node the same time, ask as often, and judge every answer of 200 alike,
+so one that is short and calls itself complete fails at once. Any status but 200 and 503 fails too. What is new is that a 503, or a request that gets no answer, is asked again, and only while the process runs and until the old deadline.
+Neither is a wrong answer, and a node that is catching up may give both. It is looser than its comment says in one respect: no answer also covers a connection that breaks, and a request that hangs for a minute. This verdict is from reading.
+
 ## An alert beside the recorder of a series that is left out
 
 In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.

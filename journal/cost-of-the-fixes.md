@@ -6,6 +6,8 @@ The fixes were measured on the stand-in in batches.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
 
+The fixes of cluster version 6 have not been measured on the stand-in. Their pages say what each costs.
+
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
 ## The first batch

@@ -18,7 +18,8 @@ F8 is still open for senders that are slower than 20 minutes. The wait also ends
 ## X5: a sender that was lately pointed at the node, or keeps to it
 
 Narrowed by the fix of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), which awaits senders that stop with a node that may only be cut off. The story `late-split` pages nobody now.
-It stays for a node whose process has ended, since waiting there [lost pages](bug-f18-a-host-that-died-with-a-node-never-paged.md).
+The wait also outlasts a restart of the leaders.
+It stays for a node whose process has ended, or seems to have, since waiting there [lost pages](bug-f18-a-host-that-died-with-a-node-never-paged.md).
 One that keeps to the node only later, or writes less often than once a minute, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md), whose page has the two histories.
 
 ## X6: a short wait after a short absence

@@ -7,10 +7,10 @@ The ids are those of that list, and not of the bugs that share them. X30 is abou
 |---|---|---|---|
 | X14 | The early resolution | | Nothing that is wrong. Early evaluation stays by choice |
 | X18 | Data that reaches a later tenant | A revoked token at a node that has not heard | |
-| X19 | With a `--join`, a bucket or a peers file. Writes that were discarded by a wrong clock | With none of the three | |
+| X19 | With a `--join`, a bucket or a peers file. Writes that were discarded by a wrong clock, or after a machine was restored with its memory | With none of the three | The writes of a restored process that is killed at once |
 | X20 | A copied folder, a volume that is rolled back, and any disk while the catalog's nodes run | A machine that is rolled back whole while they are down | |
 | X21 | All but L19 | L19 | |
-| X22 | Deletions that a survivor knows of. Short answers without a mark | Those that none knows of | Pages for lost points |
+| X22 | Deletions that a survivor knows of. Short answers without a mark | Those that none knows of. Pages for lost points | |
 | X23 | | All of it | |
 | X24, X28 | | With too few cores for the ordinary load | Deletions, bursts and starts |
 | X26 | | | 413 from a small node, and 401 for an expired token |
@@ -36,6 +36,7 @@ The fix of [L12](bug-l12-a-node-that-began-alone.md) makes it wait if its flags,
 With none of the three, it has just what a first `tidemark serve` has, and that must work at once. `TestAFirstNodeOnANewMachineGivesNoShortAnswer` is marked for that.
 
 In that remaining case the node keeps its disk if it has taken a write that its cluster has no note of, whatever the date. That is the fix of [L59](bug-l59-a-clock-set-back-discards-writes.md), shown by `TestAFirstNodeWhoseClockWasSetBackKeepsItsWrites`.
+From cluster version 6 it also keeps [the writes that it took after it was restored with its memory](bug-l12-a-node-that-began-alone.md#the-writes-of-a-machine-that-was-restored-with-its-memory), unless it was restored without its folder for state and is killed at once.
 
 ## X20: an old disk with `--replicas 1`
 
@@ -53,7 +54,7 @@ What is left is a whole machine that is rolled back. [L19's page](bug-l19-volume
 
 Deleted points stay deleted if any survivor knows of the deletion, by the fix of [L11](bug-l11-recover-brings-back-deletions.md). `TestRecoverBringsBackNoDeletedSeries` shows it. If none does, [no fix is possible](bug-l11-recover-brings-back-deletions.md#what-is-left-and-why). The bucket counts as a survivor since [L62](bug-l62-the-bucket-forgets-deletions.md), and later deletions push none out of the catalog since [L61](bug-l61-later-deletions-push-one-out.md).
 
-Answers that may lack lost points are marked, since the fix of [L55](bug-l55-a-recovery-leaves-short-answers.md). `TestAnAnswerThatARecoveryLeftShortSaysSo` shows it. That needs cluster version 5.
+Answers that may lack lost points are marked, since the fix of [L55](bug-l55-a-recovery-leaves-short-answers.md). `TestAnAnswerThatARecoveryLeftShortSaysSo` shows it. That needs cluster version 5. From version 6 a restore [brings the mark along](bug-l75-a-backup-drops-the-mark.md).
 "No data" rules still fire for them, which is [L56](bug-l56-rules-page-for-lost-points.md). Two fixes were built and undone, since they lost real pages. Its page shows why any fix would.
 
 ## X23: marked answers at a node that is cut off, or without the bucket
@@ -64,7 +65,7 @@ Points that are only in a bucket cannot be read while it is down. A cluster with
 
 ## X24 and X28: too few cores
 
-Both stay. [The last check](promise-check-at-version-4.md#the-starved-minutes) met them while its machine was starved: answers were late, and none was wrong. No limit on time can hold on a node that lacks the cores for its ordinary load.
+Both stay. [The check at version 4](promise-check-at-version-4.md#the-starved-minutes) met them while its machine was starved: answers were late, and none was wrong. No limit on time can hold on a node that lacks the cores for its ordinary load.
 
 Short of that, we have no proof, and **fixes are left to try.** For X24, deletions could be gathered for longer before a day's blocks are rewritten. For X28, two ways to keep a rush from the logs [were built and failed](bug-c6-starved-start.md#what-failed), and C6 is open. Elections and replays could still be given processors of their own. We measured neither exception again.
 
@@ -82,7 +83,7 @@ None of these is a point that a sender wrote.
 
 - **An exemplar** that was not stored within a second, or had over 1 MiB of others after it, used to be left out. That was a loss of acknowledged data, and is fixed as [D34](bug-d34-acknowledged-exemplars-were-dropped.md). One that is invalid or over 1 KiB is still left out, as is a 257th of one point in OTLP. That is neither overload nor a tenant's limit, and no retry would store it.
 - **A description** is not waited for, and comes again with its sender's next repeat, as `TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain` shows. The brief says to carry on without what can be had again. Waiting for it is possible, at the price that D34 has paid.
-- **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert. They can miss a true one, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
+- **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert, unless the recording rule then fails ([W61](bug-w61-a-failing-recorder-ends-its-gap.md)). A total in the same group mostly goes on with the values that were left out. Others can miss a true alert, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
 
 ## X29: queries wait for a second replica that stalls
 

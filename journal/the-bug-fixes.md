@@ -1,0 +1,112 @@
+# The bug fixes: what was wrong, and what still is
+
+Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../docs/promises.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
+Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 470 in all. This page is the one to read first.
+
+## The common causes
+
+| The mistake | For example | The rule now |
+|---|---|---|
+| A node believed its own disk, though that was empty, old or a copy | [P3](bug-p3-old-disk-forks-the-log.md), [L1](bug-l1-a-second-cluster-is-founded.md), [L12](bug-l12-a-node-that-began-alone.md) | It looks for evidence outside the disk, and waits for those who know better |
+| A node acted on an old copy of the catalog, or on a call that had been given up | [S2](bug-s2-old-retention.md), [L5](bug-l5-late-copies.md), [L6](bug-l6-later-tenant.md) | It confirms its copy first. A call names the tenant's generation, and ends with its request |
+| A timer or a guess ended a wait for late data | [F2](bug-f2-waits-ended-on-a-timer.md), [F15](bug-f15-series-not-tied-to-their-sender.md) | A wait lasts for as long as there is a sign of late data |
+| Rules knew only their newest definition, and took a hole in a recorded series for data | [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), [W36](bug-w36-a-costly-recorder-pages.md) | A window is judged by the definition of its time, and holes are remembered |
+| One clock was believed | [S3](bug-s3-wrong-date-deletes-history.md), [K1](bug-k1-pagers-by-a-wrong-clock.md) | Nothing is destroyed by a time that is in doubt |
+| A bucket was taken to list, and to store, at once and in order | [D3](bug-d3-late-put.md), [D5](bug-d5-short-listing.md), [S10](bug-s10-dropped-on-the-leaders-word.md) | Records are numbered, and a replica sees a block for itself before it drops its copy |
+| A part was passed off as the whole | [U8](bug-u8-short-lists.md), [L55](bug-l55-a-recovery-leaves-short-answers.md), [Y6](bug-y6-import-beyond-retention.md) | The answer is marked or refused, or the command exits with 3 |
+| Work was counted too low, or only after it was done | [X1](bug-x1-labels-counted-too-low.md), [X5](bug-x5-decoding-without-a-bound.md) | It is bounded, and charged to its tenant |
+
+The fixes had a common fault too. One that ended a false page often lost a real one, as in [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) and [L56](bug-l56-rules-page-for-lost-points.md), or let a stranger hold everybody's alerts, as in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). So test both sides of any change to a wait.
+
+## What is fixed
+
+Every bug that is not in the tables below is fixed, apart from [some narrow remainders](#remainders-that-no-test-shows). Most of those in the tables are narrower than they were.
+Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 6. [The changelog](../CHANGELOG.md) says what an operator must do.
+
+They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
+[The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
+
+## What is open
+
+The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
+
+### No fix is possible
+
+Each page gives two histories that look the same to Tidemark and demand opposite things, or two promises that conflict. Those are arguments, so a new source of evidence could overturn one.
+
+| Bug | What cannot be told apart | Built all the same, and dropped |
+|---|---|---|
+| [L19](bug-l19-volume-saved-as-a-node-left.md) | A machine that was rolled back, and a power cut | A sync outside the volume for each write. One hung folder stopped all writes |
+| [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) | The same with one replica, and a restart | Waiting for a member. A node that had only restarted no longer served |
+| [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
+| [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
+| [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
+| [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
+| [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
+| [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
+| [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
+| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
+| [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
+| [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
+| [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
+| [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
+| [K19](bug-k19-wrong-date-that-nobody-contradicts.md) | A date that leaps for everybody, and a long stop | |
+| [H19](bug-h19-a-tenant-that-feigns-an-outage.md) | A tenant that stops its own checks, and a load balancer that died | |
+| [H20](bug-h20-a-flood-of-connections-holds-all.md) | A sender that a flood keeps out, and a dead host | |
+| [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) | A stranger's checks, and the load balancer's | Going by addresses. That made a false page |
+| [Q10](bug-q10-one-sender-taken-for-a-pair.md) | One sender's two series, and a pair | |
+| [Q26](bug-q26-halves-with-different-intervals.md) | A target that is down, and one that only the faster half has lost | Two merges. Both made new false pages, and one lost real ones |
+
+### A real attempt failed
+
+Several of these pages also show that a part cannot be fixed. The last column is where to begin again.
+
+| Bug | What was built, and what it broke | Not built |
+|---|---|---|
+| [F8](bug-f8-roll-call-left-out-senders.md) | Remembering slow series for longer. It only moved the limit, and a finished job held its tenant | A tenant's word on how seldom it writes |
+| [F14](bug-f14-failure-at-every-try.md) | Joining losses an hour apart. An ended pod held its tenant | Each tenant's horizon in the log |
+| [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) | One tenant's silence as a sign. A stranger could then hold all | |
+| [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
+| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | Waiting after every loss, and never trusting a bare refusal. Both lost pages | Asking other nodes how their connections ended |
+| [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
+| [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
+| [W61](bug-w61-a-failing-recorder-ends-its-gap.md) | Prolonging the gap, which lost a real page | A gap that says that its rule has failed |
+| [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early. It paged falsely after a deletion | A committed window for each rule |
+| [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | A record of who has answered since the bucket changed |
+| [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
+| [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
+| [C6](bug-c6-starved-start.md) | Two ways to keep the rush from the logs. Neither helped | A cheaper start, or opening first the partitions that are awaited |
+| [C34](bug-c34-a-stop-on-slow-disks.md) | A longer wait for the handover. It did not help on the slowest disks | Timeouts that follow the time of a sync |
+| [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |
+| [Q7](bug-q7-pair-looks-like-a-reset.md) | A slope from outside the window. Answers could depend on the range | Wider margins for it |
+| [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |
+| [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
+| [P32](bug-p32-a-pairs-rate-dips.md) | Stretching a shorter window too. Wrong clocks then made rates far too high | |
+| [Q40](bug-q40-a-pair-stretches-a-burst.md) | Filling in at the lowest slope. The dip of P32 came back | A rate from one half's points alone |
+
+### Nothing has been built for what is left
+
+These have neither a failed attempt nor a proof for all that is left.
+
+| Bug | What is left | The idea, and why it was not built |
+|---|---|---|
+| [L12](bug-l12-a-node-that-began-alone.md) | A restored process that is killed at once. For a node on a new machine, no fix is possible | Reading the peers file before each acknowledgement. The like of it failed for L19 |
+| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Edits before an upgrade is finalized, and a deleted group's newest alerts after a recovery | Refusing edits in a hold. No fix can be whole while a node of 0.1.0 may lead. There is no idea for the second part |
+| [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A gap that only the lost catalog had | A second place for every such gap, which is a new format |
+| [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
+| [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
+| [P49](bug-p49-a-list-from-a-minority-is-not-marked.md) | A list of alerts from a minority of replicas is not marked | Waiting four seconds for a majority, and then marking it. It was found last |
+| [P48](bug-p48-a-late-list-at-a-node-without-a-replica.md) | A marked list of rules takes six seconds | Passing over replicas that have long been silent. The ruler shares that code |
+
+### Remainders that no test shows
+
+The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
+
+- **Stored data.** A rescued point can give way to a later value if followers have different old lists ([D26](bug-d26-rescued-points-come-last.md)). A recovered partition goes by a lagging listing if the bucket's `latest` cannot be read just then ([D46](bug-d46-a-lagging-listing-hides-a-later-list.md), [D55](bug-d55-a-saved-list-hid-the-later-one.md)). A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
+- **Deletions.** A write whose client hung up behind some proxies can land after a deletion ([Z19](bug-z19-abandoned-write.md)). Two clusters on one bucket remove each other's records of deletions ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)). A delta that is deleted just as it is stored can get the next one a 400 ([Q41](bug-q41-a-delta-after-a-deletion-got-400.md)).
+- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). Replicas that all turn slow at once get an answer marked ([C5](bug-c5-slow-replicas-taken-for-a-cut.md)).
+- **False pages.** A load balancer is not followed while thousands of other addresses check a node ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)). A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
+- **Late or lost pages.** Pods that check a node and end delay their tenant by minutes ([H28](bug-h28-pods-that-end-held-their-tenant-for-good.md)). An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
+- **Refusals.** A repeated save of a dashboard can get 412 just after a snapshot ([P18](bug-p18-two-drains-and-a-false-conflict.md)). A caller that is over a second away can be overtaken again and again ([Z15](bug-z15-far-caller-shut-out.md)). A large tenant that returns late after a start can be paced ([N9](bug-n9-returning-tenant-paced.md)).
+
+Some [failed runs](failures-without-a-cause.md) were never traced.
