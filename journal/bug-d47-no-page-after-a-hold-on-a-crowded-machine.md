@@ -51,4 +51,5 @@ We also took the refusal of edits for proof that the hold had lasted, and suspec
 
 ## How it was attacked
 
-We ran the new test against a program in which a revision gives way at once, without its windows. It fails with no page, so it still guards what it did. No second reader has checked the change yet.
+We ran the new test against a program in which a revision gives way at once, without its windows. It fails with no page, so it still guards what it did.
+A second reader [agrees](changed-fault-tests.md#a-hold-that-was-no-refusal) that the tests were wrong and that no promise was weakened. They saw the new ones fail with each of the three bugs that they guard against.

@@ -436,6 +436,9 @@ That cannot be kept together with two other promises: that a marked answer has w
 **So the promise was narrowed, and the check with it.** An answer may show deleted points only if it is incomplete, its warning says that points may be out of date, and it was not asked for with `partial_response=false`.
 The warning had said only that points may be missing. The check of complete answers is unchanged.
 
+A second reader judged this much later, by reading. **The new check is not as strict, and the old one was not mistaken:** it checked what was promised then. The argument for the change holds, since a replica that is cut off cannot know of a deletion,
+and could be sure to hide its points only by showing none, or by making every deletion wait for it. The excuse is as narrow as this entry says, and a made-up record with any other warning still fails. But it is a weaker promise and no fix, and only `partial_response=false` gives the old one.
+
 ## Causes that no longer name a node
 
 A tenant is no longer shown the ids and addresses of nodes, and two tests had expected them. Only the expected text changed. [A second reader](#a-second-reader-of-the-restored-tests-and-the-causes) has judged both.
@@ -1204,7 +1207,7 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 | C29 | Yes. It had a data race. | Yes. No step or assertion changed. |
 | Two waits for a merge and a deletion | Yes. The compactor's schedule allows nearly all of the three minutes. | The assertions are the same. The setup may take six minutes in all, so a slower collection would show later here. |
 | The copied folder | Yes. A node that joins again may answer 503. | It was not: it had come to accept every error, also a 500. It now fails on any status but 503, and asks every 100 ms as it first did. |
-| The mark of [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it lets a missing page pass while that bug is open. |
+| The mark of [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it let a missing page pass. The mark [has since been taken off](#a-hold-that-was-no-refusal). |
 
 A third reader, who wrote neither change, compared the copied folder's loop with the `check` that it replaces. **It is as strict about what is promised.** Both give each node the same time, ask as often, and judge every answer of 200 alike,
 so one that is short and calls itself complete fails at once. Any status but 200 and 503 fails too. What is new is that a 503, or a request that gets no answer, is asked again, and only while the process runs and until the old deadline.
@@ -1221,7 +1224,20 @@ A second reader agrees: the scenario still compares every page and every error e
 The two tests in `test/cluster/edits_in_a_hold_slow_test.go` meant to hold their tenant by refusing its sender. But they had it answered with 400, so the hold ended by itself after 25 s ([D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md)).
 Their tenant now has `over_series_limit` at `retry` in place of `reject`. That makes Tidemark send `TidemarkSeriesLimit`, which is the one alert that they leave out of what they compare. The pages that they demand, the sender, the lateness and the horizon are the same.
 
-Both now also demand that the watermark is before the breach when they are about to lift the limit. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` waits until 28 s for that, so its hold is longer, and it has lost its mark. No second reader has checked this yet.
+Both now also demand that the watermark is before the breach when they are about to lift the limit. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` waits until 28 s for that, so its hold is longer, and it has lost its mark.
+
+A second reader agrees that **the tests were wrong.** A 400 says that a request will never be accepted as it is, and a tenant chooses `reject` so that its senders and alerts carry on. The points of the breach were in no request that had reached a node,
+and their sender was later than the horizon without having been asked to try again. [The third promise](../docs/guarantees.md#3-late-data-never-pages-and-a-real-page-is-never-missed) ended there before these tests were written, as X2 and X26 in [the list of promises](../docs/promises.md) show.
+A wait for such a sender would have no end, since its request never succeeds while the limit stands. So the line in [On call](../docs/on-call.md#where-the-promise-ends) is an example of that limit, and takes no promise back.
+It did suggest that a horizon's wait is owed after a 400, which happens only if the request also has a late point that is stored. It no longer does.
+
+**The new tests are as strict,** and the demand on the watermark is new. The one alert that they leave out is true, and no rule of theirs has its name. They passed five times of five, all at once on crowded cores. Each of three faults in the program still fails its test:
+
+| The program is made to | The test fails with |
+|---|---|
+| Ask for no namesakes, which is [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | Three resolutions in place of one |
+| Give up a revision when there is no room, which is [W25](bug-w25-an-edit-without-a-kept-revision.md) | An edit that is never refused |
+| End `rules apply` at the first refusal, which is [W34](bug-w34-a-large-apply-stops-halfway.md) | The command's exit code |
 
 ## A total that waits for a lost block
 
