@@ -27,7 +27,7 @@ If the catalog has not answered after 0.1 s, the list reads the rest while it wa
 ## What it cost
 
 A list whose catalog takes over 0.1 s asks the replicas twice. A marked list shows the state from just after it was asked for, not from the end of its wait.
-A node that holds no replica of a silent partition can still wait 2 s for the state of a group there, and 2 s for the watermark, as it did before. That is [P48](bug-p48-a-late-list-at-a-node-without-a-replica.md), which is open.
+A node that holds no replica of a silent partition could still wait 2 s for the state of a group there, and 2 s for the watermark, as it did before. That is [P48](bug-p48-a-late-list-at-a-node-without-a-replica.md), which has been fixed since.
 
 ## What failed first
 

@@ -1,22 +1,35 @@
-# P49: a list of alerts that only a minority has answered for says that it is complete
-
-**This bug is open.**
+# P49: a list of alerts that only a minority had answered for said that it was complete
 
 ## How it showed
 
 In the run that showed [P48](bug-p48-a-late-list-at-a-node-without-a-replica.md). With two of five processes paused, one partition had a single replica left, and the list still said `"complete": true`.
-With simulated replicas, two had committed a window in which an alert fired, and the third lagged. When the two were gone, `/api/v1/alerts` no longer had the alert, and gave no warning. That breaks promise R13. Pages do not depend on this list.
+With simulated replicas, two had committed a window in which an alert fired, and the third lagged. When the two were gone, `/api/v1/alerts` no longer had the alert, and gave no warning. That broke promise R13. Pages do not depend on this list.
 
 ## The cause
 
-A list is marked only if no replica of a group's partition answers, or if the catalog has no majority. In a cluster of three with three replicas the catalog loses its majority too, which hides this.
+A list was marked only if no replica of a group's partition answered, or if the catalog had no majority. In a cluster of three with three replicas the catalog loses its majority too, which hid this.
 In `/api/v1/rules` such a group says that it waits for `log` once it is late. `/api/v1/alerts` shows nothing of that.
 
 ## The fix
 
-None has been built. `GroupStatus.Confirmed` already says whether a majority answered. But the replicas get only 0.25 s once one has answered, so a warning by that alone would mark lists in a short stall, against promise Q1.
-The list must first wait until a majority has been silent for four seconds, as it does for the catalog since [P47](bug-p47-a-list-late-in-a-stall.md).
+A list now has a warning for each partition of which only a minority has answered, and names it in `missing_partitions`.
+The replicas get only 0.25 s once one has answered, so that warning alone would mark lists in a short stall, against promise Q1. So `Scheduler.Confirm` first asks again about those groups, until a majority answers.
+It gives up when the majority has been silent for four seconds, as the catalog does since [P47](bug-p47-a-list-late-in-a-stall.md), or when the list has taken four. It needs no leader, so an election marks nothing.
+This wait comes last and is counted from the start of the reading, so it does not add to the others ([P46](bug-p46-the-waits-of-a-marked-list-added-up.md)). The evaluation of rules and the watchdog ask the replicas as before.
 
-## The test
+## The tests
 
-`TestAListFromALaggingReplicaAloneIsWholeOrMarked`, in `internal/api/rulesapi`, is marked as expected to fail.
+All are in `internal/api/rulesapi`. `TestAListFromALaggingReplicaAloneIsWholeOrMarked` was marked as expected to fail, and passes.
+`TestAShortStallOfASecondReplicaMarksNoList` guards promise Q1 with stalls of up to 3.9 s, and `TestAListFromAMinorityIsMarkedInTime` guards Q2. The first of these two fails if the warning comes without the wait.
+
+We ran five real processes again, with twelve groups. With one paused, and a second for 3.5 s as well, none of 94 lists was marked. With two paused for good, all nine were: the first after 4.0 s, the second after 1.1 s, and those from seven seconds on after 0.86 s.
+
+## What it cost
+
+In the first seconds after a partition has lost its majority, a list takes up to 4 s, where it took under one. Each list takes those 4 s if the nodes answer on the network but have no replica to answer from.
+While a replica is being moved, the majority is counted among the old and the new holders together. By reading, a list can therefore be marked if one node has failed and another has yet to make its replica, or has dropped it, for over 4 s.
+We did not see that: while a dead node and a running one were removed from five, none of 475 lists was marked.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -144,6 +144,13 @@ func (p *poll) quality() scatter.Quality {
 // gather asks every replica of the groups' owner partitions, and keeps the furthest answer
 // for each group. A group that none answers for is left out.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
+	return s.gatherBy(ctx, sources, withRules, (*poll).quality)
+}
+
+// gatherBy is gather with the caller's measure of what is worth waiting for.
+func (s *Scheduler) gatherBy(
+	ctx context.Context, sources []*catalog.RuleGroup, withRules bool, quality func(*poll) scatter.Quality,
+) map[uint64]progress {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	polls := make(map[uint64]*poll, len(sources))
@@ -168,7 +175,7 @@ func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, wi
 				}
 			}
 		},
-		Quality: (*poll).quality,
+		Quality: quality,
 		Timeout: leaderGrace,
 	}.Run(ctx, slices.Collect(maps.Values(polls)))
 	return best

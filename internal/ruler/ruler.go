@@ -54,6 +54,8 @@ type Config struct {
 	Writer     Writer
 	Network    rpc.Caller
 	Notifier   *notify.Client
+	// SilentFor, if set, is rpc.Network.SilentFor. Only the lists of rules and alerts go by it.
+	SilentFor func(rpc.NodeID) time.Duration
 	// Members, if set, lists the nodes that have not left for good. See witness.go.
 	Members func() []rpc.NodeID
 	// Partitions is how many the cluster has.

@@ -48,21 +48,21 @@ type RuleStatus struct {
 	Firing bool
 }
 
-// Status reports on some of a tenant's groups, wherever they are evaluated.
-func (s *Scheduler) Status(ctx context.Context, sources []*catalog.RuleGroup) []GroupStatus {
-	return s.status(ctx, sources, true, s.present())
-}
-
-func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, withRules bool, now int64) []GroupStatus {
+// status tells how far some of a tenant's groups have got, without their rules.
+func (s *Scheduler) status(ctx context.Context, sources []*catalog.RuleGroup, now int64) []GroupStatus {
 	if len(sources) == 0 {
 		return nil
 	}
+	return s.describe(ctx, sources, s.gather(ctx, sources, false), now)
+}
+
+// describe turns the replicas' answers about one or more of a tenant's groups into statuses, and finds out why the late ones wait.
+func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, answers map[uint64]progress, now int64) []GroupStatus {
 	t, ok := s.cfg.Catalog.Tenant(sources[0].Tenant)
 	if !ok {
 		return nil
 	}
 	explain := sync.OnceValues(func() (int64, *Wait) { return s.explain(ctx, t) })
-	answers := s.gather(ctx, sources, withRules)
 	statuses := make([]GroupStatus, len(sources))
 	for i, source := range sources {
 		p, known := answers[source.Created]

@@ -147,7 +147,7 @@ func (w *watchdog) check(ctx context.Context, id string, v *verdict) {
 	}
 	now := w.present()
 	limit := tooLong + t.Settings.Lateness()
-	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), false, now)
+	statuses := w.status(ctx, w.cfg.Catalog.RuleGroups(id), now)
 	for i, g := range statuses {
 		if !g.Known {
 			// Its next window was the tenant's lateness behind already.

@@ -46,6 +46,12 @@ func (f *fake) RuleRevisions(tenant string) []*catalog.RuleGroup { return f.Rule
 func (f *fake) Now() int64                                       { return 0 }
 func (f *fake) RuleGroups(string) []*catalog.RuleGroup           { return f.groups }
 
+func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
+
+func (f *fake) Hurry(ctx context.Context, _ string) (context.Context, context.CancelFunc) {
+	return context.WithCancel(ctx)
+}
+
 func (f *fake) PutRuleGroup(_ context.Context, g catalog.RuleGroup) error {
 	if g.Rules > 2 {
 		return &catalog.Invalid{Reason: "over max_rules"}
@@ -66,7 +72,7 @@ func (f *fake) Status(_ context.Context, groups []*catalog.RuleGroup) (statuses 
 		status := ruler.GroupStatus{Source: source, Wait: &ruler.Wait{Reason: ruler.WaitLog, Detail: "no majority"}}
 		if source.Namespace != "lost" {
 			g, _ := rules.Parse(source.YAML)
-			status.Known = true
+			status.Known, status.Confirmed = true, true
 			status.Last = 60_000
 			status.Next = 90_000
 			status.Behind = 45 * time.Second

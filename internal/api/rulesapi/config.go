@@ -12,6 +12,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
@@ -41,6 +42,10 @@ type Catalog interface {
 // Reporter tells the state of groups.
 type Reporter interface {
 	Status(ctx context.Context, groups []*catalog.RuleGroup) []ruler.GroupStatus
+	// Confirm waits out a stall for the statuses that no majority has answered for, and replaces them.
+	Confirm(ctx context.Context, statuses []ruler.GroupStatus, began time.Time)
+	// Hurry bounds a question about a tenant if one of its partitions is silent.
+	Hurry(ctx context.Context, tenant string) (context.Context, context.CancelFunc)
 	// Now is the time from which a group made at this moment is to judge.
 	Now() int64
 }

@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -66,13 +65,13 @@ func (idleListener) Addr() net.Addr              { return &net.UnixAddr{Net: "pi
 const oneAlert = "{name: g, rules: [{alert: High, expr: up}]}"
 
 // listsBy returns a function that asks a node without replicas for a list. It has the real ruler and watermarks, and a catalog that is current.
-func listsBy(network rpc.Caller) func(path string) string {
+func listsBy(network *rpc.Network) func(path string) string {
 	cluster := elsewhere{tenant: tenant.New("a", tenant.Defaults(), 1, 1)}
 	marks := heartbeat.NewWatermarks(heartbeat.WatermarksConfig{Replicas: cluster, Placement: cluster, Network: network, Clock: clock.System()})
 	watermark := func(ctx context.Context, _ string) int64 {
 		return marks.Outlooks(ctx, []*tenant.Tenant{cluster.tenant})[0].Tenant
 	}
-	reporter := ruler.NewScheduler(ruler.Config{Catalog: cluster, Marks: marks, Network: network, Clock: clock.System()})
+	reporter := ruler.NewScheduler(ruler.Config{Catalog: cluster, Marks: marks, Network: network, SilentFor: network.SilentFor, Clock: clock.System()})
 	groups := &fake{groups: []*catalog.RuleGroup{{Tenant: "a", Namespace: "n", Name: "g", Created: 1, YAML: []byte(oneAlert)}}}
 	routes := Routes(groups, reporter, watermark, scheduler.New(clock.System(), scheduler.Idle(4), func() int64 { return 1 << 30 }), 1<<30)
 	return func(path string) string {
@@ -85,9 +84,6 @@ func listsBy(network rpc.Caller) func(path string) string {
 
 // This is promise Q2. The outage has lasted for a minute, and the network has given the replicas up.
 func TestAListIsMarkedWithinASecondAtANodeWithoutAReplica(t *testing.T) {
-	if knownbug.Open(t, "P48", "the marked list is late") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		network := besideSilentNodes(t)
 		list := listsBy(network)
@@ -106,9 +102,6 @@ func TestAListIsMarkedWithinASecondAtANodeWithoutAReplica(t *testing.T) {
 
 // This is promise R13. The nodes 3 and 4 have committed a window in which the alert fired, and node 2 lags by that window.
 func TestAListFromALaggingReplicaAloneIsWholeOrMarked(t *testing.T) {
-	if knownbug.Open(t, "P49", "an unmarked list lacks an alert") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		group, err := rules.Parse([]byte(oneAlert))
 		require.NoError(t, err)
@@ -131,5 +124,52 @@ func TestAListFromALaggingReplicaAloneIsWholeOrMarked(t *testing.T) {
 		networks[3].Close()
 		time.Sleep(time.Minute)
 		assert.Regexp(t, `"state":"firing"|"complete":false`, list("/api/v1/alerts"), "an unmarked list lacks an alert")
+	})
+}
+
+// besideAStall returns the lists of a node for which node 2 answers at once, node 3 after a stall, and node 4 never.
+func besideAStall(t *testing.T, stall time.Duration) (list func(path string) string, networks []*rpc.Network) {
+	networks = rpctest.New(t, 4)
+	end := time.Now().Add(stall)
+	for _, n := range networks[1:3] {
+		rpc.HandleJSON(n, "alert.progress", func(ctx context.Context, _ rpc.NodeID, _ struct{}) ([]map[string]any, error) {
+			if n.Self() == 3 && !clock.Sleep(ctx, time.Until(end)) {
+				return nil, ctx.Err()
+			}
+			return []map[string]any{{"id": 1, "next": time.Now().UnixMilli()}}, nil
+		})
+	}
+	networks[3].Close()
+	return listsBy(networks[0]), networks
+}
+
+// This is promise Q1. No replica leads, as in an election.
+func TestAShortStallOfASecondReplicaMarksNoList(t *testing.T) {
+	for _, stall := range []time.Duration{0, time.Second, 2300 * time.Millisecond, 3900 * time.Millisecond} {
+		bubble.Test(t, func(t *testing.T) {
+			list, _ := besideAStall(t, stall)
+			assert.Contains(t, list("/api/v1/alerts"), `"complete":true`, stall)
+		})
+	}
+}
+
+// This is promise Q2.
+func TestAListFromAMinorityIsMarkedInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		list, networks := besideAStall(t, time.Hour)
+		requireMarked := func(within time.Duration) {
+			for _, path := range []string{"/api/v1/rules", "/api/v1/alerts"} {
+				began := time.Now()
+				body := list(path)
+				require.LessOrEqual(t, time.Since(began), within, path)
+				require.Contains(t, body, `"complete":false,"missing_partitions":[0]`, path)
+				require.Contains(t, body, "incomplete: no majority of partitions [0] answers", path)
+			}
+		}
+		requireMarked(4 * time.Second)
+		networks[2].Close()
+		requireMarked(4 * time.Second)
+		time.Sleep(time.Minute)
+		requireMarked(time.Second)
 	})
 }

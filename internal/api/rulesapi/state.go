@@ -102,7 +102,9 @@ const headStart = 100 * time.Millisecond
 
 // whileConfirming calls read, and reports whether its last call had a catalog that is sure to be current. If the catalog is slow,
 // read runs during the wait for it, so that in an outage the waits do not add up. If the catalog then answers, read runs again.
-func (a api) whileConfirming(ctx context.Context, read func(context.Context)) (current bool) {
+// read is told from when to count its own wait.
+func (a api) whileConfirming(ctx context.Context, read func(ctx context.Context, began time.Time)) (current bool) {
+	began := time.Now()
 	confirmed := make(chan bool, 1)
 	meanwhile, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -116,21 +118,30 @@ func (a api) whileConfirming(ctx context.Context, read func(context.Context)) (c
 	select {
 	case current = <-confirmed:
 	case <-time.After(headStart):
-		read(meanwhile)
+		read(meanwhile, began)
 		if current = <-confirmed; !current {
 			return false
 		}
 	}
-	read(ctx)
+	read(ctx, time.Now())
 	return current
+}
+
+// state returns that of some groups, and their tenant's watermark. The wait for majorities comes last, so that the others count towards it.
+func (a api) state(ctx context.Context, tenant string, sources []*catalog.RuleGroup, began time.Time) ([]ruler.GroupStatus, int64) {
+	statuses := a.reporter.Status(ctx, sources)
+	asking, cancel := a.reporter.Hurry(ctx, tenant)
+	defer cancel()
+	watermark := a.watermark(asking, tenant)
+	a.reporter.Confirm(ctx, statuses, began)
+	return statuses, watermark
 }
 
 func (a api) alerts(w http.ResponseWriter, r *http.Request, tenant string) {
 	var statuses []ruler.GroupStatus
 	var watermark int64
-	current := a.whileConfirming(r.Context(), func(ctx context.Context) {
-		statuses = a.reporter.Status(ctx, a.named(r, tenant))
-		watermark = a.watermark(ctx, tenant)
+	current := a.whileConfirming(r.Context(), func(ctx context.Context, began time.Time) {
+		statuses, watermark = a.state(ctx, tenant, a.named(r, tenant), began)
 	})
 	var alerts []alertJSON
 	for _, g := range statuses {
@@ -161,11 +172,10 @@ func (a api) rules(w http.ResponseWriter, r *http.Request, tenant string) {
 	var next *catalog.RuleGroup
 	var statuses []ruler.GroupStatus
 	var watermark int64
-	current := a.whileConfirming(r.Context(), func(ctx context.Context) {
+	current := a.whileConfirming(r.Context(), func(ctx context.Context, began time.Time) {
 		var sources []*catalog.RuleGroup
 		if sources, next, err = a.page(r, tenant, a.named(r, tenant), f); err == nil {
-			statuses = a.reporter.Status(ctx, sources)
-			watermark = a.watermark(ctx, tenant)
+			statuses, watermark = a.state(ctx, tenant, sources, began)
 		}
 	})
 	if err != nil {
@@ -238,9 +248,13 @@ func writeJSON(w io.Writer, v any) {
 
 // warningsAbout says in what ways an answer is incomplete. current tells whether its list of groups is sure to be up to date.
 func warningsAbout(statuses []ruler.GroupStatus, current, listsAlerts bool) (warnings []string) {
-	if missing := unknownPartitions(statuses); len(missing) > 0 {
+	if missing := partitionsOf(statuses, unknown); len(missing) > 0 {
 		warnings = append(warnings,
 			fmt.Sprintf("incomplete: no replica of partitions %v answers, so the state of their rule groups is unknown", missing))
+	}
+	if missing := partitionsOf(statuses, ofMinority); len(missing) > 0 {
+		warnings = append(warnings,
+			fmt.Sprintf("incomplete: no majority of partitions %v answers, so the state of their rule groups may be out of date", missing))
 	}
 	if !current {
 		warnings = append(warnings,
@@ -271,7 +285,7 @@ func answer(w http.ResponseWriter, r *http.Request, watermark int64, statuses []
 	}
 
 	coverage := map[string]any{
-		"complete": warnings == nil, "watermark": float64(watermark) / 1000, "missing_partitions": unknownPartitions(statuses),
+		"complete": warnings == nil, "watermark": float64(watermark) / 1000, "missing_partitions": partitionsOf(statuses, unconfirmed),
 	}
 	w.Header().Set("Content-Type", "application/json")
 	fmt.Fprint(w, `{"data":{`)
@@ -285,15 +299,20 @@ func answer(w http.ResponseWriter, r *http.Request, watermark int64, statuses []
 	fmt.Fprintln(w, `}`)
 }
 
-func unknownPartitions(statuses []ruler.GroupStatus) []model.Partition {
-	unknown := []model.Partition{}
+func unknown(g ruler.GroupStatus) bool     { return !g.Known }
+func ofMinority(g ruler.GroupStatus) bool  { return g.Known && !g.Confirmed }
+func unconfirmed(g ruler.GroupStatus) bool { return !g.Confirmed }
+
+// partitionsOf returns the owners of the groups that are wanted.
+func partitionsOf(statuses []ruler.GroupStatus, wanted func(ruler.GroupStatus) bool) []model.Partition {
+	owners := []model.Partition{}
 	for _, g := range statuses {
-		if !g.Known {
-			unknown = append(unknown, g.Source.Owner)
+		if wanted(g) {
+			owners = append(owners, g.Source.Owner)
 		}
 	}
-	slices.Sort(unknown)
-	return slices.Compact(unknown)
+	slices.Sort(owners)
+	return slices.Compact(owners)
 }
 
 func describe(g *rules.Group, status ruler.GroupStatus, excludeAlerts bool) groupJSON {
