@@ -1262,3 +1262,9 @@ The catalog's two tests lost no other assertion. Dropping the revisions served t
 ## A bucket that is swapped
 
 Six places in the tests of `shard` give a replica another bucket by `Replace`, where they assigned a field ([C29](bug-c29-a-bucket-swapped-under-a-call.md)). Nothing else about them changed.
+
+## A ready node that is not yet up
+
+`TestANodeWithANewDiskIsNotReadyWhileItIsBeingFilled` demanded that a node is listed as `up` as soon as it is ready, which since L49 comes a round trip later ([C47](bug-c47-ready-a-round-trip-before-up.md)).
+At that moment it now demands that the node has been promoted in both groups, and is `syncing` or `up`. It still stops the next node at once and demands that a write succeeds, and then it demands `up`. Its load, faults and timing are the same.
+With the fix of L2 taken out, it fails on the promotions and on the write. No second reader has checked this yet.

@@ -32,15 +32,23 @@ func TestANodeWithANewDiskIsNotReadyWhileItIsBeingFilled(t *testing.T) {
 	for _, other := range c.Nodes[1:] {
 		require.Equal(t, 2, call("POST", other.URL+"/admin/faults", `{"peer_delay_ms": 200, "seconds": 600}`).status/100)
 	}
+	promotions := func() float64 {
+		const name = `tidemark_raft_events_total{event="learner_promoted"}`
+		return ownMetric(next, name) + ownMetric(last, name)
+	}
+	before := promotions()
 	require.NoError(t, n.Wipe())
 	began := time.Now()
 	require.NoError(t, n.Restart(patiently(t)))
-	assert.Equal(t, "up", stateOf(t, last, n.ID()), "the node is ready after %v", time.Since(began))
+	// The catalog and the partition must each have made it a voter. It is listed as up only once its leaders know that the others have heard so.
+	assert.GreaterOrEqual(t, promotions()-before, 2.0, "the node is ready after %v", time.Since(began))
+	assert.Contains(t, []string{"syncing", "up"}, stateOf(t, last, n.ID()))
 
 	// A rolling restart goes on to the next node.
 	next.Stop()
 	a := f.send(last.URL, time.Now().UnixMilli())
 	assert.Equal(t, 2, a.status/100, a.body)
+	eventually(t, func(t *assert.CollectT) { require.Equal(t, "up", stateOf(t, last, n.ID())) })
 }
 
 // The same for a node that keeps its disk, but has much to catch up on.
