@@ -52,3 +52,6 @@ A fix needs evidence from outside, such as a list of each tenant's addresses. Un
 
 A second reader ran the slow tests: the marked one still shows the bug, and with 30 clients the page came after 9.7 s. They found that bursts which the node could have signed held every tenant too, which is [X27](bug-x27-a-burst-holds-every-tenant.md).
 They agree with the proof, but it covers less than is open. A line that is a little over the limit is served newest first, so its oldest wait though the node could sign them all. Choosing the order by how long the oldest has waited might mend that. It has since been tried, and choosing by the line's pace did better. What is still open beyond the proof is a line that takes the node between one second and a sender's patience.
+
+A node that is starved of processor time signs fewer in a second, so 30 clients can then be enough. `TestAFewClientsThatRepeatHandshakesHoldNoTenant` once got no page, with 36 slow tests and up to twelve more clusters on seven cores.
+The node logged again and again that handshakes waited for processor time. With the cores less crowded, the page came after 9.6 and 9.7 s. The test is unchanged.
