@@ -28,4 +28,4 @@ In the first seconds of such an outage, a marked list takes up to 4 s, as promis
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader attacked it together with [P49](bug-p49-a-list-from-a-minority-is-not-marked.md#how-it-was-attacked). No list was slow in a healthy cluster, nor beside one failed node that had been filled.

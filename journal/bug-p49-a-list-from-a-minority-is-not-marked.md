@@ -32,4 +32,12 @@ We did not see that: while a dead node and a running one were removed from five,
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader asked every node of real clusters for its alerts four times a second, with twelve groups. Of over 2,000 lists in these cases, none was marked by a node of this release, and none took 2 s:
+
+- Just after forming, with one, two and three nodes, and while growing from one to three, from three to six, and by a node with only the query role.
+- With `--replicas 1`, while growing from two to four and while draining one.
+- With one node dead: alone, while another was drained, while it was replaced, and while a new one joined and it was removed.
+- Beside two nodes of release 0.1.0, with one of them dead.
+
+But lists were marked after a recovery, and when a node died before it was filled. That is [P60](bug-p60-lists-count-replicas-without-a-vote.md).
+By reading, a new replica that is still empty counts towards the majority. So a list can still be short without a warning if a single node that is growing to three is silent, and both newcomers answer. We did not try that.
