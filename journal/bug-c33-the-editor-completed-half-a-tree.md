@@ -30,4 +30,4 @@ We had suspected a failed request.
 ## How it was attacked
 
 A second reader read the fix and found no fault. The parse has no time limit, but covers only one query. The new context lacks the editor's view and its signal to abort, and the completer uses neither.
-The reader did not run the test without the fix.
+The test failed with a UI that was built before the fix, and passed once that was built again.
