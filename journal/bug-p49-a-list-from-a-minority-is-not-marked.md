@@ -39,5 +39,5 @@ A second reader asked every node of real clusters for its alerts four times a se
 - With one node dead: alone, while another was drained, while it was replaced, and while a new one joined and it was removed.
 - Beside two nodes of release 0.1.0, with one of them dead.
 
-But lists were marked after a recovery, and when a node died before it was filled. That is [P60](bug-p60-lists-count-replicas-without-a-vote.md).
+But lists were marked after a recovery, and when a node died before it was filled. That was [P60](bug-p60-lists-count-replicas-without-a-vote.md), which has been fixed since.
 By reading, a new replica that is still empty counts towards the majority. So a list can still be short without a warning if a single node that is growing to three is silent, and both newcomers answer. We did not try that.

@@ -1,6 +1,6 @@
-# P60: lists of rules and alerts are marked for replicas that have no vote
+# P60: lists of rules and alerts were marked for replicas that have no vote
 
-**This bug is open.** It came with the fix of [P49](bug-p49-a-list-from-a-minority-is-not-marked.md), and breaks promise Q1. The lists lack nothing, and pages do not depend on them.
+This bug came with the fix of [P49](bug-p49-a-list-from-a-minority-is-not-marked.md), and broke promise Q1. The lists lacked nothing, and pages do not depend on them.
 
 ## How it showed
 
@@ -16,12 +16,23 @@ The first lists took up to 4 s, and later ones were quick. In the last two cases
 
 ## The cause
 
-A list counts its majority among all the holders that the catalog names. During a move these include the old and the new ones, and after a recovery they still include the lost ones. The log counts only its voters.
+A list counted its majority among all the holders that the catalog names. During a move these include the old and the new ones, and after a recovery they still include the lost ones. The log counts only its voters.
 
 ## The fix
 
-A fix has been written, but is not in yet. In it the leader names its voters, and a majority of those is enough too.
+A leader names its voters in its answer to a list, and a majority of those is enough too. It names none while some have only just become voters, as in a joint membership.
+The evaluation of rules and the watchdog do not ask for the rules' alerts, so they get no voters, and count as before.
 
 ## The tests
 
-`TestAMajorityOfTheVotersConfirmsAList` in `ruler` has the three cases, and is marked as expected to fail. `TestAMinorityOfTheVotersConfirmsNoList` guards promise R13 against a fix that goes too far.
+`TestAMajorityOfTheVotersConfirmsAList` in `ruler` has the three cases, and fails without the fix. `TestAMinorityOfTheVotersConfirmsNoList` guards promise R13 against a fix that goes too far.
+
+On real nodes, none of 112, 107 and 54 lists was marked in the three cases. Nor was any of 149 beside nodes of release 0.1.0.
+
+## What it cost
+
+The answer has one more field, which older releases ignore. In the three cases a list is still marked while the partition has no leader, or one of an older release, or if a voter that is needed takes over 0.25 s to answer.
+
+## How it was attacked
+
+No second reader has attacked it yet.

@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
@@ -55,9 +54,6 @@ func (c split) confirmsAList(t *testing.T) (confirmed bool) {
 
 // This is promise Q1.
 func TestAMajorityOfTheVotersConfirmsAList(t *testing.T) {
-	if knownbug.Open(t, "P60", "the list is marked") {
-		return
-	}
 	type ids = []rpc.NodeID
 	for name, c := range map[string]split{
 		"a replacement has failed": {holders: ids{1, 2, 4, 3}, voters: ids{1, 2, 3}, answering: ids{1, 2}},

@@ -38,7 +38,11 @@ type progress struct {
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
+	// Voters come with the Rules from a leader, unless some have only just become voters.
+	Voters []rpc.NodeID `json:"voters,omitempty"`
 
+	// from is the node that answered.
+	from rpc.NodeID
 	// confirmed is set by gather if a majority of the replicas answered.
 	confirmed bool
 }
@@ -94,7 +98,8 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		if r == nil {
 			continue
 		}
-		leading := r.Status().Leading
+		status := r.Status()
+		leading := status.Leading
 		for _, id := range ids {
 			g := r.Rules().Group(id)
 			p := progressOf(id, g)
@@ -104,6 +109,8 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			}
 			if !request.Rules {
 				p.Leader.Early = nil
+			} else if leading && len(status.Unannounced) == 0 {
+				p.Voters = status.Voters
 			}
 			answer = append(answer, p)
 			groups = append(groups, g)
@@ -124,6 +131,8 @@ type poll struct {
 	replicas []rpc.NodeID
 	best     progress
 	answers  int
+	answered []rpc.NodeID
+	voters   []rpc.NodeID // as the leader has named them
 	led      bool
 }
 
@@ -133,7 +142,23 @@ func (p *poll) add(answer progress) {
 		p.best = answer
 	}
 	p.led = p.led || answer.Leading
-	p.best.confirmed = p.answers > len(p.replicas)/2
+	p.answered = append(p.answered, answer.from)
+	if answer.Voters != nil {
+		p.voters = answer.Voters
+	}
+	p.best.confirmed = p.answers > len(p.replicas)/2 || p.mostVotersAnswered()
+}
+
+// mostVotersAnswered reports whether a majority of the leader's voters have answered. During a move and after a recovery,
+// the catalog also names replicas that have no vote.
+func (p *poll) mostVotersAnswered() bool {
+	answered := 0
+	for _, id := range p.voters {
+		if slices.Contains(p.answered, id) {
+			answered++
+		}
+	}
+	return answered > len(p.voters)/2
 }
 
 // quality needs a majority beside the leader, who may be deposed without knowing it.
@@ -165,7 +190,11 @@ func (s *Scheduler) gatherBy(
 			for _, p := range asked {
 				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
 			}
-			return rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
+			answers, err := rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
+			for i := range answers {
+				answers[i].from = node
+			}
+			return answers, err
 		},
 		Take: func(_ []*poll, answers []progress) {
 			for _, answer := range answers {
