@@ -5,8 +5,7 @@ The fixes were measured on the stand-in in batches.
 - [The first](#the-first-batch), of cluster version 3, took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
-
-The fixes of cluster version 6 have not been measured on the stand-in. Their pages say what each costs.
+- [The fourth](#the-fourth-batch), of cluster version 6, showed no cost either.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -138,3 +137,19 @@ Nor do they cover the floods of handshakes of [X17](bug-x17-throttled-with-a-str
 | 6 | after | 26.4 | 73.8 | 4.26 | 68 s |
 
 The medians went from 27.4 ms to 28.1 for dashboard p99, from 73.4 ms to 73.8 for write p99, and from 4.16 cores to 4.26. Each lies within its old range, which the busy host of run 1 made wide. So a cost of a few percent is not ruled out.
+
+## The fourth batch
+
+*Before* is `8bdc62b0` and *after* is `adaa99ff`, with [the same build and command](#the-method), in turns, three times each. No run was discarded.
+
+| Run | Code | Dashboard p50 | Dashboard p99 | Write p50 | Write p99 | Slowest write | Cores | GiB | Waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | before | 3.9 | 28.5 | 43.3 | 74.3 | 93.8 | 4.55 | 7.19 | 149 s |
+| 2 | after | 3.9 | 29.9 | 43.3 | 74.3 | 97.9 | 4.52 | 7.15 | 134 s |
+| 3 | before | 3.8 | 32.1 | 43.1 | 74.1 | 94.9 | 4.51 | 7.31 | 36 s |
+| 4 | after | 3.8 | 29.4 | 43.1 | 74.4 | 163.3 | 4.50 | 7.12 | 34 s |
+| 5 | before | 3.9 | 26.8 | 43.1 | 74.3 | 104.5 | 4.52 | 7.20 | 32 s |
+| 6 | after | 3.6 | 24.7 | 42.6 | 73.7 | 90.6 | 4.36 | 7.13 | 19 s |
+
+No new median in this table lies above its old range. In each run, none of 5,012 answers was wrong, all 29 pages came, and none was false.
+The runs had no faults, no pairs of senders, no deltas and no exemplars. So they say nothing about what the fixes of [Y9](bug-y9-deltas-of-one-series.md), [P32](bug-p32-a-pairs-rate-dips.md) and [D37](bug-d37-exemplars-behind-slow-commits.md) cost.
