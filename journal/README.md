@@ -240,7 +240,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L75](bug-l75-a-backup-drops-the-mark.md): a backup dropped the mark of a recovery.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
-- [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
+- [P18](bug-p18-two-drains-and-a-false-conflict.md) **(open)**: two drains at once left too few nodes, and a dashboard that was saved got 412. The 412 is left just after a snapshot.
 - [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md): with a bucket, a recovery from a replica that missed a merge left its older points unreadable.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.
@@ -272,11 +272,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z12](bug-z12-old-rule.md): a rule that was deleted or edited went on paging at a node that was split from the catalog.
 - [Z13](bug-z13-figures-of-later-tenant.md): a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog.
 - [Z14](bug-z14-elected-with-old-settings.md): a replica that had missed a longer lateness paged falsely when it came to lead without the catalog.
-- [Z15](bug-z15-far-caller-shut-out.md): a stream of changes shut out a caller on a slow link.
+- [Z15](bug-z15-far-caller-shut-out.md) **(open)**: a stream of changes shut out a caller on a slow link. One that is over a second away still is.
 - [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
 - [Z18](bug-z18-forgotten-deletion.md): a tenant was refused after a recovery that forgot the deletion of an earlier one of its name.
-- [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back.
+- [Z19](bug-z19-abandoned-write.md) **(open)**: a write that its client had given up brought deleted points back. One still can behind a proxy that hides the hang-up.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 - [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md): a full tenant's rule that was deleted and posted again paged by its old definition.
 - [Z22](bug-z22-later-tenant-loses-its-history.md): a later tenant lost its history after a recovery that forgot the earlier one's deletion.
@@ -650,7 +650,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [Q40](bug-q40-a-pair-stretches-a-burst.md) **(open)**: a pair's `rate` stretches a burst further than one server's when a half takes over.
-- [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
+- [Q41](bug-q41-a-delta-after-a-deletion-got-400.md) **(open)**: a delta that took the place of a deleted one got 400, though it counted. It still does if the deletion came just as the first was stored.
 - [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.
 - [P33](bug-p33-a-delta-just-before-a-loss.md): the second checker failed a delta that was rightly refused just before a loss.

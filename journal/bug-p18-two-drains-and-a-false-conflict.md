@@ -29,3 +29,7 @@ Nothing.
 A later request with the same content must still be a conflict, and is.
 
 A second reader drained all of five nodes at once, each through itself, ten times. Exactly two calls succeeded each time. The part about dashboards was only read.
+
+## What is still open
+
+`TestASaveThatIsRepeatedAfterASnapshotIsNoConflict` in `partition/dashboard` shows the 412 from a replica that has been opened from a snapshot. The test is marked as expected to fail. No fix has been tried for this part.

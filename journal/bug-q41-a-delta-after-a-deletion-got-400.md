@@ -27,3 +27,7 @@ Nothing.
 ## How it was attacked
 
 A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). By reading, a delta that is deleted between its being applied and its being read back is still remembered.
+
+## What is still open
+
+`TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged` in `internal/intake` deletes a delta between its being applied and its being read back. The next one gets 400, and counts. The test is marked as expected to fail. No fix has been tried for this part.

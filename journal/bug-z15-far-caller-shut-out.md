@@ -29,3 +29,7 @@ Nothing: the first version passed.
 We ran deletions from six clients against three real nodes, one of them behind a delay of 160 ms, with writes that hung up at that node. See [L5](bug-l5-late-copies.md).
 
 A second reader ran eight near callers against three far ones, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s. That is the limit which the cost names.
+
+## What is still open
+
+`TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway` in `internal/rpc` has a link of 1.2 s. A change over it is admitted while no others are made, and not in 10 s beside a stream of them. The test is marked as expected to fail. No fix has been tried for this part.

@@ -29,3 +29,7 @@ The first run of those clients showed nothing, and we had begun to write that do
 Only by reading. A client whose hanging up does not reach the node, as behind some proxies, still counts as waiting. A write's exemplars were sent after its points, for up to a second, without another look, until [D34](bug-d34-acknowledged-exemplars-were-dropped.md).
 
 A second reader abandoned writes of 1, 500 and 20,000 points, plain and chunked, at a real node that was paused or cut off. No deleted point came back in those twelve cases, where four did before the fix. A client that closes only its sending side got 503, as it did from 18c2b0d, but its points are no longer stored.
+
+## What is still open
+
+`TestAWriteWhoseClientHungUpBehindAProxyBringsNoDeletedPointBack` in `internal/intake` shows the case of the proxy, by hiding the end of the client's context from the node. The same steps pass when the node sees it. The test is marked as expected to fail. No fix has been tried for this part.

@@ -96,6 +96,10 @@ These have neither a failed attempt nor a proof for all that is left.
 | [L12](bug-l12-a-node-that-began-alone.md) | A restored process that is killed at once. For a node on a new machine, no fix is possible | Reading the peers file before each acknowledgement. The like of it failed for L19 |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Edits before an upgrade is finalized, and a deleted group's newest alerts after a recovery | Refusing edits in a hold. No fix can be whole while a node of 0.1.0 may lead. There is no idea for the second part |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A gap that only the lost catalog had | A second place for every such gap, which is a new format |
+| [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
+| [Q41](bug-q41-a-delta-after-a-deletion-got-400.md) | A delta that is deleted between its being applied and its being read back | Noting the tenant's last deletion as the delta is applied. The case was shown too late to change the write path |
+| [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
+| [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
 
@@ -104,10 +108,10 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Stored data.** A rescued point can give way to a later value if followers have different old lists ([D26](bug-d26-rescued-points-come-last.md)). A recovered partition goes by a lagging listing if the bucket's `latest` cannot be read just then ([D46](bug-d46-a-lagging-listing-hides-a-later-list.md), [D55](bug-d55-a-saved-list-hid-the-later-one.md)). A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
-- **Deletions.** A write whose client hung up behind some proxies can land after a deletion ([Z19](bug-z19-abandoned-write.md)). Two clusters on one bucket remove each other's records of deletions ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)). A delta that is deleted just as it is stored can get the next one a 400 ([Q41](bug-q41-a-delta-after-a-deletion-got-400.md)).
+- **Deletions.** Two clusters on one bucket remove each other's records of deletions ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)).
 - **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). Replicas that all turn slow at once get an answer marked ([C5](bug-c5-slow-replicas-taken-for-a-cut.md)), and a list of alerts can be short with no mark if a single node falls silent as it grows to three ([P49](bug-p49-a-list-from-a-minority-is-not-marked.md)).
 - **False pages.** A load balancer is not followed while thousands of other addresses check a node ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)). A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
 - **Late or lost pages.** Pods that check a node and end delay their tenant by minutes ([H28](bug-h28-pods-that-end-held-their-tenant-for-good.md)). An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
-- **Refusals.** A repeated save of a dashboard can get 412 just after a snapshot ([P18](bug-p18-two-drains-and-a-false-conflict.md)). A caller that is over a second away can be overtaken again and again ([Z15](bug-z15-far-caller-shut-out.md)). A large tenant that returns late after a start can be paced ([N9](bug-n9-returning-tenant-paced.md)).
+- **Refusals.** A large tenant that returns late after a start can be paced ([N9](bug-n9-returning-tenant-paced.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -63,6 +63,7 @@ type cluster struct {
 	leaders  [partitions]rpc.NodeID
 	stalled  [partitions]bool
 	onCommit func(p model.Partition) // runs before an entry of points is applied
+	onApply  func(p model.Partition) // runs once, unlocked, between applying an entry of points and saying so
 	tenants  map[string]*tenant.Tenant
 	unsynced *tenant.Tenant
 	lookUp   time.Duration // how long the catalog takes to tell of unsynced
@@ -199,7 +200,14 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 			replica, _ := other.set.Get(model.Partition(g))
 			result, err = replica.Apply(0, entry)
 		}
+		var onApply func(model.Partition)
+		if entry[1] == kindWrite {
+			onApply, c.onApply = c.onApply, nil
+		}
 		c.mu.Unlock()
+		if onApply != nil {
+			onApply(model.Partition(g))
+		}
 		done(result, err)
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -154,6 +155,28 @@ func TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged(t *testing.T) {
 		c.export("team", otlpDelta{"a", 2, at, 7}).is(t, 200, "")
 		c.export("team", otlpDelta{"a", 3, at, 7}).is(t, 400, "another delta")
 		c.expect("team", 1, 7)
+	})
+}
+
+// A leader reads a delta back after it has been applied, and the log goes on meanwhile.
+func TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged(t *testing.T) {
+	if knownbug.Open(t, "Q41", "a delta that counts got 400") {
+		return
+	}
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().UnixNano()
+		deleted := make(chan error, 1)
+		c.change(func() {
+			c.onApply = func(p model.Partition) {
+				all := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "host", "a")}}
+				deleted <- c.leader(p).DeleteSeries(t.Context(), shard.Deletion{ID: 1, Tenant: "team", Selectors: all, MaxT: math.MaxInt64})
+			}
+		})
+		c.export("team", otlpDelta{"a", 1, at, 1}).is(t, 200, "")
+		require.NoError(t, <-deleted)
+		r := c.export("team", otlpDelta{"a", 2, at, 7})
+		c.expect("team", 1, 7)
+		require.Equal(t, http.StatusOK, r.Code, "a delta that counts got %d: %s", r.Code, r.Body)
 	})
 }
 

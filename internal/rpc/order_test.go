@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
@@ -164,4 +165,35 @@ func TestAStreamOfNearChangesShutsOutNoFarCaller(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway(t *testing.T) {
+	if knownbug.Open(t, "Z15", "the far caller was shut out") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		l := newOrderedLog(t)
+		l.distance.Store(int64(1200 * time.Millisecond))
+		defer time.Sleep(2 * time.Second) // The last slow read ends.
+		defer l.distance.Store(0)
+		change := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			_, err := l.far.Call(ctx, 1, rpc.Write, "change", []byte("far"))
+			return err
+		}
+		require.NoError(t, change(), "the link is good enough while nobody else makes changes")
+
+		ctx, cancel := context.WithCancel(t.Context())
+		var near sync.WaitGroup
+		defer near.Wait()
+		defer cancel()
+		near.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = l.near.Call(ctx, 1, rpc.Write, "change", nil)
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+		require.NoError(t, change(), "the far caller was shut out")
+	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/dashboard/dashboardpb"
 )
 
@@ -55,6 +56,22 @@ func TestASaveThatIsRepeatedAfterAnothersIsNoConflict(t *testing.T) {
 	require.Equal(t, "theirs", s.All("a")[0].Title)
 	mine.Dashboard.SavedAt++
 	require.Equal(t, conflict, apply(t, &s, mine), "a later request is no repeat")
+}
+
+func TestASaveThatIsRepeatedAfterASnapshotIsNoConflict(t *testing.T) {
+	if knownbug.Open(t, "P18", "the repeat of a save that was made got OUTCOME_CONFLICT") {
+		return
+	}
+	var s, restored Store
+	mine := &change{Tenant: "a", Dashboard: titled(t, "d", "mine"), IfMatch: new("")}
+	require.Equal(t, done, apply(t, &s, mine))
+	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "d", "theirs"), IfMatch: &mine.Dashboard.Etag}))
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	require.NoError(t, restored.Restore(snapshot))
+	outcome := apply(t, &restored, mine)
+	require.Equal(t, "theirs", restored.All("a")[0].Title)
+	require.Equal(t, done, outcome, "the repeat of a save that was made got %v", outcome)
 }
 
 func TestATenantOverItsLimitCanStillShrink(t *testing.T) {
