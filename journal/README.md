@@ -311,7 +311,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
 - [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
-- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
+- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) **(open)**: strangers at many addresses kept a load balancer from being followed.
 - [F26](bug-f26-a-quiet-route-was-missed-too-late.md): a load balancer that had lost a quiet node was missed too late.
 - [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md): a node that stayed gone kept an earlier loss waiting for a dead host.
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
@@ -344,7 +344,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H25](bug-h25-a-released-wait-came-back.md): a wait came back an hour after its release.
 - [H26](bug-h26-a-slow-irregular-series-was-given-up.md): a slow, irregular series was given up just after its sender had returned.
 - [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
-- [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md): pods that checked a node and ended held their tenant for good.
+- [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) **(open)**: pods that checked a node and ended held their tenant for good.
 - [H29](bug-h29-a-stranger-checks-through-the-balancer.md) **(open)**: a stranger who checks through the load balancer can make its route seem lost.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
@@ -538,7 +538,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C1](bug-c1-rush-of-handshakes.md): with TLS, a fleet that reconnected never got in again.
 - [C3](bug-c3-tls-not-in-keep-alive.md): with TLS, a node at its budget of connections failed writes with no fault.
 - [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
-- [C5](bug-c5-slow-replicas-taken-for-a-cut.md): answers were marked incomplete when all nodes were slow.
+- [C5](bug-c5-slow-replicas-taken-for-a-cut.md) **(open)**: answers were marked incomplete when all nodes were slow.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
 - [C7](bug-c7-kept-back-after-a-long-wait.md): a refusal was kept back from a sender that had already waited in the kernel.
 - [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.
@@ -547,7 +547,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [N3](bug-n3-error-that-is-not-text.md): a receiver's odd URL crashed the node that survived an outage.
 - [N7](bug-n7-window-shuts-after-a-start.md): forty seconds after a start, a backlog shut the window for writes.
 - [N8](bug-n8-paced-for-time-never-had.md): after a start, the largest tenant's queries were paced for time that they never had.
-- [N9](bug-n9-returning-tenant-paced.md): a large tenant that returned at its old rate was refused for minutes.
+- [N9](bug-n9-returning-tenant-paced.md) **(open)**: a large tenant that returned at its old rate was refused for minutes.
 - [Q2](bug-q2-planning-at-every-level.md): one query for each core stopped every tenant's rules for 45 minutes.
 - [Q11](bug-q11-sorting-cannot-pause.md): reading a series that was written out of order stopped all of a node's queries.
 - [S1](bug-s1-long-labels-in-blocks.md): one tenant's long labels ran every leader out of memory.

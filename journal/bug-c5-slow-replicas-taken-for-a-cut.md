@@ -27,5 +27,6 @@ Nothing.
 ## How it was attacked
 
 By reading, replicas that go from prompt to over 700 ms at once are still taken for a cut. The answer then says that it is incomplete, which is safe.
+This is still open. `TestReplicasThatAllTurnSlowAtOnceAreStillAMajority` shows that with replicas that take 900 ms, and is marked as expected to fail.
 
 A second reader stopped two real nodes of three for 1.2 s at a time, over 40 s. The old program marked 120 of 238 answers, and this one 4 of 125. Every answer had the right count.

@@ -20,6 +20,7 @@ An address is followed only once a write has come from it too, and the place is 
 ## What it cost
 
 A node follows up to 256 addresses for each tenant, in place of 256 in all. That was not timed. A load balancer is still not followed if all its tenants have used up their places, or for as long as 4,096 other addresses check between each of its checks and its next write.
+This is still open. `TestThousandsOfStrangersKeepNoLoadBalancerOut` shows that the loss of a load balancer gives no sign in the second case, without playing it through to a page. It is marked as expected to fail.
 
 ## What failed first
 

@@ -20,6 +20,7 @@ The hold now says that the hanging points are at most a lateness older than the 
 ## What it cost
 
 While such pods keep ending, their tenant's alerts about missing data are still a few minutes late. Let only load balancers and supervisors check `/-/ready`.
+This is still open. `TestPodsThatCheckANodeAndEndDelayNoAlerts` shows the delay in the simulation, and is marked as expected to fail.
 A sender whose every try hangs on the way to another lost node, for over 3 minutes, is no longer awaited by this sign. The same limit applies to any run of failures.
 
 ## What failed first

@@ -21,6 +21,7 @@ Giving every tenant that part at all times would have been simpler. But then a t
 ## What it cost
 
 A large tenant that pauses for 10 s may then flood a node with up to its part for 40 s. A node that holds none of a tenant's series still cannot tell its late return after a start from a flood.
+This is still open. `TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` shows that, with 42% of the writes stored in the second half minute, and is marked as expected to fail.
 
 ## What failed first
 

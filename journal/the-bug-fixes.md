@@ -102,6 +102,10 @@ These have neither a failed attempt nor a proof for all that is left.
 | [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
+| [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer while thousands of other addresses check a node, or once its tenants have used up their places | Also remembering addresses that have only written, for the first case. The case was shown too late for that |
+| [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
+| [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
+| [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Replicas that all turn slow at once | Waiting 4 s for every replica, which would slow every answer during a real cut |
 
 ### Remainders that no test shows
 
@@ -109,9 +113,8 @@ The pages of some fixed bugs admit a case that is left. Most were found by readi
 
 - **Stored data.** A rescued point can give way to a later value if followers have different old lists ([D26](bug-d26-rescued-points-come-last.md)). A recovered partition goes by a lagging listing if the bucket's `latest` cannot be read just then ([D46](bug-d46-a-lagging-listing-hides-a-later-list.md), [D55](bug-d55-a-saved-list-hid-the-later-one.md)). A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
 - **Deletions.** Two clusters on one bucket remove each other's records of deletions ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)).
-- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). Replicas that all turn slow at once get an answer marked ([C5](bug-c5-slow-replicas-taken-for-a-cut.md)), and a list of alerts can be short with no mark if a single node falls silent as it grows to three ([P49](bug-p49-a-list-from-a-minority-is-not-marked.md)).
-- **False pages.** A load balancer is not followed while thousands of other addresses check a node ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)). A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
-- **Late or lost pages.** Pods that check a node and end delay their tenant by minutes ([H28](bug-h28-pods-that-end-held-their-tenant-for-good.md)). An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
-- **Refusals.** A large tenant that returns late after a start can be paced ([N9](bug-n9-returning-tenant-paced.md)).
+- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be short with no mark if a single node falls silent as it grows to three ([P49](bug-p49-a-list-from-a-minority-is-not-marked.md)).
+- **False pages.** A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
+- **Late or lost pages.** An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

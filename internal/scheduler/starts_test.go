@@ -12,6 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
@@ -79,6 +80,23 @@ func TestATenantThatComesLateAfterAStartCanWrite(t *testing.T) {
 		}
 		t.Logf("percent of its writes stored in each half minute: %v", stored)
 		assert.Greater(t, stored[1], 95)
+	})
+}
+
+// The same, at a node that takes the large tenant's writes and holds none of its series.
+func TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite(t *testing.T) {
+	if knownbug.Open(t, "N9", "the tenant was paced") {
+		return
+	}
+	grind(t, 25*megabyte, func(m *mill) {
+		m.noise = 20
+		small := load{tenant: "small", requests: 1, bytes: megabyte}
+		large := load{tenant: "large", requests: 4, bytes: megabyte}
+		m.SetShareOfSeries(func(tenant string) float64 { return map[string]float64{"small": 1}[tenant] })
+		m.run(300, small)
+		m.run(300, small, large)
+		m.run(300, small, large)
+		assert.Greater(t, 100*m.done["large"]/(300*large.requests*large.bytes), 95, "the tenant was paced in its second half minute")
 	})
 }
 

@@ -3,10 +3,12 @@ package ingress
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
@@ -94,6 +96,28 @@ func TestAddressesThatCameFirstKeepNoLoadBalancerOut(t *testing.T) {
 		})
 		assert.Equal(t, 1, lost[1], name)
 	}
+}
+
+// For 30 s, a new load balancer checks and writes twice a second. Strangers check between each check and the next write.
+func TestThousandsOfStrangersKeepNoLoadBalancerOut(t *testing.T) {
+	if knownbug.Open(t, "F25", "its loss gave no sign") {
+		return
+	}
+	play := func(strangers int) int {
+		var now time.Duration
+		return lostRoutes(func(rs *routes, before bool) {
+			if now += interval; !before || now <= start-30*sec {
+				return
+			}
+			rs.checked("balancer")
+			for i := range strangers {
+				rs.checked(strconv.Itoa(i))
+			}
+			rs.written("balancer", 1)
+		})[1]
+	}
+	require.Equal(t, 1, play(100), "beside a few strangers")
+	assert.Equal(t, 1, play(maxCheckers+1), "the load balancer was not followed, and its loss gave no sign")
 }
 
 func TestRoutesThatHaveEndedLeaveTheirPlaces(t *testing.T) {

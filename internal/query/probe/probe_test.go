@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -201,5 +202,22 @@ func TestACutIsStillMarkedWithinASecond(t *testing.T) {
 		_, ok := probe(t, p).ReadIndex(0)
 		require.False(t, ok)
 		require.Less(t, time.Since(began), time.Second)
+	})
+}
+
+// No replica has been slow before, so nothing tells the overload from a cut.
+func TestReplicasThatAllTurnSlowAtOnceAreStillAMajority(t *testing.T) {
+	if knownbug.Open(t, "C5", "slow replicas were taken for a cut") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		p, replicas := start(t, 2, 3, 4)
+		probe(t, p)
+		synctest.Wait()
+		for _, r := range replicas {
+			r.delay.Store(int64(900 * time.Millisecond))
+		}
+		_, ok := probe(t, p).ReadIndex(0)
+		require.True(t, ok, "slow replicas were taken for a cut")
 	})
 }

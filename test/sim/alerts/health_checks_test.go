@@ -192,6 +192,26 @@ func TestPodsThatCheckANodeAndEndHoldNoDeadHostsPageForGood(t *testing.T) {
 	})
 }
 
+// The same pods, which leave no request hanging, so that nothing is late.
+func TestPodsThatCheckANodeAndEndDelayNoAlerts(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "H28", "the pods' tenant is .* late") {
+		return
+	}
+	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
+		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
+		team, end := w.teams[0], w.Now+3*time.Minute
+		w.Every(sec, func() {
+			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
+				monitor.Checked(pod, "agent")
+				monitor.Begin(pod, team.id).End(false)
+			}
+		})
+		w.Pass(end - w.Now)
+		w.Require(team.late(team.fleet) < onTime, "alerts stalled: the pods' tenant is %v late", team.late(team.fleet))
+	})
+}
+
 // The load balancer loses one node after another, so a request can hang at each try. Each node has a direct writer.
 func TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody(t *testing.T) {
 	t.Parallel()
