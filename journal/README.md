@@ -227,7 +227,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L62](bug-l62-the-bucket-forgets-deletions.md): a recovery brought back deleted data, though the cluster had a bucket that could have remembered.
 - [L63](bug-l63-an-only-replica-ignores-the-signs.md): with one replica, a copied folder or a volume that was rolled back was served as complete.
 - [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
-- [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md): a recovery repeated the deletions that a copy of the cluster had left in its bucket.
+- [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) **(open)**: a recovery repeated the deletions that a copy of the cluster had left in its bucket. Such a copy still removes the original's records of deletions.
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L95](bug-l95-a-lone-node-did-not-stop.md): a node that was alone did not stop while its folder for state hung.
@@ -455,7 +455,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D23](bug-d23-leader-stuck-behind-a-lost-block.md): a leader still sealed nothing if the block that it never saw was recent, or the only one.
 - [D24](bug-d24-blocks-of-a-first-list-that-failed.md): the blocks of a partition's first seal stayed in the bucket for good if its proposal failed.
 - [D25](bug-d25-salvage-forgets-the-predecessors.md): after two leaders had gone back, the earlier blocks stayed in the bucket.
-- [D26](bug-d26-rescued-points-come-last.md): a rescued point gave way to a later one with its timestamp.
+- [D26](bug-d26-rescued-points-come-last.md) **(open)**: a rescued point gave way to a later one with its timestamp, and still can if followers have different old lists.
 - [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) **(open)**: a majority that is given a copy of the bucket seals into the copy.
 - [D28](bug-d28-kept-catalog-is-overwritten.md): a catalog that was kept from before a recovery could be overwritten.
 - [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.
@@ -473,8 +473,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D41](bug-d41-one-hung-transfer-shut-out-its-source.md): while transfers from one node hung, a single one from another kept all the rest of that node's waiting.
 - [D42](bug-d42-exemplars-kept-up-a-doubt.md): exemplars that were too new made a node doubt its right clock, and refuse their sender for good.
 - [D45](bug-d45-a-lagging-listing-stops-sealing.md): a listing that lagged made a leader take its bucket for a wrong one, and stop sealing.
-- [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
-- [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
+- [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) **(open)**: a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks. It still does if `latest` cannot be read just then.
+- [D55](bug-d55-a-saved-list-hid-the-later-one.md) **(open)**: such a log overwrote the only sign of the later list, by saving its own. It still does if it cannot read that sign.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.

@@ -26,4 +26,8 @@ Nothing.
 
 ## How it was attacked
 
-A second reader saw the test fail with the blocks added at the end. By reading, the blocks of two followers are put in the order of their answers. So a later value could still win if only the second follower has the earlier one, which takes followers at different old lists. That was not tried.
+A second reader saw the test fail with the blocks added at the end. By reading, the blocks of two followers are put in the order of their answers. So a later value could still win if only the second follower has the earlier one, which takes followers at different old lists.
+
+## What is left
+
+That case is real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` reads the second value after the rescue, and is marked as expected to fail. With the two followers exchanged, it passes. No fix has been tried.

@@ -30,3 +30,7 @@ Nothing.
 By reading, the listing alone still decides if the read of `latest` fails just then, or if the lost replicas died before they had saved the list.
 
 A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.
+
+## What is left
+
+`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` in `internal/shard` fails the read of `latest` for one step of the leader, and finds the later block among the garbage. It is marked as expected to fail, and passes if the read succeeds. No fix has been tried.

@@ -27,3 +27,7 @@ Nothing.
 ## How it was attacked
 
 No second reader has attacked it. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there. If it cannot be read just then it is overwritten, as before. To fail the save instead would stop all saves on a bucket that answers 403 for a missing object.
+
+## What is left
+
+`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` in `internal/shard` fails the read of `latest` during one save, and finds the later block among the garbage. It is marked as expected to fail, and passes if the read succeeds. No fix has been tried.

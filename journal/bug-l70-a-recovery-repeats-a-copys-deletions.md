@@ -26,6 +26,7 @@ The marker alone would not do, since the operator is told to delete it after a r
 ## What is left
 
 This was found by reading. Each of two clusters on one bucket removes the other's objects, so a recovery may miss a deletion as it did before L62.
+`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` in `internal/deletion` shows the removal, and is marked as expected to fail. No fix has been tried.
 
 ## How it was attacked
 

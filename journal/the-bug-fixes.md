@@ -101,6 +101,10 @@ These have neither a failed attempt nor a proof for all that is left.
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
+| [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers with different old lists | Ordering the followers' blocks by the age of their lists. The case was shown too late to build and attack that |
+| [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) | A listing that lags, and a failed read of `latest` as the leader seals | Sealing nothing until the read succeeds, which would stop it on a bucket that answers 403 for a missing object |
+| [D55](bug-d55-a-saved-list-hid-the-later-one.md) | The same as the leader saves its list | Failing the save, which would stop all saves on such a bucket |
+| [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer while thousands of other addresses check a node, or once its tenants have used up their places | Also remembering addresses that have only written, for the first case. The case was shown too late for that |
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
@@ -111,8 +115,7 @@ These have neither a failed attempt nor a proof for all that is left.
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
-- **Stored data.** A rescued point can give way to a later value if followers have different old lists ([D26](bug-d26-rescued-points-come-last.md)). A recovered partition goes by a lagging listing if the bucket's `latest` cannot be read just then ([D46](bug-d46-a-lagging-listing-hides-a-later-list.md), [D55](bug-d55-a-saved-list-hid-the-later-one.md)). A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
-- **Deletions.** Two clusters on one bucket remove each other's records of deletions ([L70](bug-l70-a-recovery-repeats-a-copys-deletions.md)).
+- **Stored data.** A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
 - **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be short with no mark if a single node falls silent as it grows to three ([P49](bug-p49-a-list-from-a-minority-is-not-marked.md)).
 - **False pages.** A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
 - **Late or lost pages.** An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).

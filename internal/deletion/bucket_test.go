@@ -15,6 +15,7 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -44,6 +45,25 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	_, err := Remembered(ctx, b, cluster)
 	require.ErrorContains(t, err, objectOf(cluster, 9))
 	require.Empty(t, turn(func() ([]catalog.RecentDeletion, error) { return nil, nil }))
+}
+
+// A copy of a cluster has the original's ID, and so its folder, but its catalog lacks the deletions that the original has made since.
+func TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
+	if knownbug.Open(t, "L70", "what a recovery of the original finds") {
+		return
+	}
+	const cluster = 7
+	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
+	turn := func(leader Writer, recent ...catalog.RecentDeletion) []Object {
+		_, err := mirror(ctx, b, cluster, leader, func(context.Context) ([]catalog.RecentDeletion, error) { return recent, nil })
+		require.NoError(t, err)
+		all, err := Remembered(ctx, b, cluster)
+		require.NoError(t, err)
+		return all
+	}
+	made := Object{deletionNumbered(1), Writer{1, "original:9401"}}
+	require.Equal(t, []Object{made}, turn(made.By, made.RecentDeletion))
+	require.Contains(t, turn(Writer{1, "copy:9401"}), made, "what a recovery of the original finds")
 }
 
 // A hungFolder is one whose mount hangs until it is released.

@@ -2,9 +2,12 @@ package shard
 
 import (
 	"context"
+	"errors"
+	"io"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -14,6 +17,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -177,4 +181,59 @@ func TestAHealthyNewBucketCountsNoFailure(t *testing.T) {
 	_, err = r[0].Garbage(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, 1, failures(), "a pointer that cannot be read is a failure")
+}
+
+// A flakyPointer fails to read the object that names the latest list, while failing is set.
+type flakyPointer struct {
+	bucket.Bucket
+	failing atomic.Bool
+}
+
+func (b *flakyPointer) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if b.failing.Load() && path.Base(name) == block.LatestListPointer {
+		return nil, errors.New("the bucket is busy")
+	}
+	return b.Bucket.Get(ctx, name, offset, length)
+}
+
+// goBackWhileThePointerFails has a log that has gone back take a step, during which the pointer cannot be read, and then seal.
+func goBackWhileThePointerFails(t *testing.T, step func(old bucketUser)) {
+	flaky := &flakyPointer{Bucket: emptyBucket()}
+	lagging := &laggingBucket{Bucket: flaky}
+	r := replicasOn(t, lagging, lagging)
+	original, old := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	lagging.freeze(t)
+	sealPeriod(t, 2, original)
+	require.NoError(t, original.SaveList(t.Context(), nil))
+
+	endPeriod(2, start+10, old)
+	flaky.failing.Store(true)
+	step(old)
+	flaky.failing.Store(false)
+	settleBlocks(t, old.Shard, start)
+	require.EqualValues(t, 2, old.served.Sealed)
+	lagging.frozen = nil
+	garbage, err := old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
+}
+
+func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals(t *testing.T) {
+	if knownbug.Open(t, "D46", "the only copy of the later points") {
+		return
+	}
+	goBackWhileThePointerFails(t, func(old bucketUser) {
+		_, _ = lead(t, old) // It would be right to refuse.
+	})
+}
+
+func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList(t *testing.T) {
+	if knownbug.Open(t, "D55", "the only copy of the later points") {
+		return
+	}
+	goBackWhileThePointerFails(t, func(old bucketUser) {
+		_ = old.SaveList(t.Context(), nil) // It would be right to refuse.
+	})
 }

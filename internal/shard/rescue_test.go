@@ -12,6 +12,7 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -330,4 +331,46 @@ func TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint(t *
 	_, err = query(t, r[1].store, everything("a"))
 	require.ErrorIs(t, err, blockstore.ErrUnavailable)
 	require.Equal(t, []int{3, 3}, giveUp(t, inTheCopy.Name, r[1], r[0]))
+}
+
+// The first follower has given up its files for a block with the first value, which was then merged into the lost one.
+// So it can save only the second value, while the second follower, which has adopted neither block, saves the first.
+func TestARescuedPointStandsThoughTheFollowersHaveDifferentLists(t *testing.T) {
+	if knownbug.Open(t, "D26", "the value after the rescue") {
+		return
+	}
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared, shared)
+	const at = longAgo + 30*24*hour
+	seal := func(period uint64, at int64, value float64) {
+		for _, each := range r {
+			each.Append("a", Origin{At: start}, []model.Series{point("a", at, value, "__name__", "m")})
+			each.Cut(period)
+		}
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	seal(1, longAgo, 1)
+	require.NoError(t, r[2].Adopt(t.Context()))
+	seal(2, at, 1)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	seal(3, at, 2)
+	_, err := lead(t, r...)
+	require.NoError(t, err)
+	garbage, err := r[0].Garbage(t.Context())
+	require.NoError(t, err)
+	require.Len(t, garbage, 2, "the inputs of the merge")
+	for _, name := range garbage {
+		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
+	}
+
+	lost := r[0].served.Blocks[1].Name
+	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost))
+	r[0].served.blocks[1].bytes.DropLocal()
+	giveUp(t, lost, r...)
+	got, err := query(t, r[0].store, everything("a"))
+	require.NoError(t, err)
+	points := got[`{__name__="m"}`]
+	require.Len(t, points, 2)
+	require.Equal(t, points[longAgo], points[at], "the value after the rescue")
 }
