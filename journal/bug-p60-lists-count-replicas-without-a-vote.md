@@ -35,4 +35,12 @@ The answer has one more field, which older releases ignore. In the three cases a
 
 ## How it was attacked
 
-No second reader has attacked it yet.
+A second reader ran the tests of `ruler` and `rulesapi`, which pass, and the two above 30 times with the race detector. The rest is by reading.
+
+- **Evaluation and the watchdog are unchanged.** Only `Status` and `Confirm` ask for the rules' alerts, and only the lists call them. With no voters named, the new condition is false.
+- **A joint membership** names no voters, since all but the founder are unannounced until it ends.
+- **A deposed leader** needs a majority of its voters. That shares a node with every majority of the same voters, and of those one change later. An only voter cannot be deposed.
+- **Stale voters leave a narrow case, which is new with this fix.** A leader is paused while the others make two changes of membership, and the catalog still names it as a holder. It wakes, and answers before it steps down, as does one of its former voters that lags.
+  If those two answer first, they confirm a list that is as old as the follower's state. Before, a third holder had to answer. We did not try this, and no test shows it.
+
+The older count among all holders is still enough by itself, which is [P61](bug-p61-newcomers-confirm-a-list.md).

@@ -1267,4 +1267,7 @@ Six places in the tests of `shard` give a replica another bucket by `Replace`, w
 
 `TestANodeWithANewDiskIsNotReadyWhileItIsBeingFilled` demanded that a node is listed as `up` as soon as it is ready, which since L49 comes a round trip later ([C47](bug-c47-ready-a-round-trip-before-up.md)).
 At that moment it now demands that the node has been promoted in both groups, and is `syncing` or `up`. It still stops the next node at once and demands that a write succeeds, and then it demands `up`. Its load, faults and timing are the same.
-With the fix of L2 taken out, it fails on the promotions and on the write. No second reader has checked this yet.
+With the fix of L2 taken out, it fails on the promotions and on the write.
+A second reader agrees. It no longer demands `up` at the moment of readiness, which is not promised, and is as strict about what is: the write still follows the stop with no wait.
+The count cannot fall short by chance, unless `/metrics` itself fails. A leader counts a promotion as it proposes it, only the two nodes that are asked can lead until then, and neither restarts. A promotion that is proposed twice could make the count too high, and the write still guards that case.
+It passed four more times of four, all at once on three crowded cores.

@@ -117,7 +117,7 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Stored data.** A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
-- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be short with no mark if a single node falls silent as it grows to three ([P49](bug-p49-a-list-from-a-minority-is-not-marked.md)).
+- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be old with no mark if a deposed leader has missed two changes of membership ([P60](bug-p60-lists-count-replicas-without-a-vote.md)).
 - **False pages.** A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
 - **Late or lost pages.** An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
 
