@@ -1,6 +1,6 @@
 """Nodes that join, leave, lose their disks, or are recovered."""
 import glob, json, os, shutil, signal, struct, time
-from cluster import now, until
+from cluster import ADMIN, now, until
 from load import DAY, RULES, Load, Tenant, key
 from steps import born, die, fill, holders, look, ms, sure, together
 from stories import story
@@ -192,6 +192,71 @@ def recover_reset(run):
             c.accept_loss()  # The restore has put back the earlier settings.
         fill(shop, lost, "after")
         [look(shop, n) for n in c.nodes]
+        c.close()
+
+
+@story
+def recover_marks(run):
+    """A recovery loses points. Answers are marked until that is accepted, through faults, and also in a cluster that is restored from a backup."""
+    def judge_marks(c, tenant, marked, when):
+        for n in c.nodes:
+            for what in ("points", "series", "names"):
+                read = lambda **more: tenant.read(n, what, {}, ms() - DAY, ms(), **more)
+                if marked:
+                    seen = read()
+                    told = not seen.get("complete") and any("loss_accepted_until" in w for w in seen.get("warnings", ()))
+                    run.claim("B10 G6 D18", told, f"an answer is marked for the loss {when}")
+                    run.claim("G8", not read(strict=True), f"a query with partial_response=false fails {when}")
+                else:
+                    run.claim("G7 D18", until(lambda: read().get("complete"), 10), f"an answer is complete {when}")
+
+    def keeps_marks(c, tenant, after):
+        judge_marks(c, tenant, True, f"after {after}")
+        for kind in ("wipe", "kill-all"):
+            run.strike(c, kind)
+            time.sleep(10)  # Until then an answer may be marked for the fault alone.
+            judge_marks(c, tenant, True, f"after {after} and {kind}")
+
+    c = run.cluster()
+    left, *lost = c.form(3)
+    load, shop, ids = Load(c, run.seed), Tenant(c, "shop"), c.ids()
+    for host, protocol in enumerate(("remote", "lines", "otlp")):
+        load.sender(shop, f"h{host}", protocol, lambda s, host=host: [[key("up_x", host=f"h{host}", i=i), s * 1000, 1.0] for i in range(20)])
+    time.sleep(10)
+    with run.fault(c, "recover", c.nodes, majority=True):
+        t0 = now()
+        left.stop()
+        sure(lambda: shop.write(lost[0], [[key("lost_x"), ms(), 1.0]]))
+        time.sleep(8)
+        c.nodes = [left]
+        [n.stop() for n in lost]
+        run.record.add("loss", t0=t0 - 1, t1=now())
+        c.recover([ids[n] for n in lost])
+        left.start()
+        c.settle()
+        judge_marks(c, shop, True, "at the survivor")
+        c.join(), c.join()
+        run.claim("D18", c.replicated(), "replicas are rebuilt after a recovery")
+        for n in c.nodes:
+            n.flags = ["--join", ",".join(m.peer for m in c.nodes)]
+        keeps_marks(c, shop, "a recovery")
+        backups = []
+        for name, flags in (("whole", []), ("one", ["--tenant", "shop"])):
+            t0 = now()
+            run.claim("D13", c.command(left, "backup", f"{run.dir}/{name}.backup", *flags).returncode == 0, "a backup follows a recovery")
+            backups.append(dict(restored=name, t0=t0, t1=now()))
+        c.accept_loss()
+        judge_marks(c, shop, False, "once the loss is accepted")
+    load.stop()
+    c.close()
+    for backup in backups:
+        c = run.cluster(name=backup["restored"], partitions=12)
+        c.form(3)
+        run.claim("D16", c.command(c.nodes[0], "restore", c.dir + ".backup").returncode == 0, "a restore brings the marks")
+        copy = Tenant(c, "shop", token=ADMIN, as_of=backup)
+        keeps_marks(c, copy, "a restore")
+        c.accept_loss()
+        judge_marks(c, copy, False, "once the restored loss is accepted")
         c.close()
 
 
