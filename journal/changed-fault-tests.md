@@ -1271,3 +1271,7 @@ With the fix of L2 taken out, it fails on the promotions and on the write.
 A second reader agrees. It no longer demands `up` at the moment of readiness, which is not promised, and is as strict about what is: the write still follows the stop with no wait.
 The count cannot fall short by chance, unless `/metrics` itself fails. A leader counts a promotion as it proposes it, only the two nodes that are asked can lead until then, and neither restarts. A promotion that is proposed twice could make the count too high, and the write still guards that case.
 It passed four more times of four, all at once on three crowded cores.
+
+## The marks of a recovery
+
+The second checker has a new story, [`recover-marks`](promise-check-at-version-6.md#a-new-story). No other story has changed, and nor has the judge.
