@@ -387,11 +387,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W20](bug-w20-a-muted-alert-does-not-page-anew.md): without `send_resolved`, a muted alert did not page anew after the rest of its group had ended.
 - [W21](bug-w21-a-new-group-records-the-past.md): a new group recorded for the time before it was made.
 - [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) **(open)**: a total over series of which one was left out misses a breach.
-- [W23](bug-w23-a-long-group-interval-outside.md): an outside Alertmanager with a long `group_interval` could miss a late alert.
+- [W23](bug-w23-a-long-group-interval-outside.md) **(open)**: an outside Alertmanager with a long `group_interval` could miss a late alert. It still can if it hides its status.
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
 - [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: if the catalog keeps no revision, an edit still reaches back into a hold.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
-- [W27](bug-w27-a-renamed-group-resolves-its-successor.md): the last page of a renamed group resolved the same alert of its successor.
+- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can while one request is on its way.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 - [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
 - [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) **(open)**: a rule that reads left-out series goes on for the others, though promise R12 says that it stops.
@@ -408,7 +408,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
 - [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) **(open)**: a breach never pages if it ends while the alert's range covers a hole.
-- [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
+- [W44](bug-w44-a-gap-is-forgotten.md) **(open)**: a gap was forgotten when its rule moved, and its readers paged for the hole. It still is beyond about 600, or by a node with an old catalog.
 - [W45](bug-w45-a-second-gap-replaces-the-first.md): a second gap replaced the first, and a reader with an offset of days paged for that.
 - [W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md): recording rules passed a gap on for a month, or dropped it after an hour.
 - [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
@@ -529,7 +529,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K31](bug-k31-many-late-senders-hold-for-good.md): many senders that stayed behind held their tenant's alerts for good.
 - [K32](bug-k32-a-run-of-failures-holds-for-good.md): a steady trickle of failed requests held a tenant's alerts for as long as it lasted.
 - [K33](bug-k33-a-restart-forgets-points-of-a-step.md): a restart during the trial of a step made queries short again.
-- [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md): a silence that was made after a step of all clocks muted nothing.
+- [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) **(open)**: a silence that was made after a step of all clocks muted nothing. One that is slow to arrive still begins late.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

@@ -40,3 +40,7 @@ A second reader took the fix out, and its test failed because the silenced alert
 
 The UI dates a silence as it is sent, by the node's `Date` header to within 2.5 s, so a form that has been open for long is covered. `tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
 Two narrow cases remain. A request that is over 5 s on its way is `pending` as before. And if one machine alone is an hour ahead, a silence that it is sent for an hour from now, to within 5 s, mutes at once.
+
+## What is left
+
+`TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` in `internal/heartbeat` is marked as expected to fail. It shows that the node no longer takes a start for the present if the request was 6 s on its way. It posts no silence, and no test shows the case of one machine that is ahead. Nothing has been built for this.

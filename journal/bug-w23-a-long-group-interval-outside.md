@@ -31,3 +31,7 @@ Nothing.
 
 A second reader saw the first test fail when the routes are ignored. They broke the fix in two ways: with a renamed group, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md),
 and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-not-repeated.md). They did not run a real Alertmanager either.
+
+## What is left
+
+`TestALatePageOutlastsALongGroupIntervalBehindAProxy` in `internal/ruler/notify` is marked as expected to fail. An Alertmanager that hides its status is shown a breach of 20 minutes for 5 min 10 s, which is too short for a `group_interval` of 15 minutes. Nothing has been built for this.

@@ -44,3 +44,7 @@ Within one partition, a page was not looked at while an earlier one of its label
 A second reader saw five tests fail without the fix. `TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager` then moved a flapping alert's rule again and again, with holds, elections, restarts and outages of two Alertmanagers.
 No alert was left firing or left resolved, and every revision was finished. On three real nodes, `TestARuleThatMovesTwiceInAHoldIsNotResolvedWhileItFires` gets one resolution, at the true time, and fails with the program from before the fix.
 They broke it with a long `group_interval`, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md). A tenant's own pager as the destination was only read.
+
+## What is left
+
+`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` in `internal/ruler/notify` is marked as expected to fail. The old group's resolution takes two seconds to arrive, and ends the page that its successor has sent meanwhile. Nothing has been built for this.

@@ -40,3 +40,7 @@ This page also told of a second gap that replaces the first. That became [W45](b
 
 A second reader undid it, and all six cases of its first test failed. They read each writer of the two formats for the cluster version, and filled a small catalog with the gaps of sixty tenants.
 That found [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md) and [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md). They ran no real processes, and no mix of releases.
+
+## What is left
+
+Two tests are marked as expected to fail. In the catalog's `TestEveryGapOfALargeGroupIsRemembered`, 606 of 700 gaps are kept. In the ruler's `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges`, a reader pages for the hole once a node with such a copy leads its partition. Nothing has been built for this.

@@ -100,6 +100,10 @@ These have neither a failed attempt nor a proof for all that is left.
 | [Q41](bug-q41-a-delta-after-a-deletion-got-400.md) | A delta that is deleted between its being applied and its being read back | Noting the tenant's last deletion as the delta is applied. The case was shown too late to change the write path |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
+| [W44](bug-w44-a-gap-is-forgotten.md) | Over about 600 gaps of a tenant, and a node whose catalog lacks two changes | Suspending every reader of a time for which gaps were forgotten, which is a new format. Confirming the catalog before each window, which stops rules while it has no leader |
+| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor's page that overtakes a resolution on its way | Having the successor repeat its page once the resolution has arrived. That only shortens the false resolution |
+| [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |
+| [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
 | [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers with different old lists | Ordering the followers' blocks by the age of their lists. The case was shown too late to build and attack that |
 | [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) | A listing that lags, and a failed read of `latest` as the leader seals | Sealing nothing until the read succeeds, which would stop it on a bucket that answers 403 for a missing object |
@@ -119,7 +123,5 @@ The pages of some fixed bugs admit a case that is left. Most were found by readi
 
 - **Stored data.** A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
 - **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be old with no mark if a deposed leader has missed two changes of membership ([P60](bug-p60-lists-count-replicas-without-a-vote.md)).
-- **False pages.** A rule's hole is forgotten beyond about 600, or by a node whose catalog lacks two changes ([W44](bug-w44-a-gap-is-forgotten.md)).
-- **Late or lost pages.** An Alertmanager that hides its status is taken to have the default intervals ([W23](bug-w23-a-long-group-interval-outside.md)). A renamed group can end its successor's page until the next repeat ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)). A silence can begin at the wrong time after a step of the clocks ([C9](bug-c9-a-silence-after-a-step-of-all-clocks.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

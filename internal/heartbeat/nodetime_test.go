@@ -9,6 +9,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -220,4 +221,22 @@ func TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The client and the node's machine have both stepped forwards. The client begins a silence at once, by naming its own time.
+func TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce(t *testing.T) {
+	if knownbug.Open(t, "C9", "the silence is left pending") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const step = 95 * sec
+		c := newCluster(t, 1, 1)
+		n := c.nodes[0]
+		c.sendToAll(c.nodes, time.Minute)
+		n.skew.Store(int64(step))
+		startsAt := time.Now().Add(step).UnixMilli()
+		require.True(t, n.time.SteppedTo(startsAt), "the step is not noticed")
+		n.run(6 * sec)
+		require.True(t, n.time.SteppedTo(startsAt) || startsAt <= n.time.Now().UnixMilli(), "the silence is left pending")
+	})
 }

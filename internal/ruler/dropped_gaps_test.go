@@ -234,3 +234,35 @@ func TestTheGapOfARetiredRuleReachesTheCatalogOnlyByTheClusterVersion(t *testing
 		assert.Empty(t, w.dropped, "a node of the last release cannot decode that change")
 	})
 }
+
+// The last node's copy of the catalog stands still before the revision with the rule is finished, and the group is edited again.
+// That node then comes to lead the reader's partition.
+func TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges(t *testing.T) {
+	if knownbug.Open(t, "W44", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-2600=1`)
+		w.send(`costly{host="a"} 0-2600=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.loadSlowly("reader", falseAlert)
+		w.makeHole(300)
+		w.fail("catalog", true)
+		moveHoled(w)
+		pages := w.runTo(1400)
+		old := w.copyOfCatalog()
+		w.nodes[nodes-1].catalog = &world{
+			tenant: w.tenant, version: old.Version, groups: old.RuleGroups[w.tenant.ID], superseded: old.Superseded[w.tenant.ID],
+			failing: map[string]bool{"catalog": true},
+		}
+		w.restart(nodes - 1)
+		w.fail("catalog", false)
+		pages += w.runTo(1800)
+		require.NotEmpty(t, w.DroppedGaps(""))
+		w.loadSlowly("g", wholeRecorder+", {record: third, expr: load}")
+		require.NotContains(t, pages+w.runTo(2000), "False", "it pages with a current catalog")
+		w.elect(1, nodes-1, false)
+		assert.NotContains(t, w.runTo(2400), "False", "a false page")
+	})
+}

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -77,6 +78,8 @@ type node struct {
 	replicas  [partitions]*fakeReplica
 	stop      func()
 	clock     steppedClock
+	// catalog, if set when the node starts, is its own copy of the catalog.
+	catalog Catalog
 }
 
 type steppedClock struct {
@@ -116,7 +119,7 @@ func newWorld(t *testing.T, destinations ...string) *world {
 func (w *world) start(i int) {
 	n := w.nodes[i]
 	n.scheduler = NewScheduler(Config{
-		StateBytes: w.stateBytes, Catalog: w, Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
+		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
 		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),

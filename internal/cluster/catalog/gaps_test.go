@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 )
@@ -99,4 +100,23 @@ func TestRevisionsAreFinishedHoweverManyGapsGoWithThem(t *testing.T) {
 		defer log.mu.Unlock()
 		require.Less(t, len(log.stragglers[0]), multiraft.MaxEntry)
 	})
+}
+
+// 700 recording rules, each with a hole of ten minutes, leave their group. A reader pages for any hole that is forgotten.
+func TestEveryGapOfALargeGroupIsRemembered(t *testing.T) {
+	if knownbug.Open(t, "W44", "gaps are forgotten") {
+		return
+	}
+	s := roomyState(t, release.DroppedGaps, 1<<30)
+	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1))
+	s.proposeKeeping(t, put("n", "g", "second", 1))
+	g := s.Superseded["a"][0]
+	finish := &FinishRevisions{Tenant: "a", Through: map[uint64]uint64{g.Created: g.Revision}}
+	for i := range 700 {
+		finish.Gaps = append(finish.Gaps, DroppedGap{Metric: fmt.Sprintf("m%039d", i), From: 1, To: 600_000, Cause: 600_000, Interval: 60_000})
+	}
+	s.proposeKeeping(t, Change{FinishRevisions: finish})
+	kept := len(s.Tenants["a"].DroppedGaps)
+	require.NotZero(t, kept)
+	require.Equal(t, len(finish.Gaps), kept, "gaps are forgotten")
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
@@ -143,4 +144,21 @@ func TestALatePageIsShownForAWholeTurnAfterItsAlertmanagerRestarts(t *testing.T)
 			assert.Less(t, r.resolved[0], at+7*time.Minute)
 		})
 	}
+}
+
+// A proxy lets only alerts through to an Alertmanager whose group_interval is 15 minutes.
+func TestALatePageOutlastsALongGroupIntervalBehindAProxy(t *testing.T) {
+	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		sendLatePage(t, r, configured{recorder: r})
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Greater(t, r.resolved[0]-r.firing[0], 15*time.Minute, "it is resolved before its group's turn")
+	})
 }

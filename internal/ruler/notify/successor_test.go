@@ -1,0 +1,74 @@
+package notify
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+)
+
+// A distant Alertmanager gets each request after two seconds.
+type distant struct{ *recorder }
+
+func (d distant) RoundTrip(r *http.Request) (*http.Response, error) {
+	select {
+	case <-time.After(2 * time.Second):
+		return configured{recorder: d.recorder}.RoundTrip(r)
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+}
+
+// The successor's page is opened just after the old group has asked for it, and overtakes the old group's resolution.
+func TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage(t *testing.T) {
+	if knownbug.Open(t, "W27", "the successor's page is ended") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		now := func() int64 { return time.Now().UnixMilli() }
+		labels := model.FromStrings("alertname", "A")
+		alertmanager, old, successor := &recorder{began: time.Now()}, &recorder{state: rulestate.New()}, &recorder{state: rulestate.New()}
+		page := func(group uint64, log *recorder, link http.RoundTripper, namesakes func(context.Context, string, uint64, []*rulestate.Page) []Namesake) {
+			at := now()
+			_ = log.Commit(t.Context(), rulestate.Define{Group: group, Tenant: "t", Revision: group, At: at, Next: at, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: group, Revision: group, Window: at, Next: at + 60_000, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: at}}}}})
+			go NewDispatcher(DispatcherConfig{
+				Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a" + alertsPath} }, Transport: link}),
+				State:  log.state, Log: log, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now,
+				Expr: func(rulestate.RuleID) string { return "" }, Namesakes: namesakes,
+			}).Run(t.Context())
+		}
+		asked := make(chan struct{})
+		noteAsked := sync.OnceFunc(func() { close(asked) })
+		start := now()
+		page(1, old, distant{alertmanager}, func(_ context.Context, tenant string, to uint64, _ []*rulestate.Page) []Namesake {
+			defer noteAsked()
+			return Namesakes(successor.state.Pages(tenant), to, []model.Labels{labels})
+		})
+		time.Sleep(time.Minute)
+		_ = old.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: start + 60_000, Next: start + 120_000, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+		<-asked
+		opened := time.Since(alertmanager.began)
+		page(2, successor, configured{recorder: alertmanager}, nil)
+		time.Sleep(10 * time.Second)
+
+		alertmanager.mu.Lock()
+		defer alertmanager.mu.Unlock()
+		fired := slices.Max(alertmanager.firing)
+		require.GreaterOrEqual(t, fired, opened, "the successor has not paged")
+		for _, resolved := range alertmanager.resolved {
+			require.Less(t, resolved, fired, "the successor's page is ended")
+		}
+	})
+}
