@@ -40,4 +40,4 @@ A second reader asked every node of real clusters for its alerts four times a se
 - Beside two nodes of release 0.1.0, with one of them dead.
 
 But lists were marked after a recovery, and when a node died before it was filled. That was [P60](bug-p60-lists-count-replicas-without-a-vote.md), which has been fixed since.
-A new replica that is still empty does not answer. But from its first snapshot on it counts towards the majority, though it has no vote, so a list can still be short without a warning. That is the open bug [P61](bug-p61-newcomers-confirm-a-list.md).
+A new replica that is still empty does not answer. But from its first snapshot on it counted towards the majority, though it had no vote, so a list could still be short without a warning. That was [P61](bug-p61-newcomers-confirm-a-list.md), which has been fixed since.

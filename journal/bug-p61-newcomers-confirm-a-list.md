@@ -1,6 +1,6 @@
-# P61: new replicas that have not caught up can confirm a list of alerts
+# P61: new replicas that had not caught up could confirm a list of alerts
 
-**This bug is open.** It is what the fix of [P49](bug-p49-a-list-from-a-minority-is-not-marked.md) left, and breaks promise R13. Pages do not depend on the lists.
+This is what the fix of [P49](bug-p49-a-list-from-a-minority-is-not-marked.md) left, and it broke promise R13. Pages do not depend on the lists.
 
 ## How it showed
 
@@ -12,13 +12,28 @@ In another run it was killed before the partition's snapshot had arrived, and th
 
 ## The cause
 
-A list is confirmed by a majority of the holders that the catalog names, whether they vote or not. The log commits without those that do not, so they can lack any number of entries.
-By reading, the same holds in any move in which such replicas and lagging voters make a majority of the holders, and the leader does not answer.
+A list was confirmed by a majority of the holders that the catalog names, whether they voted or not. The log commits without those that do not, so they can lack any number of entries.
+By reading, the same held in any move in which such replicas and lagging voters make a majority of the holders, and the leader does not answer.
 
 ## The fix
 
-None has been built. Each replica could say whether it votes, and only those that do would count. Older releases do not say so, and a voter of theirs must still count.
+In its answer to a list, a replica says if it has no vote. The list is confirmed if the voters that have answered outnumber the holders that are silent, or, as before, by a majority of the leader's voters.
+The silent ones are then no majority of the voters, even if a newcomer has been promoted and does not know it yet. Where all holders vote, this is the old majority.
+It also lets two of three voters confirm a list while a fourth replica is being filled and there is no leader, which a plain count of votes among all holders would not.
+
+The evaluation of rules and the watchdog do not ask for the rules' alerts. No replica tells them that it has no vote, so they count as before.
+
+The rule does not close [P62](bug-p62-former-voters-confirm-a-list.md), since a former voter that lags believes that it votes.
 
 ## The tests
 
-`TestNewcomersWithoutAVoteConfirmNoList` in `ruler` is marked as expected to fail.
+`TestNewcomersWithoutAVoteConfirmNoList` in `ruler` fails without the fix. `TestNewcomersWithoutAVoteMarkNoList` and the tests of [P60](bug-p60-lists-count-replicas-without-a-vote.md) guard promise Q1 against a fix that goes too far.
+The fake replicas of the package's other tests now name their voters, as real ones do.
+
+A real node with twelve firing alerts grew to three while all were asked for the alerts. None of 635 lists was marked or short, nor any of 266 after the first node was killed. With two killed, all 3 were marked.
+Nor was any of 2,711 lists marked while it grew only to two. We did not repeat the first case on real nodes, and no second reader has attacked the fix.
+
+## What it cost
+
+The answer has one more field, which older releases ignore. A newcomer of an older release does not send it and still counts, so the fix is whole once all nodes run this release.
+A list that only newcomers could confirm now waits up to 4 s for a voter, and is then marked.

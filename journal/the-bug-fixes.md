@@ -110,7 +110,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | [D55](bug-d55-a-saved-list-hid-the-later-one.md) | The same as the leader saves its list | Failing the save, which would stop all saves on such a bucket |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
-| [P61](bug-p61-newcomers-confirm-a-list.md) | A list of alerts that only new replicas confirm | Counting only replicas that say that they vote. It was found too late to change the protocol and test that |
+| [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer while thousands of other addresses check a node, or once its tenants have used up their places | Also remembering addresses that have only written, for the first case. The case was shown too late for that |
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
 | [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
@@ -122,6 +122,6 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Stored data.** A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
-- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)). A list of alerts can be old with no mark if a deposed leader has missed two changes of membership ([P60](bug-p60-lists-count-replicas-without-a-vote.md)).
+- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -40,10 +40,12 @@ type progress struct {
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
 	// Voters come with the Rules from a leader, unless some have only just become voters.
 	Voters []rpc.NodeID `json:"voters,omitempty"`
+	// NoVote comes with the Rules from a replica that is no voter, as far as it knows.
+	NoVote bool `json:"no_vote,omitempty"`
 
 	// from is the node that answered.
 	from rpc.NodeID
-	// confirmed is set by gather if a majority of the replicas answered.
+	// confirmed is set by gather if a majority of the replicas answered. For a list, those without a vote are left out.
 	confirmed bool
 }
 
@@ -107,6 +109,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			if leading {
 				p.Leader = s.leaderStatusOf(id)
 			}
+			p.NoVote = request.Rules && !slices.Contains(status.Voters, s.cfg.Network.Self())
 			if !request.Rules {
 				p.Leader.Early = nil
 			} else if leading && len(status.Unannounced) == 0 {
@@ -131,6 +134,7 @@ type poll struct {
 	replicas []rpc.NodeID
 	best     progress
 	answers  int
+	votes    int // the answers without NoVote
 	answered []rpc.NodeID
 	voters   []rpc.NodeID // as the leader has named them
 	led      bool
@@ -146,7 +150,12 @@ func (p *poll) add(answer progress) {
 	if answer.Voters != nil {
 		p.voters = answer.Voters
 	}
-	p.best.confirmed = p.answers > len(p.replicas)/2 || p.mostVotersAnswered()
+	if !answer.NoVote {
+		p.votes++
+	}
+	// If the voters that have answered outnumber the silent replicas, those cannot have committed anything by themselves.
+	silent := len(p.replicas) - p.answers
+	p.best.confirmed = p.votes > silent || p.mostVotersAnswered()
 }
 
 // mostVotersAnswered reports whether a majority of the leader's voters have answered. During a move and after a recovery,

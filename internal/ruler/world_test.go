@@ -349,11 +349,12 @@ func (r *fakeReplica) Clock() int64              { return r.w.arrived() + r.w.ah
 func (r *fakeReplica) Status() multiraft.Status {
 	r.w.mu.Lock()
 	defer r.w.mu.Unlock()
+	voters := r.w.Replicas(r.id)
 	if r.deposed != 0 {
-		return multiraft.Status{Leading: true, Term: r.deposed}
+		return multiraft.Status{Leading: true, Term: r.deposed, Voters: voters}
 	}
 	log := r.w.logs[r.id]
-	return multiraft.Status{Leading: log.leader == r.node, Term: log.term}
+	return multiraft.Status{Leading: log.leader == r.node, Term: log.term, Voters: voters}
 }
 
 func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {
