@@ -27,10 +27,18 @@ Nothing.
 
 ## How it was attacked
 
-By reading, the listing alone still decides if the read of `latest` fails just then, or if the lost replicas died before they had saved the list.
+By reading, the listing alone still decided if the read of `latest` failed just then, and does if the lost replicas died before they had saved the list.
 
 A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.
 
+## A read that fails
+
+`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` in `internal/shard` fails the read of `latest` for one step of the leader, and found the later block among the garbage. Every error was taken for absence.
+
+Now the listing fails too, and its job is tried again later, if `latest` or the list that it names cannot be read. That covers timeouts, broken connections, 5xx, 408 and 429. An answer that the object is missing, any other refusal and a wrong checksum still count as absence, since each can last for good. `TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` has a bucket that answers 403 for a missing object of the partition. Its first form refused every missing object, and failed before it sealed: a node cannot write its first claim to such a bucket, with or without this change.
+
+The cost is that while a bucket lists but fails these reads, expiry, mending, rescues and the collection of garbage wait. Sealing waited already if all reads failed, since an upload is read back. A bucket that does not list fails as before. No second reader has attacked this part.
+
 ## What is left
 
-`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` in `internal/shard` fails the read of `latest` for one step of the leader, and finds the later block among the garbage. It is marked as expected to fail, and passes if the read succeeds. No fix has been tried.
+A `latest` that is there, and is refused or damaged just as the leader seals, is still taken for absent. `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals` shows that, and is marked as expected to fail. Some buckets give that same answer for a missing object, so to wait would stop their sealing for good. A read of a name that cannot exist would tell such a bucket from others, unless every read is refused just then. That was not built.

@@ -26,8 +26,12 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there. If it cannot be read just then it is overwritten, as before. To fail the save instead would stop all saves on a bucket that answers 403 for a missing object.
+No second reader has attacked it. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there.
+
+## A read that fails
+
+`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` in `internal/shard` fails the read of `latest` during one save, and found the later block among the garbage. Now that save writes the list, leaves `latest` alone, and fails, so that it is tried again. [D46](bug-d46-a-lagging-listing-hides-a-later-list.md#a-read-that-fails) says which errors count. The cost is that `latest` names an older list until then.
 
 ## What is left
 
-`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` in `internal/shard` fails the read of `latest` during one save, and finds the later block among the garbage. It is marked as expected to fail, and passes if the read succeeds. No fix has been tried.
+If the read is refused or damaged, `latest` is still overwritten. To fail the save would stop all saves on a bucket that answers 403 for a missing object. `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSavesItsList` shows it, and is marked as expected to fail.

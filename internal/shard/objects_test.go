@@ -3,13 +3,17 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
+	"net/http"
 	"path"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
@@ -43,6 +47,12 @@ func (b *laggingBucket) List(ctx context.Context, folder string) ([]string, erro
 		return slices.Clone(names), nil
 	}
 	return b.Bucket.List(ctx, folder)
+}
+
+func pointedAt(t *testing.T, r bucketUser) []string {
+	names, err := r.unlistedList(t.Context(), nil)
+	require.NoError(t, err)
+	return names
 }
 
 func sealPeriod(t *testing.T, period uint64, r ...bucketUser) {
@@ -125,7 +135,7 @@ func TestALogThatHasGoneBackDoesNotHideTheLaterListBySavingItsOwn(t *testing.T) 
 	endPeriod(2, start+10, old)
 	settleBlocks(t, old.Shard, start)
 	require.NoError(t, old.SaveList(t.Context(), nil))
-	require.Equal(t, []string{old.served.ObjectName()}, old.unlistedList(t.Context(), nil), "the pointer follows the new ID")
+	require.Equal(t, []string{old.served.ObjectName()}, pointedAt(t, old), "the pointer follows the new ID")
 	lagging.frozen = nil
 	garbage, err := old.Garbage(t.Context())
 	require.NoError(t, err)
@@ -156,7 +166,7 @@ func TestJunkInThePointerStopsNothingAndIsReplaced(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, garbage, junk)
 		require.NoError(t, r[0].SaveList(t.Context(), nil))
-		require.Equal(t, []string{r[0].served.ObjectName()}, r[0].unlistedList(t.Context(), nil), junk)
+		require.Equal(t, []string{r[0].served.ObjectName()}, pointedAt(t, r[0]), junk)
 	}
 }
 
@@ -183,22 +193,24 @@ func TestAHealthyNewBucketCountsNoFailure(t *testing.T) {
 	require.Equal(t, 1, failures(), "a pointer that cannot be read is a failure")
 }
 
-// A flakyPointer fails to read the object that names the latest list, while failing is set.
+// A flakyPointer fails to read the objects whose names end in suffix, while failing is set.
 type flakyPointer struct {
 	bucket.Bucket
+	suffix  string
+	err     error
 	failing atomic.Bool
 }
 
 func (b *flakyPointer) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	if b.failing.Load() && path.Base(name) == block.LatestListPointer {
-		return nil, errors.New("the bucket is busy")
+	if b.failing.Load() && strings.HasSuffix(name, b.suffix) {
+		return nil, b.err
 	}
 	return b.Bucket.Get(ctx, name, offset, length)
 }
 
 // goBackWhileThePointerFails has a log that has gone back take a step, during which the pointer cannot be read, and then seal.
-func goBackWhileThePointerFails(t *testing.T, step func(old bucketUser)) {
-	flaky := &flakyPointer{Bucket: emptyBucket()}
+func goBackWhileThePointerFails(t *testing.T, suffix string, failure error, step func(*testing.T, bucketUser)) {
+	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: suffix, err: failure}
 	lagging := &laggingBucket{Bucket: flaky}
 	r := replicasOn(t, lagging, lagging)
 	original, old := r[0], r[1]
@@ -210,7 +222,7 @@ func goBackWhileThePointerFails(t *testing.T, step func(old bucketUser)) {
 
 	endPeriod(2, start+10, old)
 	flaky.failing.Store(true)
-	step(old)
+	step(t, old)
 	flaky.failing.Store(false)
 	settleBlocks(t, old.Shard, start)
 	require.EqualValues(t, 2, old.served.Sealed)
@@ -220,20 +232,55 @@ func goBackWhileThePointerFails(t *testing.T, step func(old bucketUser)) {
 	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
 }
 
+// These steps would be right to refuse.
+func tryToSeal(t *testing.T, r bucketUser) { _, _ = lead(t, r) }
+func tryToSave(t *testing.T, r bucketUser) { _ = r.SaveList(t.Context(), nil) }
+
+func refusal(status int) error {
+	return fmt.Errorf("%w: %w", bucket.ErrRefused, minio.ErrorResponse{StatusCode: status})
+}
+
 func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals(t *testing.T) {
-	if knownbug.Open(t, "D46", "the only copy of the later points") {
-		return
-	}
-	goBackWhileThePointerFails(t, func(old bucketUser) {
-		_, _ = lead(t, old) // It would be right to refuse.
-	})
+	goBackWhileThePointerFails(t, block.LatestListPointer, errors.New("the bucket is busy"), tryToSeal)
+	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusTooManyRequests), tryToSeal)
+	goBackWhileThePointerFails(t, "saved.list", context.DeadlineExceeded, tryToSeal)
 }
 
 func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList(t *testing.T) {
+	goBackWhileThePointerFails(t, block.LatestListPointer, errors.New("the bucket is busy"), tryToSave)
+	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusTooManyRequests), tryToSave)
+}
+
+func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals(t *testing.T) {
+	if knownbug.Open(t, "D46", "the only copy of the later points") {
+		return
+	}
+	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusForbidden), tryToSeal)
+}
+
+func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSavesItsList(t *testing.T) {
 	if knownbug.Open(t, "D55", "the only copy of the later points") {
 		return
 	}
-	goBackWhileThePointerFails(t, func(old bucketUser) {
-		_ = old.SaveList(t.Context(), nil) // It would be right to refuse.
-	})
+	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusForbidden), tryToSave)
+}
+
+// A secretiveBucket refuses to say that an object of the partition is missing.
+type secretiveBucket struct{ bucket.Bucket }
+
+func (b secretiveBucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := b.Bucket.Get(ctx, name, offset, length)
+	if errors.Is(err, fs.ErrNotExist) && path.Dir(name) == blockstore.PartitionFolder(0, 0) {
+		err = refusal(http.StatusForbidden)
+	}
+	return body, err
+}
+
+func TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing(t *testing.T) {
+	r := replicasOn(t, secretiveBucket{emptyBucket()})
+	for period := uint64(1); period <= 2; period++ {
+		sealPeriod(t, period, r...)
+		require.NoError(t, r[0].SaveList(t.Context(), nil))
+		require.Equal(t, []string{r[0].served.ObjectName()}, pointedAt(t, r[0]))
+	}
 }

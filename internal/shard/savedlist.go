@@ -52,7 +52,11 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 		return err
 	}
 	// While the listing lags, only the pointer tells a log that has gone back that it must take a new ID.
-	if _, later := served.LatestSuccessor(sh.unlistedList(ctx, nil)); later {
+	latest, err := sh.unlistedList(ctx, nil)
+	if err != nil {
+		return err
+	}
+	if _, later := served.LatestSuccessor(latest); later {
 		return nil
 	}
 	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))
