@@ -28,6 +28,12 @@ Nothing.
 
 A second reader saw the test fail with the blocks added at the end. By reading, the blocks of two followers are put in the order of their answers. So a later value could still win if only the second follower has the earlier one, which takes followers at different old lists.
 
+## Followers with different lists
+
+That case was real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` read the second value after the rescue. From cluster version 6, a follower's answer says whether it still had all that the lost block was made of, and the leader puts such an answer first. That follower has every first value, in the right order. The cost is one more field in the answer. No second reader has attacked this part.
+
+We did not order the answers by the age of the followers' lists. By reading, the older list's block with the first value can be gone, while the newer list has what that was merged into.
+
 ## What is left
 
-That case is real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` reads the second value after the rescue, and is marked as expected to fail. With the two followers exchanged, it passes. No fix has been tried.
+If no follower has all the points, or before version 6, the order of the answers still decides. `TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock` shows it, and is marked as expected to fail. A block does not record which periods it was made of, so the leader cannot tell which value came first. That would be a new format, and was not built.

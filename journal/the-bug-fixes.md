@@ -105,7 +105,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
-| [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers with different old lists | Ordering the followers' blocks by the age of their lists. The case was shown too late to build and attack that |
+| [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers of which none has all of the lost block. The case in which one has is fixed | Recording each block's periods, which is a new format. The age of a follower's list does not give the order |
 | [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) | A listing that lags, and a refused or damaged read of `latest` as the leader seals. Other failures are fixed | Reading a name that cannot exist, to learn whether this bucket refuses what is missing. That would not help while it refuses every read |
 | [D55](bug-d55-a-saved-list-hid-the-later-one.md) | The same as the leader saves its list | The same |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |

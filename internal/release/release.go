@@ -172,6 +172,8 @@ const (
 	// RestoredLosses has a tenant's settings say that it was restored from a cluster which a recovery had left short.
 	// A backup of one tenant, and the documents in the bucket, say when each partition was recovered.
 	RestoredLosses Version = 6
+	// WholeRescues has a replica that saves a lost block's points say whether it had all that the block was made of.
+	WholeRescues Version = 6
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

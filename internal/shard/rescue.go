@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -66,11 +67,17 @@ func (c *compaction) follow(logged *block.List) {
 }
 
 // buildAgain builds what this replica has of the tenants and times of some of the logged blocks. The result must be released.
+// Its Sealed is the logged list's if this replica still had all that those blocks were made of, and otherwise 0.
 func (c *compaction) buildAgain(logged *block.List, lost []*block.Meta) (*history, error) {
+	all := &history{List: &block.List{Sealed: logged.Sealed}}
 	var sources []source
 	for _, b := range c.served.blocks {
-		if !b.LossRecord && !logged.Names(b.Name) && (c.isListed(b.Meta) || b.bytes.IsLocal()) {
+		switch {
+		case logged.Names(b.Name):
+		case !b.LossRecord && (c.isListed(b.Meta) || b.bytes.IsLocal()):
 			sources = append(sources, c.blockSource([]*block.Meta{b.Meta}))
+		case slices.ContainsFunc(lost, func(m *block.Meta) bool { return m.MinT <= b.MaxT && b.MinT <= m.MaxT }):
+			all.Sealed = 0
 		}
 	}
 	for period := c.served.Sealed + 1; period <= logged.Sealed; period++ {
@@ -78,10 +85,10 @@ func (c *compaction) buildAgain(logged *block.List, lost []*block.Meta) (*histor
 	}
 	c.within = spansOf(lost)
 	defer func() { c.within = nil }()
-	all := &history{List: &block.List{}}
 	for _, from := range sources {
 		built, err := c.build("rescue", from)
 		if err != nil && c.hasLost(from) {
+			all.Sealed = 0
 			continue
 		}
 		if err != nil {
@@ -141,6 +148,9 @@ func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byt
 			return nil, err
 		}
 	}
+	if sh.store.cfg.ClusterVersion() < release.WholeRescues {
+		built.Sealed = 0
+	}
 	return built.Encode(), nil
 }
 
@@ -155,7 +165,12 @@ func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ erro
 		if err != nil {
 			return nil, err
 		}
-		rescued = append(rescued, built.Blocks...)
+		// Of two points with one timestamp the earlier block's stands. A replica that has all the points has the first of the two.
+		at := len(rescued)
+		if built.Sealed > 0 {
+			at = 0
+		}
+		rescued = slices.Insert(rescued, at, built.Blocks...)
 	}
 	// A replica with another bucket has uploaded them where no other looks.
 	h := c.acquire(&block.List{Blocks: rescued})

@@ -336,9 +336,19 @@ func TestABlockThatWasSealedIntoACopyIsMarkedUntilItIsGivenUpAndLosesNoPoint(t *
 // The first follower has given up its files for a block with the first value, which was then merged into the lost one.
 // So it can save only the second value, while the second follower, which has adopted neither block, saves the first.
 func TestARescuedPointStandsThoughTheFollowersHaveDifferentLists(t *testing.T) {
+	rescueFromDifferentLists(t, longAgo)
+}
+
+// The second follower has also given up its files for a block that was merged into the lost one.
+func TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock(t *testing.T) {
 	if knownbug.Open(t, "D26", "the value after the rescue") {
 		return
 	}
+	rescueFromDifferentLists(t, longAgo+30*24*hour+1000)
+}
+
+// rescueFromDifferentLists seals a point at the time other, and then two values for one time, of which the first must stand.
+func rescueFromDifferentLists(t *testing.T, other int64) {
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared, shared)
 	const at = longAgo + 30*24*hour
@@ -350,27 +360,34 @@ func TestARescuedPointStandsThoughTheFollowersHaveDifferentLists(t *testing.T) {
 		_, err := lead(t, r...)
 		require.NoError(t, err)
 	}
-	seal(1, longAgo, 1)
+	seal(1, other, 1)
 	require.NoError(t, r[2].Adopt(t.Context()))
 	seal(2, at, 1)
+	before, err := query(t, r[0].store, everything("a"))
+	require.NoError(t, err)
+	want := before[`{__name__="m"}`]
+	require.Len(t, want, 2)
 	require.NoError(t, r[1].Adopt(t.Context()))
 	seal(3, at, 2)
-	_, err := lead(t, r...)
+	_, err = lead(t, r...)
 	require.NoError(t, err)
 	garbage, err := r[0].Garbage(t.Context())
 	require.NoError(t, err)
-	require.Len(t, garbage, 2, "the inputs of the merge")
+	require.NotEmpty(t, garbage, "the inputs of the merge")
 	for _, name := range garbage {
 		require.NoError(t, r[0].DeleteGarbage(t.Context(), name))
 	}
 
-	lost := r[0].served.Blocks[1].Name
+	last := len(r[0].served.Blocks) - 1
+	lost := r[0].served.Blocks[last].Name
 	require.NoError(t, r[0].blocks.DeleteObject(t.Context(), lost))
-	r[0].served.blocks[1].bytes.DropLocal()
+	r[0].served.blocks[last].bytes.DropLocal()
 	giveUp(t, lost, r...)
 	got, err := query(t, r[0].store, everything("a"))
 	require.NoError(t, err)
 	points := got[`{__name__="m"}`]
-	require.Len(t, points, 2)
-	require.Equal(t, points[longAgo], points[at], "the value after the rescue")
+	require.Equal(t, want[at], points[at], "the value after the rescue")
+	if other == longAgo {
+		require.Equal(t, want, points)
+	}
 }
