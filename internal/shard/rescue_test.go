@@ -388,6 +388,7 @@ func rescueFromDifferentLists(t *testing.T, other int64) {
 	points := got[`{__name__="m"}`]
 	require.Equal(t, want[at], points[at], "the value after the rescue")
 	if other == longAgo {
+		require.Len(t, garbage, 2, "the inputs of the merge")
 		require.Equal(t, want, points)
 	}
 }
