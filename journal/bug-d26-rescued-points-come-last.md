@@ -30,9 +30,12 @@ A second reader saw the test fail with the blocks added at the end. By reading, 
 
 ## Followers with different lists
 
-That case was real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` read the second value after the rescue. From cluster version 6, a follower's answer says whether it still had all that the lost block was made of, and the leader puts such an answer first. That follower has every first value, in the right order. The cost is one more field in the answer. No second reader has attacked this part.
+That case was real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` read the second value after the rescue. From cluster version 6, a follower's answer says whether it still had all that the lost block was made of, and the leader puts such an answer first. That follower has every first value, in the right order. The cost is one more field in the answer.
 
 We did not order the answers by the age of the followers' lists. By reading, the older list's block with the first value can be gone, while the newer list has what that was merged into.
+
+A second reader saw the test fail without this fix. They then had each of the two followers adopt every subset of the first two lists, and read all three replicas after the rescue. The later value stood in 8 of those 16 cases before the fix, and in 4 with it.
+In those four both followers had given up their files for the block with the first value, so neither had it to save. No case became worse. By reading, a follower of an older release never claims to have all, and an older leader ignores the claim. They tried no real nodes, and no deletions.
 
 ## What is left
 

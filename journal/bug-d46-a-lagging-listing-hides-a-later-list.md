@@ -37,7 +37,10 @@ A second reader found that a real leader overwrites `latest` before it reads it,
 
 Now the listing fails too, and its job is tried again later, if `latest` or the list that it names cannot be read. That covers timeouts, broken connections, 5xx, 408 and 429. An answer that the object is missing, any other refusal and a wrong checksum still count as absence, since each can last for good. `TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` has a bucket that answers 403 for a missing object of the partition. Its first form refused every missing object, and failed before it sealed: a node cannot write its first claim to such a bucket, with or without this change.
 
-The cost is that while a bucket lists but fails these reads, expiry, mending, rescues and the collection of garbage wait. Sealing waited already if all reads failed, since an upload is read back. A bucket that does not list fails as before. No second reader has attacked this part.
+The cost is that while a bucket lists but fails these reads, expiry, mending, rescues and the collection of garbage wait. Sealing waited already if all reads failed, since an upload is read back. A bucket that does not list fails as before.
+
+A second reader saw this test and that of D55 fail with every error taken for absence again. They read each caller of the listing, and none goes on after its error as if the list were absent. They also read how a folder and S3 report a missing `latest`, which a new partition needs in order to seal.
+They broke it with a `latest` whose read fails for good, which now stops sealing and is [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
 
 ## What is left
 

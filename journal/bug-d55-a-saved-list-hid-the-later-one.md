@@ -26,11 +26,13 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there.
+No second reader attacked this first fix. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there.
 
 ## A read that fails
 
 `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` in `internal/shard` fails the read of `latest` during one save, and found the later block among the garbage. Now that save writes the list, leaves `latest` alone, and fails, so that it is tried again. [D46](bug-d46-a-lagging-listing-hides-a-later-list.md#a-read-that-fails) says which errors count. The cost is that `latest` names an older list until then.
+
+A second reader saw that test fail with every error taken for absence again. They found that nothing now replaces a `latest` whose read fails for good, which is [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
 
 ## What is left
 

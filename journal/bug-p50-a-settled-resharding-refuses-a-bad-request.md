@@ -6,6 +6,7 @@
 
 In [the story](promise-check-at-version-6.md) `storm` with seed 630115, one write of 16,327 got 503, half a minute after the last fault had ended: "the settings of tenant points have just changed; send the request again".
 Nobody had changed them for over three minutes. The request had one bad point, so it was owed a 400. It got that at its next try, 0.7 s later.
+It showed once more in `five` with seed 640002, where the resharding settled 154 ms into the request.
 
 The checker counts any 503 of a sound cluster against promise G16. The promise itself allows ten seconds, so it held to the letter. We have left the checker as it is, since the refusal was needless and gave a false reason.
 

@@ -1275,3 +1275,18 @@ It passed four more times of four, all at once on three crowded cores.
 ## The marks of a recovery
 
 The second checker has a new story, [`recover-marks`](promise-check-at-version-6.md#a-new-story). No other story has changed, and nor has the judge.
+A second reader agrees. Its commit only adds the story and an import. A failed read cannot pass for a marked one, since the warning must name `loss_accepted_until`, and each mark must also end once the loss is accepted.
+One claim is weak: any failure of a query with `partial_response=false` satisfies it, and not only a 503 for the loss. The story held in a run of their own.
+
+## Rescued points from different lists
+
+`TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` lost its mark with the fix of [D26](bug-d26-rescued-points-come-last.md), and now shares its steps with the marked test of what is left.
+For one commit it demanded only some garbage, where it had demanded exactly the merge's two inputs. Commit 4cfbd8c9 put that back.
+A second reader agrees with it as it is now. It has the same points, adoptions and lost block, and still demands two points. It compares them with what was read before the second value was sent, where it compared them with each other, which is as strict.
+It fails without the fix, on the value after the rescue.
+
+## Fake replicas that name their voters
+
+With the fix of [P61](bug-p61-newcomers-confirm-a-list.md), the fake replicas of the tests of `ruler` name all three nodes as voters, where they named none. No fault, time or assertion has changed.
+A second reader agrees. A real replica names its voters, and one that names none would now say that it has no vote. With three holders that all vote, both ways to confirm a list need two answers, as the old count did, so a deposed leader alone still confirms nothing.
+These fakes have no newcomers, so only the tests of P60 and P61 cover those.

@@ -1,17 +1,19 @@
 # The promise check at version 6
 
-Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md) after the last fixes, as [last time](promise-check-at-version-5.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
-Every node was a process of its own. All 64 stories were played on one commit, adaa99ff. One fix followed, that of P60, and [the broad stories](#after-the-last-fix) were played on it too.
+Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md), as [last time](promise-check-at-version-5.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
+Every node was a process of its own. All 64 stories were played on one commit, adaa99ff. Four fixes followed: first that of P60, and then those of P61, of D46 and D55, and of D26.
+Only [some broad stories](#after-the-last-fixes) were played after those, the last of them at 4cfbd8c9.
 No run that failed was played again in the hope that it would pass.
 
 | Of the 132 promises | | |
 |---|---|---|
-| Held. Some only in part, as the list says | 84 | B2, B3, B4, B7, B8, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L4, L5, L6, L7 |
+| Held. Some only in part, as the list says | 80 | B2, B3, B4, B7, B8, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L4, L5, L6, L7 |
 | Broke in a run | 25 | B1, B5, B6, B10, B11, B12, B13, B14, G1, G2, G4, G6, G10, G16, G18, S2, S9, R1, R14, P1, D4, D6, O5, O11, A1 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 23 | B9, G3, G7, G11, G17, S3, S4, S7, S8, Q1, Q3, R5, R8, R12, R13, R16, D1, D8, D18, O3, A4, A9, A12 |
+| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 27 | B9, G3, G7, G11, G17, S3, S4, S7, S8, Q1, Q3, R5, R8, R10, R11, R12, R13, R16, D1, D7, D8, D9, D18, O3, A4, A9, A12 |
 | Not checked | 0 | Some were checked only in part, and [much else was left out](#not-checked) |
 
-The list names the known issues for each promise. L56, W24, W54 and Z19 are open too, but we found no row whose words they break.
+The list names the known issues for each promise. L56, W24 and W54 are open too, but we found no row whose words they break.
+D7 is counted for [P63](bug-p63-an-unreadable-pointer-stops-sealing.md), which a second reader found in the fix of D46.
 
 ## What broke
 
@@ -19,7 +21,7 @@ The list names the known issues for each promise. L56, W24, W54 and Z19 are open
 |---|---|---|---|
 | [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It did not rejoin by itself, which the checker counts against O5. Last time we did not | **Open** |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new | **Open** |
+| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new, and happened in two runs | **Open** |
 | None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed), most of all around a pause | A [known limit](../docs/benchmarks.md), but worse than last time, and not traced |
 | [L6](bug-l6-later-tenant.md), [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In both stories of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name. So was one that a cut-off node took with the deleted tenant's token. And 15 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
 
@@ -52,7 +54,7 @@ The nodes and the load shared eight cores, and the rest of the machine was in us
 
 None of 11,150 answers was wrong, and none of 92 pages false or missed. We count B2 as held, since with no burst the p99 of a quarter of a minute ranged from 45 to 141 ms. We count B14 as broken.
 
-Queries took about twice as long as last time, and far longer as the node woke. One run cannot say whether that is the machine or the fixes. We began a second beside one of 8bdc62b0, and stopped both as they filled, to free their cores for the runs after the last fix.
+Queries took about twice as long as last time, and far longer as the node woke. One run cannot say whether that is the machine or the fixes. We began a second beside one of 8bdc62b0, and stopped both as they filled, to free their cores for the runs after the fix of P60.
 [The cost of the fixes](cost-of-the-fixes.md) has a proper comparison without faults, in which the same commit had a p99 of 25 to 30 ms, as before the fixes. That points to the machine, but nobody has compared a pause.
 
 ## How it was run
@@ -192,9 +194,9 @@ Between them they drew every kind of fault that `verify list` names.
 | `--scenario tenant-refused --speed 3` | 630307 | held |
 | `--items --faults lossy,late-calls --speed 2 --duration 2m` | 630310 | held |
 
-## After the last fix
+## After the last fixes
 
-These ran at 63067711, which changes only the lists of rules and alerts. No code of the server has changed since.
+These ran at 63067711, the fix of P60, which changes only the lists of rules and alerts.
 
 | Story, or flags of `verify` | Seed | Result |
 |---|---|---|
@@ -204,6 +206,24 @@ These ran at 63067711, which changes only the lists of rules and alerts. No code
 | `recover --seconds 160` | 630504 | held |
 | `verify --items --delete --speed 3 --duration 90s` | 630505 | held |
 | `recover-marks` | 630506 | held |
+
+Another reader, who had written none of Tidemark either, ran these at 4cfbd8c9, after the three other fixes. No code of the server has changed since.
+They shared six cores at a low priority, which had no more than 10% of idle time for at least two and a half minutes.
+
+| Story, or flags of `verify` | Seed | Result |
+|---|---|---|
+| `storm --seconds 180` | 640001 | held |
+| `five --seconds 180` | 640002 | **One needless 503:** P50. The log has the resharding settle during that request, whose retry got its 400 0.9 s later |
+| `grow --seconds 240` | 640003 | held |
+| `recover --seconds 300` | 640004 | **No verdict:** we stopped it after two minutes, before it had judged its record, to free the cores |
+| `from-bucket --seconds 360` | 640005 | **No verdict:** the same |
+| `recover-marks` | 640006 | held |
+| `verify --bucket --block-duration 5s --delete --faults bucket-down,bucket-slow,bucket-damaged,kill,wipe,old-disk --speed 2 --duration 3m` | 640007 | held |
+| `verify --items --delete --duration 3m` | 640008 | held |
+| `recover --seconds 300` | 640009 | held |
+| `from-bucket --seconds 360` | 640010 | held |
+
+None of these aims at the cases of those three fixes, so they show only that the fixes broke nothing common. The fixes' own pages say how each was attacked.
 
 ## The 40 earlier runs
 
