@@ -24,4 +24,4 @@ A leader could overwrite a `latest` that has failed for far longer than a listin
 
 ## The tests
 
-The trial was not kept, so no marked test shows it.
+`TestSealingGoesOnThoughThePointerCanNeverBeRead` in `internal/shard` is marked as expected to fail. It passes with that fix taken out.

@@ -32,7 +32,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 63: 20 for which no fix is possible, 20 for which a real attempt failed, and 23 for which nothing has been built.
+There are 64: 20 for which no fix is possible, 20 for which a real attempt failed, and 24 for which nothing has been built.
 
 ### No fix is possible
 
@@ -117,13 +117,13 @@ These have neither a failed attempt nor a proof for all that is left.
 | [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Replicas that all turn slow at once | Waiting 4 s for every replica, which would slow every answer during a real cut |
 | [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | One needless 503 for a request with a bad point, as a resharding settles | Keeping a tenant's revision while its settings stay. The last check found it, after the last fixes |
+| [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) | A `latest` whose read fails for good stops sealing | Overwriting it once it has failed for longer than a listing can lag. It was found after the last fixes |
 
 ### Remainders that no test shows
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Stored data.** A new leader can evict exemplars by an old limit for one round trip ([Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md)).
-- **Sealing.** Since the last fix of D46 and D55, a partition whose object `latest` can never be read stops sealing until somebody deletes that object ([P63](bug-p63-an-unreadable-pointer-stops-sealing.md)).
 - **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.
