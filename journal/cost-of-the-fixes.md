@@ -5,7 +5,7 @@ The fixes were measured on the stand-in in batches.
 - [The first](#the-first-batch), of cluster version 3, took the cores from 4.16 to 4.38, dashboard p99 from 28.6 ms to 33.1, and write p99 from 73.7 ms to 74.4. Memory and the median query stayed within their old ranges.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
-- [The fourth](#the-fourth-batch), of cluster version 6, showed no cost either.
+- [The fourth](#the-fourth-batch), of cluster version 6, showed no cost without faults. [With a node paused](#with-a-node-paused), writes were slower as it woke, and one run of three was far slower.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -153,3 +153,25 @@ The medians went from 27.4 ms to 28.1 for dashboard p99, from 73.4 ms to 73.8 fo
 
 No new median in this table lies above its old range. In each run, none of 5,012 answers was wrong, all 29 pages came, and none was false.
 The runs had no faults, no pairs of senders, no deltas and no exemplars. So they say nothing about what the fixes of [Y9](bug-y9-deltas-of-one-series.md), [P32](bug-p32-a-pairs-rate-dips.md) and [D37](bug-d37-exemplars-behind-slow-commits.md) cost.
+
+### With a node paused
+
+[The check at version 6](promise-check-at-version-6.md#the-promises-about-speed) saw slow dashboards around a pause, on a shared machine. So we compared `8bdc62b0` with `4cfbd8c9` on one that ran nothing else, in turns:
+
+    bin/tidemark-lab bench --nodes 3 --no-cache --warmup 30s --duration 45s --recovery 10s --scenario pause
+
+The latencies are p99, in milliseconds.
+
+| Run | Code | Dashboards: steady | In the pause | After it | Writes: steady | In the pause | After it | Slowest page |
+|---|---|---|---|---|---|---|---|---|
+| 1 | before | 37 | 49 | 52 | 78 | 183 | 306 | 181 s |
+| 2 | after | 38 | 49 | 54 | 78 | 184 | 552 | 186 s |
+| 3 | before | 38 | 41 | 41 | 77 | 173 | 146 | 181 s |
+| 4 | after | 37 | 209 | 50 | 78 | 824 | 910 | 305 s |
+| 5 | before | 34 | 40 | 53 | 79 | 165 | 341 | 181 s |
+| 6 | after | 39 | 40 | 51 | 78 | 171 | 366 | 180 s |
+
+No answer was wrong or marked, no write failed, and no page was false or missed.
+
+Dashboards in runs 2 and 6 were as fast as before. **We have not traced run 4.** It counted 3,491 queries in the pause and 19 after it, where the others counted about 3,000 and 500, so its pause seems to have lasted ten seconds longer. Its host was not busy, and we kept only these figures.
+In the ten seconds after the pause, write p99 was higher in every new run than in any old one, and its median went from 306 ms to 552. We count that as a cost of these fixes, and do not know of which.

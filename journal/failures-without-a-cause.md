@@ -32,6 +32,7 @@ These came from runs whose records we do not have, or from trials with changes t
 | Early watermarks in two starved runs of [`abandoned-uploads`](measuring-page-delay.md) | The two that were traced are outside the promise. |
 | 13 missed pages in [a long overload](long-overloads.md) | They came from the code before the changes on that page. |
 | Intakes [stood still](scale.md) as a fleet began, and writes did [once with no fault](harborlight-at-half.md) | No cause was found. |
+| One benchmark of three [with a paused node](cost-of-the-fixes.md#with-a-node-paused) had slow dashboards and late pages | Nothing was wrong or missed. Its pause seems to have lasted longer. |
 
 ## On a small machine
 

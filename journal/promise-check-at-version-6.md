@@ -55,7 +55,7 @@ The nodes and the load shared eight cores, and the rest of the machine was in us
 None of 11,150 answers was wrong, and none of 92 pages false or missed. We count B2 as held, since with no burst the p99 of a quarter of a minute ranged from 45 to 141 ms. We count B14 as broken.
 
 Queries took about twice as long as last time, and far longer as the node woke. One run cannot say whether that is the machine or the fixes. We began a second beside one of 8bdc62b0, and stopped both as they filled, to free their cores for the runs after the fix of P60.
-[The cost of the fixes](cost-of-the-fixes.md) has a proper comparison without faults, in which the same commit had a p99 of 25 to 30 ms, as before the fixes. That points to the machine, but nobody has compared a pause.
+[The cost of the fixes](cost-of-the-fixes.md) has a proper comparison without faults, in which the same commit had a p99 of 25 to 30 ms, as before the fixes. That points to the machine. In [a later comparison with a pause](cost-of-the-fixes.md#with-a-node-paused), dashboards were as fast as before in two runs of three, and had a p99 of 209 ms in the other.
 
 ## How it was run
 
