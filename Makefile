@@ -39,9 +39,10 @@ test-sim:
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
 
-## test-faults: a fixed set of runs of tidemark-lab verify.
+## test-faults: a fixed set of runs of tidemark-lab verify. Each run is a whole cluster with its senders, so it gets three cores.
+FAULT_RUNS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2) / 3 )))
 test-faults: tools
-	go test -tags faults -timeout 60m ./test/faults
+	go test -tags faults -timeout 60m -parallel $(FAULT_RUNS) ./test/faults
 
 ## check-promises: the second checker, which needs root and is not part of CI. STORIES="storm five" picks some, and SEED is their seed.
 SEED ?= 1
