@@ -678,6 +678,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C33](bug-c33-the-editor-completed-half-a-tree.md): on a busy machine, the query editor offered no completion.
 - [C34](bug-c34-a-stop-on-slow-disks.md) **(open)**: on very slow disks, a rolling restart refuses writes.
 - [C47](bug-c47-ready-a-round-trip-before-up.md): a test took a ready node for one that is already listed as up.
+- [C48](bug-c48-fault-runs-starved-on-a-busy-host.md): on a busy host, the fault runs starved their own senders.
 - [Running the tests again and again](steady-tests.md): the search for tests that fail by chance.
 - [C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md): a test killed the catalog's only replica.
 - [C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md): a test slept two seconds for a saved catalog.

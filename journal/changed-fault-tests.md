@@ -1290,3 +1290,9 @@ It fails without the fix, on the value after the rescue.
 With the fix of [P61](bug-p61-newcomers-confirm-a-list.md), the fake replicas of the tests of `ruler` name all three nodes as voters, where they named none. No fault, time or assertion has changed.
 A second reader agrees. A real replica names its voters, and one that names none would now say that it has no vote. With three holders that all vote, both ways to confirm a list need two answers, as the old count did, so a deposed leader alone still confirms nothing.
 These fakes have no newcomers, so only the tests of P60 and P61 cover those.
+
+## Three cores for each fault run
+
+`make test-faults` runs one cluster for every three cores, where it ran one for each, after nearly every run failed on a busy host ([C48](bug-c48-fault-runs-starved-on-a-busy-host.md)). No run's limits, timing, workload or seed has changed, and nor has the checker.
+A second reader agrees. Each of the 29 windows with a false page had a scrape that was still in the test when the lateness ran out, which the promise does not cover. In one, that scrape waited behind a request whose delay the record cannot place.
+Each run is judged as strictly as before. But the stage as a whole puts less load on the machine, so it is less likely to find a bug that needs starved nodes. The missed pages and stalled writes of the failed stage were not traced.
