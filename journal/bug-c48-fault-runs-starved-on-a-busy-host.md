@@ -19,9 +19,11 @@ In both, the machine was 7–17% idle, and its host took 5–26% of the cores' t
 
 `make test-faults` runs one cluster for every three cores. `FAULT_RUNS` sets another number. No run's limits, timing, workload or seed has changed, and nor has the checker.
 
+The first run with that change passed in full, though the host took up to 35% of the cores' time as it began.
+
 ## What it cost
 
-The stage takes longer, and its limit is still 60 minutes, which a machine with few cores may now exceed.
+The stage took 13 minutes on 32 cores, where it used to take 6, and its limit is still 60 minutes, which a machine with few cores may now exceed.
 The nodes are also crowded less by accident, so a bug that needs starved nodes has fewer chances to show here.
 
 ## What failed first
