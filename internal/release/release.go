@@ -183,4 +183,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 6} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 7} }
