@@ -12,22 +12,22 @@ The leader still remembered the origin of the deleted delta. It was new with ori
 
 A leader remembers an origin together with the ID of the tenant's last deletion in that partition. After another deletion it goes by the value, as a new leader does.
 
-## The test
+A delta is read back some time after it was applied, and a deletion can come in between. So the leader notes that ID before it proposes the batch, and again once it has read the batch back. If the two differ it does not know which came first, and neither consults nor remembers the batch's origins.
+
+## The tests
 
 `TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged` in `internal/intake` got 400 without the fix. It also checks that another tenant's deletion changes nothing.
 
+`TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged` deletes a delta between its being applied and its being read back, and got 400 while the leader looked only afterwards. `TestADeltaThatIsStoredJustAfterTheDeletionOfAnotherIsAcknowledged` has the other order, and gets 400 if it looks only beforehand.
+
 ## What it cost
 
-Two equal deltas of one series and millisecond count once, and are both acknowledged, if their tenant deletes any series between the two requests. All equal deltas did so before origins. A replica keeps one number for each tenant that has deleted series.
+Two equal deltas of one series and millisecond count once, and are both acknowledged, if their tenant deletes any series between the two requests, or during either. All equal deltas did so before origins. A replica keeps one number for each tenant that has deleted series.
 
 ## What failed first
 
-Nothing.
+The first fix took the ID only after reading back, so it remembered a delta that had just been deleted as if it had come after the deletion.
 
 ## How it was attacked
 
-A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). By reading, a delta that is deleted between its being applied and its being read back is still remembered.
-
-## What is still open
-
-`TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged` in `internal/intake` deletes a delta between its being applied and its being read back. The next one gets 400, and counts. The test is marked as expected to fail. No fix has been tried for this part.
+A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). They also found, by reading, the deletion that comes before the reading back. The fix for that has not been attacked yet.

@@ -98,7 +98,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Edits before an upgrade is finalized, and a deleted group's newest alerts after a recovery | Refusing edits in a hold. No fix can be whole while a node of 0.1.0 may lead. There is no idea for the second part |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A gap that only the lost catalog had | A second place for every such gap, which is a new format |
 | [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
-| [Q41](bug-q41-a-delta-after-a-deletion-got-400.md) | A delta that is deleted between its being applied and its being read back | Noting the tenant's last deletion as the delta is applied. The case was shown too late to change the write path |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
 | [W44](bug-w44-a-gap-is-forgotten.md) | Over about 600 gaps of a tenant, and a node whose catalog lacks two changes | Suspending every reader of a time for which gaps were forgotten, which is a new format. Confirming the catalog before each window, which stops rules while it has no leader |

@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
 	"github.com/harborlight/tidemark/internal/budget"
@@ -269,6 +271,16 @@ func (c *cluster) leader(p model.Partition) *partition.Replica {
 	defer c.mu.Unlock()
 	replica, _ := c.nodes[c.leaders[p]-1].set.Get(p)
 	return replica
+}
+
+// deleteSeries has all partitions at once carry out a deletion of the series that have a label.
+func (c *cluster) deleteSeries(d shard.Deletion, name, value string) {
+	d.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, name, value)}}
+	var all errgroup.Group
+	for p := range model.Partition(partitions) {
+		all.Go(func() error { return c.leader(p).DeleteSeries(c.t.Context(), d) })
+	}
+	require.NoError(c.t, all.Wait())
 }
 
 // hosts makes one point, of value v at time t, for each of a range of hosts.

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/api/writeapi"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -160,9 +159,6 @@ func TestADeltaThatTakesThePlaceOfADeletedOneIsAcknowledged(t *testing.T) {
 
 // A leader reads a delta back after it has been applied, and the log goes on meanwhile.
 func TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged(t *testing.T) {
-	if knownbug.Open(t, "Q41", "a delta that counts got 400") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		at := time.Now().UnixNano()
 		deleted := make(chan error, 1)
@@ -177,6 +173,22 @@ func TestADeltaThatTakesThePlaceOfOneDeletedAsItWasStoredIsAcknowledged(t *testi
 		r := c.export("team", otlpDelta{"a", 2, at, 7})
 		c.expect("team", 1, 7)
 		require.Equal(t, http.StatusOK, r.Code, "a delta that counts got %d: %s", r.Code, r.Body)
+	})
+}
+
+// The leader has checked the second delta when the first is deleted, and its entry follows that of the deletion.
+func TestADeltaThatIsStoredJustAfterTheDeletionOfAnotherIsAcknowledged(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		at := time.Now().UnixNano()
+		// The later point keeps the series known, so that the second delta needs only one entry.
+		c.export("team", otlpDelta{"a", 1, at, 1}, otlpDelta{"a", 1, at + 120e9, 1}).is(t, 200, "")
+		c.slowPoints.Store(int64(2 * time.Second))
+		second := make(chan response)
+		go func() { second <- c.export("team", otlpDelta{"a", 2, at, 7}) }()
+		time.Sleep(100 * time.Millisecond)
+		c.deleteSeries(shard.Deletion{ID: 1, Tenant: "team", MaxT: at / 1e6}, "host", "a")
+		(<-second).is(t, 200, "")
+		c.expect("team", 1, 7, 1)
 	})
 }
 

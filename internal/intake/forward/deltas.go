@@ -46,8 +46,9 @@ func (h *AppendHandler) readBack(ctx context.Context, replica *partition.Replica
 	}
 	forgottenMaxT := replica.Watermark().Clock() - (limits.SeriesIdle - limits.MaxAhead).Milliseconds()
 	positions, err := replica.Shard().ConflictingDeltas(ctx, p.Tenant, p.Series, forgottenMaxT)
-	if err == nil {
-		positions = h.origins.addConflicts(positions, &p, t.origins, replica.LastDeletion(p.Tenant))
+	// If a deletion has been applied meanwhile, there is no telling on which side of it the batch lies, so only its values count.
+	if err == nil && replica.LastDeletion(p.Tenant) == t.lastDeletion {
+		positions = h.origins.addConflicts(positions, &p, t.origins, t.lastDeletion)
 	}
 	switch {
 	case err != nil:

@@ -184,6 +184,8 @@ type admittedBatch struct {
 	// deltas is a copy of the batch, if it must be read back.
 	deltas  []byte
 	origins []Origin
+	// lastDeletion is its tenant's, from before the batch was proposed.
+	lastDeletion uint64
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -365,7 +367,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		h.countLate(replica, p)
 	}
 	if h.mustReadBack(class, p) {
-		t.deltas = slices.Clone(data)
+		t.deltas, t.lastDeletion = slices.Clone(data), replica.LastDeletion(p.Tenant)
 	}
 	return t, nil
 }
