@@ -1,6 +1,6 @@
 # P50: a request with a bad point got 503 as a resharding settled
 
-**This bug is open.** It costs a sender one retry, and nothing is lost.
+It cost a sender one retry, and nothing was lost.
 
 ## How it showed
 
@@ -14,14 +14,27 @@ The checker counts any 503 of a sound cluster against promise G16. The promise i
 
 Before an intake refuses a point for good, it confirms its copy of the catalog. If the tenant's `Revision` is then not the one that the request began with, it asks for a retry, since other settings might admit the point.
 
-But `setTenant` in the catalog gives a new revision for any change of the tenant's record. The log has "a tenant has caught up with its resharding" 56 ms into that request, and that marks a span of the record as settled.
+But `setTenant` in the catalog gave a new revision for any change of the tenant's record. The log has "a tenant has caught up with its resharding" 56 ms into that request, and that marks a span of the record as settled.
 
 ## The fix
 
-None has been built or tried. It was found by the check that followed the last fixes.
+A tenant keeps its revision while its settings and its generation stay the same. That also covers a new count of its stored bytes, and a change of a default for which it has its own value.
 
-A tenant could keep its revision while its settings and its generation stay the same. A copy of the catalog that is restored from a snapshot must still give new ones, since it may have missed a change that was undone.
+A copy of the catalog that is restored from a snapshot still gives new revisions, since it may have missed a change that was undone. A node takes one when it starts, or has fallen far behind.
 
 ## The tests
 
-`TestAReshardingThatSettlesIsNoChangeOfSettings` in `cluster/catalog` shows the cause, and is marked as expected to fail.
+`TestAReshardingThatSettlesIsNoChangeOfSettings` and `TestATenantKeepsItsRevisionUntilItsSettingsChange` in `cluster/catalog` fail without the fix. `TestATenantsRevisionShowsAChangeThatWasUndone` guards the other side.
+We did not run the two stories again, since they meet the moment only by chance.
+
+## What it cost
+
+The catalog compares a tenant's old and new settings whenever its record changes.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+We read the other uses of the revision. The cache of answers has the shard size in its own key, and a batch's stamp and the binding of a retention need only a version that had the settings. No second reader has attacked it.

@@ -21,7 +21,7 @@ D7 is counted for [P63](bug-p63-an-unreadable-pointer-stops-sealing.md), which a
 |---|---|---|---|
 | [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It did not rejoin by itself, which the checker counts against O5. Last time we did not | **Open** |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new, and happened in two runs | **Open** |
+| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new, and happened in two runs | Fixed since |
 | None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed), most of all around a pause | A [known limit](../docs/benchmarks.md), but worse than last time, and not traced |
 | [L6](bug-l6-later-tenant.md), [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In both stories of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name. So was one that a cut-off node took with the deleted tenant's token. And 15 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
 

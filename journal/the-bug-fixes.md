@@ -115,7 +115,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
 | [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Replicas that all turn slow at once | Waiting 4 s for every replica, which would slow every answer during a real cut |
-| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | One needless 503 for a request with a bad point, as a resharding settles | Keeping a tenant's revision while its settings stay. The last check found it, after the last fixes |
 | [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) | A `latest` whose read fails for good stops sealing | Overwriting it once it has failed for longer than a listing can lag. It was found after the last fixes |
 
 ### Remainders that no test shows

@@ -30,7 +30,7 @@ type Tenant struct {
 	// Generation is 0 for the first tenant of a name, and rises each time that one is deleted.
 	Generation uint64
 	// Revision changes whenever the settings do, even back to what they were. It is a version of the catalog that had
-	// them. It is not stored, and nodes need not agree on it.
+	// them. It is not stored, and nodes need not agree on it. Otherwise it changes only when a node takes a whole new copy of the catalog.
 	Revision uint64
 	// StoredBytes is what the tenant was found to store when it last reached MaxStoredBytes, or 0 if it has since been below that.
 	StoredBytes int64

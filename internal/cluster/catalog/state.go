@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -236,8 +237,12 @@ func (s *state) setTenant(id string, r TenantRecord) error {
 	cluster := s.InitialCluster.Cluster
 	s.Tenants[id] = r
 	layout := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, r.Spans...)
+	revision := s.Version
+	if old := s.tenants[id]; old != nil && old.Generation == r.Generation && reflect.DeepEqual(old.Settings, settings) {
+		revision = old.Revision
+	}
 	s.tenants[id] = &tenant.Tenant{
-		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: s.Version,
+		ID: id, Settings: settings, Overrides: r.Overrides, Layout: layout, Generation: r.Generation, Revision: revision,
 		StoredBytes: r.StoredBytes, RaisedFromDays: r.RaisedFromDays,
 	}
 	return nil
