@@ -272,7 +272,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z12](bug-z12-old-rule.md): a rule that was deleted or edited went on paging at a node that was split from the catalog.
 - [Z13](bug-z13-figures-of-later-tenant.md): a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog.
 - [Z14](bug-z14-elected-with-old-settings.md): a replica that had missed a longer lateness paged falsely when it came to lead without the catalog.
-- [Z15](bug-z15-far-caller-shut-out.md) **(open)**: a stream of changes shut out a caller on a slow link. One that is over a second away still is.
+- [Z15](bug-z15-far-caller-shut-out.md): a stream of changes shut out a caller on a slow link.
 - [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
 - [Z18](bug-z18-forgotten-deletion.md): a tenant was refused after a recovery that forgot the deletion of an earlier one of its name.

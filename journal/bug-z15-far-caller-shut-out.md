@@ -10,26 +10,27 @@ The fix of [L5](bug-l5-late-copies.md) admits a call once its caller has answere
 
 ## The fix
 
-A call that has been overtaken makes new changes wait for twice the round trip that it has just measured, and for a second at most. Changes no longer take turns otherwise. A longer fixed turn would have made every change wait for a caller that is cut off.
+A new change waits for the calls whose callers are being asked just then, so that their answers still hold when they come. It waits until each is admitted or has ended, but for no more than twice the last round trip on that caller's connection, and 5 s at most. A fixed wait would hold up every change for a caller that is cut off.
+
+A connection's first question has no round trip to go by, so that call can be overtaken once. The next question is waited for, whether it is about the same call or a later attempt.
 
 ## The tests
 
-`TestAStreamOfNearChangesShutsOutNoFarCaller` failed without the fix, for both kinds of call, and passes now.
+`TestAStreamOfNearChangesShutsOutNoFarCaller` in `internal/rpc` failed without any fix, for both kinds of call. `TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway` has a link of 1.2 s, and `TestAFarCallerThatIsOvertakenOnceGoesFirstAtItsNextAttempt` gives each attempt over it 3 s. Both failed with the first fix.
+`TestACallerThatIsCutOffHoldsUpOtherChangesForTwoOfItsRoundTripsAtMost` guards the other side.
 
 ## What it cost
 
-While a far caller is being overtaken, other changes of the same order wait for up to a second. A round trip of over a second can still be overtaken again and again.
+A change that overlaps another call of the same order waits for the rest of that caller's round trip. If that caller is cut off just then, it waits for twice the last one, which is milliseconds on a sound link. After a link has stalled for seconds it can be 5 s, and a change whose caller has less time then fails and must be repeated.
+
+Some wait cannot be avoided. A change may go ahead only if the far call's answer is then asked for again, so either changes wait for one round trip or that call may never be admitted.
 
 ## What failed first
 
-Nothing: the first version passed.
+The first fix made changes wait only for a call that had been overtaken, and for a second at most, however soon it was admitted. That still shut out a caller that was over a second away.
 
 ## How it was attacked
 
 We ran deletions from six clients against three real nodes, one of them behind a delay of 160 ms, with writes that hung up at that node. See [L5](bug-l5-late-copies.md).
 
-A second reader ran eight near callers against three far ones, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s. That is the limit which the cost names.
-
-## What is still open
-
-`TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway` in `internal/rpc` has a link of 1.2 s. A change over it is admitted while no others are made, and not in 10 s beside a stream of them. The test is marked as expected to fail. No fix has been tried for this part.
+A second reader ran eight near callers against three far ones with the first fix, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s. The second fix has not been attacked yet.

@@ -99,7 +99,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A gap that only the lost catalog had | A second place for every such gap, which is a new format |
 | [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
-| [Z15](bug-z15-far-caller-shut-out.md) | A caller that is over a second away | A longer wait for it, which would hold up all other changes when that caller is cut off |
 | [W44](bug-w44-a-gap-is-forgotten.md) | Over about 600 gaps of a tenant, and a node whose catalog lacks two changes | Suspending every reader of a time for which gaps were forgotten, which is a new format. Confirming the catalog before each window, which stops rules while it has no leader |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor's page that overtakes a resolution on its way | Having the successor repeat its page once the resolution has arrived. That only shortens the false resolution |
 | [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |

@@ -3,15 +3,16 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/codec"
 )
 
-// maxYield bounds how long a change lets a call that has been overtaken go first. That one's caller may be cut off.
-const maxYield = time.Second
+// maxYield bounds how long a change lets another call go first, whose caller may have been cut off. A call and its question
+// take two round trips, and callers wait for 10 s at most, so a longer one would serve nobody.
+const maxYield = 5 * time.Second
 
 // An Order keeps a call that its caller has given up from taking effect after a change that was sent later.
 //
@@ -28,9 +29,9 @@ type Order struct {
 	mu       sync.Mutex
 	lastTerm uint64
 	changed  time.Time
-	// yieldUntil keeps new changes waiting while a call that was overtaken asks again. Otherwise a stream of changes
-	// from near callers would shut out a far one for good.
-	yieldUntil time.Time
+	// turns has one for each call whose caller is being asked. New changes wait for those to end, since they would make
+	// the answers out of date. Otherwise a stream of changes from near callers would shut out a far one for good.
+	turns []context.Context
 }
 
 // NewOrder returns an Order for the changes that this node proposes to a log. term gives the log's term. When that
@@ -47,10 +48,13 @@ func (o *Order) Change(ctx context.Context, propose func()) error {
 		arrived = call.arrived
 	}
 	o.mu.Lock()
-	yield := time.Until(o.yieldUntil)
+	turns := slices.Clone(o.turns)
 	o.mu.Unlock()
-	if yield > 0 {
-		clock.Sleep(ctx, yield)
+	for _, turn := range turns {
+		select {
+		case <-turn.Done():
+		case <-ctx.Done():
+		}
 	}
 	return o.admit(ctx, arrived, func() {
 		o.changed = later(o.changed, arrived)
@@ -70,19 +74,30 @@ func (o *Order) TryFollow(ctx context.Context, propose func()) bool {
 }
 
 func (o *Order) admit(ctx context.Context, notBefore time.Time, propose func()) error {
-	var roundTrip time.Duration
-	for !o.try(ctx, notBefore, propose) {
+	for admitted := o.try(ctx, notBefore, propose); !admitted; {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		asked := time.Now()
-		o.mu.Lock()
-		o.yieldUntil = later(o.yieldUntil, asked.Add(min(2*roundTrip, maxYield)))
-		o.mu.Unlock()
-		servedCallOf(ctx).ask(ctx)
-		roundTrip = time.Since(asked)
+		call := servedCallOf(ctx)
+		end := o.beginTurn(min(2*call.conn.lastRoundTrip(), maxYield))
+		call.ask(ctx)
+		admitted = o.try(ctx, notBefore, propose)
+		end()
 	}
 	return nil
+}
+
+// beginTurn keeps new changes waiting until end is called, or some time has passed.
+func (o *Order) beginTurn(most time.Duration) (end func()) {
+	turn, end := context.WithTimeout(context.Background(), most)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	// Thousands of writes may ask at once, so the list is swept only when it would have to grow.
+	if len(o.turns) == cap(o.turns) {
+		o.turns = slices.DeleteFunc(o.turns, func(turn context.Context) bool { return turn.Err() != nil })
+	}
+	o.turns = append(o.turns, turn)
+	return end
 }
 
 func (o *Order) try(ctx context.Context, notBefore time.Time, propose func()) bool {
@@ -165,11 +180,17 @@ func (s *servedCall) ask(ctx context.Context) {
 	}
 }
 
+func (c *serverConn) lastRoundTrip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.roundTrip
+}
+
 func (c *serverConn) confirmed(f frame) {
 	askedAt := c.opened.Add(time.Duration(codec.NewReader(f.body).Uvarint()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.askedAt = later(c.askedAt, askedAt)
+	c.askedAt, c.roundTrip = later(c.askedAt, askedAt), time.Since(askedAt)
 	if call := c.calls[f.call]; call != nil && call.answered != nil {
 		call.awaitedAt = askedAt
 		close(call.answered)

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
@@ -168,9 +167,6 @@ func TestAStreamOfNearChangesShutsOutNoFarCaller(t *testing.T) {
 }
 
 func TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway(t *testing.T) {
-	if knownbug.Open(t, "Z15", "the far caller was shut out") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		l := newOrderedLog(t)
 		l.distance.Store(int64(1200 * time.Millisecond))
@@ -196,4 +192,56 @@ func TestAStreamOfNearChangesShutsOutNoCallerThatIsOverASecondAway(t *testing.T)
 		})
 		require.NoError(t, change(), "the far caller was shut out")
 	})
+}
+
+// Each attempt has time for one question, and not for two.
+func TestAFarCallerThatIsOvertakenOnceGoesFirstAtItsNextAttempt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newOrderedLog(t)
+		l.distance.Store(int64(1200 * time.Millisecond))
+		defer time.Sleep(2 * time.Second) // The last slow read ends.
+		defer l.distance.Store(0)
+		ctx, cancel := context.WithCancel(t.Context())
+		var near sync.WaitGroup
+		defer near.Wait()
+		defer cancel()
+		near.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = l.near.Call(ctx, 1, rpc.Write, "change", nil)
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+		attempt := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			_, err := l.far.Call(ctx, 1, rpc.Write, "change", []byte("far"))
+			return err
+		}
+		require.Error(t, attempt(), "nothing has shown yet that the caller is far")
+		time.Sleep(3 * time.Second)
+		require.NoError(t, attempt())
+	})
+}
+
+func TestACallerThatIsCutOffHoldsUpOtherChangesForTwoOfItsRoundTripsAtMost(t *testing.T) {
+	for roundTrip, most := range map[time.Duration]time.Duration{0: 10 * time.Millisecond, time.Second: 2100 * time.Millisecond, time.Minute: 5100 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				l := newOrderedLog(t)
+				l.distance.Store(int64(roundTrip))
+				_, err := l.far.Call(t.Context(), 1, rpc.Write, "change", []byte("far"))
+				require.NoError(t, err)
+				l.distance.Store(0)
+				l.passing.Store(1)
+				require.Error(t, send(t, l.far, "change", "late"))
+
+				began := time.Now()
+				_, err = l.near.Call(t.Context(), 1, rpc.Write, "change", []byte("near"))
+				require.NoError(t, err)
+				require.Less(t, time.Since(began), most)
+				require.NoError(t, send(t, l.near, "change", "next"))
+				require.Equal(t, []string{"first", "far", "near", "next"}, l.heal())
+			})
+		})
+	}
 }

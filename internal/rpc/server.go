@@ -85,6 +85,8 @@ type serverConn struct {
 	// askedAt is when the latest question was asked that the caller has answered. Frames keep their order, so the
 	// calls that arrive from now on were made after that.
 	askedAt time.Time
+	// roundTrip is how long the last answer took.
+	roundTrip time.Duration
 }
 
 func (c *serverConn) receive(ctx context.Context, f frame) {
