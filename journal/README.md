@@ -473,9 +473,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D41](bug-d41-one-hung-transfer-shut-out-its-source.md): while transfers from one node hung, a single one from another kept all the rest of that node's waiting.
 - [D42](bug-d42-exemplars-kept-up-a-doubt.md): exemplars that were too new made a node doubt its right clock, and refuse their sender for good.
 - [D45](bug-d45-a-lagging-listing-stops-sealing.md): a listing that lagged made a leader take its bucket for a wrong one, and stop sealing.
-- [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) **(open)**: a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks. It still does if `latest` is refused or damaged just then.
-- [D55](bug-d55-a-saved-list-hid-the-later-one.md) **(open)**: such a log overwrote the only sign of the later list, by saving its own. It still does if that sign is refused or damaged.
-- [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) **(open)**: an object `latest` that can never be read stops its partition's sealing.
+- [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
+- [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
+- [P63](bug-p63-an-unreadable-pointer-stops-sealing.md): an object `latest` that could never be read stopped its partition's sealing.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.

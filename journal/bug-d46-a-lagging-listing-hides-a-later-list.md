@@ -11,37 +11,40 @@ Only the listing said whether another log had gone further. Since [D10](bug-d10-
 
 ## The fix
 
-`listBucket` reads `latest` too. If that names a list which the listing lacks, and which can be read, it is added. The leader then takes a new ID, as it does when the listing shows that list.
+`listBucket` reads `latest` too. If that names a list which the listing lacks, it is added, unless the bucket says that there is no such object. The leader then takes a new ID, as it does when the listing shows that list.
+
+**A `latest` that cannot be read is never taken for absent,** whether the read times out, is refused or fails its checksum. The listing then fails too, and its job is tried again. A replica does without `latest` only under an ID that it has chosen itself since it was opened. A log goes back only while its replicas are closed, so no other log can have gone on with such an ID.
+
+That also gives a way out of a failure that lasts: the leader takes a new ID, which is right whether or not its log has gone back. [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) has the details.
 
 ## The tests
 
-`TestALogThatHasGoneBackTakesANewIDThoughTheListingLacksTheLaterList` found the later block among the garbage without the fix.
+These are in `internal/shard`. Each found the later block among the garbage without its part of the fix.
+
+- `TestALogThatHasGoneBackTakesANewIDThoughTheListingLacksTheLaterList`.
+- `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` fails the read for one step of the leader.
+- `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals` answers it with 403. It was the marked test, and passes unchanged.
+
+`TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` and `TestJunkInThePointerStopsNothingAndIsReplaced` check that the fix stops nothing. None of this was played with real processes.
 
 ## What it cost
 
 One small read with each listing. Until a partition has saved its first list, that read counted in `tidemark_bucket_failures_total`, which was [D56](bug-d56-a-healthy-bucket-counted-failures.md).
 
+While a bucket lists but fails that read, sealing, expiry, mending, rescues and the collection of garbage wait. If only `latest` fails, that lasts a minute or two.
+
 ## What failed first
 
-Nothing.
+The first fix took every error for absence. The second waited after a timeout, a 5xx, a 408 or a 429, but still took a refusal or a wrong checksum for absence, since each can last for good. So it left this bug for those errors, and made a 5xx that lasts into P63. No error says whether it will pass, so the third fix does not sort them.
+
+We weighed two other ways, and built neither. To read a name that cannot exist tells whether a bucket refuses what is missing, but not while it refuses every read. To write an object and wait until the listing shows it proves nothing if a listing shows a node's own writes first, as a cache would.
 
 ## How it was attacked
 
-By reading, the listing alone still decided if the read of `latest` failed just then, and does if the lost replicas died before they had saved the list.
-
 A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.
 
-## A read that fails
-
-`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` in `internal/shard` fails the read of `latest` for one step of the leader, and found the later block among the garbage. Every error was taken for absence.
-
-Now the listing fails too, and its job is tried again later, if `latest` or the list that it names cannot be read. That covers timeouts, broken connections, 5xx, 408 and 429. An answer that the object is missing, any other refusal and a wrong checksum still count as absence, since each can last for good. `TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` has a bucket that answers 403 for a missing object of the partition. Its first form refused every missing object, and failed before it sealed: a node cannot write its first claim to such a bucket, with or without this change.
-
-The cost is that while a bucket lists but fails these reads, expiry, mending, rescues and the collection of garbage wait. Sealing waited already if all reads failed, since an upload is read back. A bucket that does not list fails as before.
-
-A second reader saw this test and that of D55 fail with every error taken for absence again. They read each caller of the listing, and none goes on after its error as if the list were absent. They also read how a folder and S3 report a missing `latest`, which a new partition needs in order to seal.
-They broke it with a `latest` whose read fails for good, which now stops sealing and is [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
+A second reader of the second fix read each caller of the listing, and none goes on after its error as if the list were absent. They broke that fix with a `latest` whose read fails for good, which was P63.
 
 ## What is left
 
-A `latest` that is there, and is refused or damaged just as the leader seals, is still taken for absent. `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals` shows that, and is marked as expected to fail. Some buckets give that same answer for a missing object, so to wait would stop their sealing for good. A read of a name that cannot exist would tell such a bucket from others, unless every read is refused just then. That was not built.
+By reading, the listing alone still decides if the lost replicas died before they had saved their list. No restore could have used the blocks that only such a list names.

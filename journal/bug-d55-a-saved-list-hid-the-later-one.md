@@ -10,30 +10,28 @@ Saving a list also wrote its name into `latest`. While the listing lags, only `l
 
 ## The fix
 
-A leader reads `latest` before it writes it. If that names a later list with the same ID, which can be read, it stays. It moves on once the leader has taken a new ID. This also keeps a stale leader from setting it back, unless the two write at the same moment.
+A leader reads `latest` before it writes it. If that names a later list with the same ID, it stays. It moves on once the leader has taken a new ID. This also keeps a stale leader from setting it back, unless the two write at the same moment, or the stale one chose the ID and its read fails.
 
-## The test
+If `latest` cannot be read, for whatever reason, the save writes the list, leaves `latest` alone, and fails, so that it is tried again. Only a leader that has chosen the list's ID itself writes over it, as [D46](bug-d46-a-lagging-listing-hides-a-later-list.md#the-fix) explains.
 
-`TestALogThatHasGoneBackDoesNotHideTheLaterListBySavingItsOwn` in `internal/shard` found the later block among the garbage without the fix.
+## The tests
+
+These are in `internal/shard`. Each found the later block among the garbage without its part of the fix.
+
+- `TestALogThatHasGoneBackDoesNotHideTheLaterListBySavingItsOwn`.
+- `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` fails the read during one save.
+- `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSavesItsList` answers it with 403. It was the marked test, and passes unchanged.
+
+`TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there.
 
 ## What it cost
 
-Two small reads with each saved list. If reads hang, `latest` is written up to 40 s after the list.
+Two small reads with each saved list. If reads hang, `latest` is written up to 40 s after the list. While its read fails, it names an older list.
 
 ## What failed first
 
-Nothing.
+The first fix overwrote `latest` after any failed read. The second did so only after a refusal or a wrong checksum, and never replaced one whose read failed for good in another way.
 
 ## How it was attacked
 
-No second reader attacked this first fix. `TestJunkInThePointerStopsNothingAndIsReplaced` shows that `latest` does not stick at a list that is not there.
-
-## A read that fails
-
-`TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsList` in `internal/shard` fails the read of `latest` during one save, and found the later block among the garbage. Now that save writes the list, leaves `latest` alone, and fails, so that it is tried again. [D46](bug-d46-a-lagging-listing-hides-a-later-list.md#a-read-that-fails) says which errors count. The cost is that `latest` names an older list until then.
-
-A second reader saw that test fail with every error taken for absence again. They found that nothing now replaces a `latest` whose read fails for good, which is [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
-
-## What is left
-
-If the read is refused or damaged, `latest` is still overwritten. To fail the save would stop all saves on a bucket that answers 403 for a missing object. `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSavesItsList` shows it, and is marked as expected to fail.
+No second reader attacked the first fix. One saw the test of the second fail with every error taken for absence again, and found [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).

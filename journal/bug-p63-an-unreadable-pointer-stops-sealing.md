@@ -1,27 +1,48 @@
-# P63: an object `latest` that can never be read stops its partition's sealing
+# P63: an object `latest` that could never be read stopped its partition's sealing
 
-**This bug is open.** It came with [the last fix of D46 and D55](bug-d46-a-lagging-listing-hides-a-later-list.md#a-read-that-fails). No point is lost, and no answer is wrong.
+It came with [the second fix of D46 and D55](bug-d46-a-lagging-listing-hides-a-later-list.md#what-failed-first). No point was lost, and no answer was wrong.
 
 ## How it showed
 
 A second reader tried a bucket in which every read of one partition's `latest` fails with an input/output error until the object is written again, as a bad sector would in a bucket that is a folder. This was in one process, and has not been seen on real nodes.
-Ten saves and ten attempts to seal all failed, with an error that names the object. Queries still had every point. With that fix taken out, the first save replaced the object, and sealing went on.
+Ten saves and ten attempts to seal all failed, with an error that names the object. Queries still had every point.
 
-By reading, an S3 server that keeps answering 5xx for that one object does the same. Merging, expiry, purges and the collection of garbage then wait too, so the replicas' disks fill, and deleted bytes stay for longer than promise D7 allows.
+By reading, merging, expiry, purges and the collection of garbage waited too, so the replicas' disks would fill, and deleted bytes stay for longer than promise D7 allows.
 
 ## The cause
 
-A read that fails is taken to be worth repeating, unless the object is missing, refused or has a wrong checksum. Only a save writes `latest`, and it now reads it first. So nothing mends it.
-
-## What to do
-
-Delete that object from the bucket. In the trial, the partition then sealed and saved its list at the next attempt. After a `recover`, first wait until the bucket's listing has caught up.
+Only a save writes `latest`, and it had to read it first. So nothing mended it. Simply to overwrite it would have brought D46 back, since it may be the only sign that the log has gone back.
 
 ## The fix
 
-None has been built, since this was found after the last change of the server. We kept the fix that caused it, because D46 and D55 lose points in silence, while this is logged and loses none.
-A leader could overwrite a `latest` that has failed for far longer than a listing can lag, while other objects could be read.
+`latest` answers one question: whether another log has gone on under this list's ID. For an ID that a replica has chosen since it was opened, the answer is no. Such a leader does without `latest`, and replaces it at its next save.
+
+Any other leader gets there by taking a new ID. It does so once 20 reads in a row have failed, which by the compactor's pauses takes a minute or two, and a small object that it writes can be read back. The count only spares the partition a new ID for a failure that passes. If the listing shows a later list by then, the leader goes the usual way of a log that has gone back, and salvages its blocks.
+
+The old ID becomes a predecessor, so this log's own blocks are still deleted in their time. The objects of a predecessor's next version usually go too, as uploads that the log never accepted. Here another log may have accepted them. So from cluster version 7 the predecessor is marked as `doubted`, and they stay.
 
 ## The tests
 
-`TestSealingGoesOnThoughThePointerCanNeverBeRead` in `internal/shard` is marked as expected to fail. It passes with that fix taken out.
+These are in `internal/shard`. `TestSealingGoesOnThoughThePointerCanNeverBeRead` was the marked test, and passes unchanged. Its leader has chosen the ID, so four more have another leader. Each failed with its part of the fix taken out.
+
+- `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints`, at cluster versions 6 and 7.
+- `TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead` has a listing that shows the later block before its list.
+- `TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeRead`.
+- `TestALeaderKeepsItsIDWhileTheBucketCanReadNothing`.
+
+## What it cost
+
+One more field in the list, from cluster version 7. A refused or damaged `latest` used to be replaced at once, and now holds up the partition's work on blocks for that minute or two. While a bucket takes writes and can read nothing, each attempt leaves an object of four bytes, which is collected afterwards.
+
+If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points.
+
+## What failed first
+
+Nothing.
+
+## What is left
+
+All of this is by reading, and takes a recovery, a listing that lags and a `latest` that stays unreadable, all at once.
+
+- Before cluster version 7 the mark cannot be written. The later block is then taken for garbage if a listing shows it, and no later list or block.
+- If the lost replicas had merged some of the old replica's blocks and deleted them, the leader cannot salvage those. Answers that need them are marked, and their points stay in the later blocks for a restore.

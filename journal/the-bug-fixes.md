@@ -105,8 +105,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
 | [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers of which none has all of the lost block. The case in which one has is fixed | Recording each block's periods, which is a new format. The age of a follower's list does not give the order |
-| [D46](bug-d46-a-lagging-listing-hides-a-later-list.md) | A listing that lags, and a refused or damaged read of `latest` as the leader seals. Other failures are fixed | Reading a name that cannot exist, to learn whether this bucket refuses what is missing. That would not help while it refuses every read |
-| [D55](bug-d55-a-saved-list-hid-the-later-one.md) | The same as the leader saves its list | The same |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
 | [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |
@@ -114,7 +112,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
 | [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Replicas that all turn slow at once | Waiting 4 s for every replica, which would slow every answer during a real cut |
-| [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) | A `latest` whose read fails for good stops sealing | Overwriting it once it has failed for longer than a listing can lag. It was found after the last fixes |
 
 ### Remainders that no test shows
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -110,11 +109,4 @@ func (b s3) explain(name string, err error) error {
 			b.name, b.client.EndpointURL(), ErrRefused, err)
 	}
 	return err
-}
-
-// IsBusy reports whether a refusal only asks for the request to be made again later.
-func IsBusy(err error) bool {
-	var response minio.ErrorResponse
-	return errors.As(err, &response) &&
-		(response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout)
 }

@@ -5,52 +5,94 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
+// A log that has gone back must leave its list's ID before it publishes anything, or it would take the later blocks for garbage. While
+// the listing lags, only the pointer tells it so. A pointer that cannot be read is therefore never taken for absent. A replica
+// does without it only under an ID that it has chosen since it was opened, which no other log can have gone on with.
+
+var errPointerUnreadable = errors.New("cannot read the partition's object " + block.LatestListPointer + ", which shows whether the bucket has a later list of blocks")
+
+// maxPointerFailures is how many reads in a row must fail before a leader takes a new ID, which takes the compactor a minute or two.
+// It only spares the partition a new ID for a failure that passes. No block's safety depends on it.
+const maxPointerFailures = 20
+
 // listBucket returns the names of the partition's objects in the bucket. A listing may lag, so it does not show that an object
 // is absent. The blocks of the served and the logged list that it lacks are looked for by reading them, and so is the list that
-// was saved last. A block that cannot be read is left out, but it fails if the bucket does not say which list that is.
+// was saved last. A block that cannot be read is left out, but it fails if it cannot tell whether there is a later list.
 func (sh *Shard) listBucket(ctx context.Context) ([]string, error) {
 	objects, err := sh.blocks.Objects(ctx)
 	if err != nil {
 		return nil, err
 	}
 	latest, err := sh.unlistedList(ctx, objects)
-	if err != nil {
-		return nil, err
+	if logged, _ := sh.lists(); err != nil && !sh.hasChosenID(logged) {
+		// A later list in the listing leads to a new ID too. Only the last is sure to have its blocks, so the pointer is tried first.
+		if _, later := logged.LatestSuccessor(objects); !later || sh.pointerFailures.Load() < maxPointerFailures {
+			return nil, err
+		}
 	}
 	objects = append(objects, latest...)
 	return append(objects, sh.unlistedBlocks(ctx, objects)...), ctx.Err()
 }
 
-// unlistedList returns the name of the list that was saved last, if that is in the bucket and not among the listed objects.
+// unlistedList returns the name of the list that was saved last, unless that is among the listed objects or the bucket says that it is missing.
 func (sh *Shard) unlistedList(ctx context.Context, listed []string) ([]string, error) {
 	pointer, err := sh.blocks.ReadRecord(ctx, block.LatestListPointer)
-	if err != nil {
-		return nil, unlessAbsent(block.LatestListPointer, err) // There is none until a list has been saved.
+	// There is none until a list has been saved.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		sh.pointerFailures.Add(1)
+		return nil, fmt.Errorf("%w: %w", errPointerUnreadable, err)
 	}
+	sh.pointerFailures.Store(0)
 	names := block.LatestLists([]string{string(pointer)})
 	if len(names) == 0 || slices.Contains(listed, names[0]) {
 		return nil, nil
 	}
-	if _, err := sh.blocks.ReadRecord(ctx, names[0]); err != nil {
-		return nil, unlessAbsent(names[0], err)
+	if _, err := sh.blocks.ReadRecord(ctx, names[0]); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
 	return names, nil
 }
 
-// unlessAbsent returns the error of reading a record, unless it may be the bucket's last word. To wait for a damaged
-// record would stop sealing for good, and a bucket may well answer a request for a missing object with a refusal.
-func unlessAbsent(name string, err error) error {
-	refused := errors.Is(err, fs.ErrPermission) || errors.Is(err, bucket.ErrRefused) && !bucket.IsBusy(err)
-	if refused || errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
-		return nil
+// hasChosenID reports whether no other log can have gone on with a list's ID. A log goes back only while its replicas are closed.
+func (sh *Shard) hasChosenID(list *block.List) bool {
+	return list.Version == 0 || list.ID == sh.chosenID.Load()
+}
+
+// hasLostPointer reports whether the pointer keeps failing while the bucket can read other objects, and the listing shows no later list.
+func (c *compaction) hasLostPointer(logged *block.List) bool {
+	if c.pointerFailures.Load() < maxPointerFailures || c.hasChosenID(logged) {
+		return false
 	}
-	return fmt.Errorf("reading the partition's object %s, which shows whether the bucket has a later list of blocks: %w", name, err)
+	// A record is read back as it is written. Under this name it is garbage at once.
+	if c.blocks.WriteRecord(c.ctx, logged.NewName(), nil) != nil {
+		return false
+	}
+	_, err := c.listBucket(c.ctx)
+	return errors.Is(err, errPointerUnreadable)
+}
+
+// leaveInDoubt proposes the logged list under a new ID, which is right whether or not the log has gone back.
+// What this log has put under the old ID is still collected, and whatever came after it is not.
+func (c *compaction) leaveInDoubt(logged *block.List) error {
+	c.follow(logged)
+	c.next.ID = rand.Uint64()
+	c.next.Predecessors = c.lineage(logged)
+	if c.store.cfg.ClusterVersion() >= release.DoubtedPredecessors {
+		c.next.Predecessors[len(c.next.Predecessors)-1].Doubted = true
+	}
+	if err := c.publish(nil); err != nil {
+		return err
+	}
+	c.store.cfg.Logger.Warn("the object that names a partition's latest list of blocks cannot be read, so the list has a new ID "+
+		"and the object will be replaced; check the bucket's health", "partition", c.partition, "object", block.LatestListPointer)
+	return nil
 }
 
 func (sh *Shard) unlistedBlocks(ctx context.Context, listed []string) (found []string) {

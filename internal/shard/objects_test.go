@@ -21,7 +21,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -252,16 +251,10 @@ func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSavesItsL
 }
 
 func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals(t *testing.T) {
-	if knownbug.Open(t, "D46", "the only copy of the later points") {
-		return
-	}
 	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusForbidden), tryToSeal)
 }
 
 func TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSavesItsList(t *testing.T) {
-	if knownbug.Open(t, "D55", "the only copy of the later points") {
-		return
-	}
 	goBackWhileThePointerFails(t, block.LatestListPointer, refusal(http.StatusForbidden), tryToSave)
 }
 

@@ -53,7 +53,7 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 	}
 	// While the listing lags, only the pointer tells a log that has gone back that it must take a new ID.
 	latest, err := sh.unlistedList(ctx, nil)
-	if err != nil {
+	if err != nil && !sh.hasChosenID(served.List) {
 		return err
 	}
 	if _, later := served.LatestSuccessor(latest); later {

@@ -24,6 +24,7 @@ type compaction struct {
 	now     int64
 
 	served     *history
+	loggedID   uint64     // that of the list which next is to follow
 	closed     uint64     // the last period that has ended
 	tombstones tombstones // those that are not purged
 	tenants    []*tenant
@@ -61,6 +62,8 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 	switch {
 	case sh.lifetime.Err() != nil:
 		return false, notOpen(sh.partition)
+	case c.hasLostPointer(logged):
+		err = c.leaveInDoubt(logged)
 	case behind && err == nil && logged.MayReplace(c.served.List):
 		return true, nil // Another version has just been applied.
 	case behind && err == nil && c.served.InBucket:
@@ -91,7 +94,7 @@ func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer)
 	logged := sh.logged
 	c := &compaction{
 		Shard: sh, ctx: ctx, propose: propose, now: now,
-		served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
+		loggedID: logged.ID, served: sh.served, closed: sh.period.number - 1, tombstones: sh.tombstones().after(sh.served.Purged), tenants: sh.tenantsByNumber,
 	}
 	sh.mu.RUnlock()
 	// This comes after the inputs are chosen, so that it covers every change of retention that preceded their points.
@@ -300,6 +303,9 @@ func (c *compaction) publish(built *history) error {
 	// A leader that changes the ID may be the one with the wrong bucket.
 	if c.checked && c.next.ID == c.served.ID {
 		c.next.Predecessors = c.next.UncollectedPredecessors(c.objects)
+	}
+	if c.next.ID != c.loggedID {
+		c.chosenID.Store(c.next.ID)
 	}
 	// If the outcome is unknown the entry may still be applied, and the other replicas will ask for these blocks.
 	proposed := c.acquire(c.next)

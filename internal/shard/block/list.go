@@ -81,7 +81,8 @@ type List struct {
 	InBucket bool
 	Blocks   []*Meta
 	// Predecessors are the earlier IDs that may still have objects in the bucket, of those that a leader gave up
-	// because it went back to another list. An ID that was given up because the log itself had gone back is not among them.
+	// because it went back to another list, or could not read LatestListPointer.
+	// An ID that was given up because the log itself had gone back is not among them.
 	Predecessors []Predecessor
 }
 
@@ -204,7 +205,7 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 func (l *List) Encode() []byte {
 	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged, Serial: l.Serial, InBucket: l.InBucket}
 	for _, p := range l.Predecessors {
-		message.Predecessors = append(message.Predecessors, &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
+		message.Predecessors = append(message.Predecessors, &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted})
 	}
 	for _, m := range l.Blocks {
 		b := &blockpb.Block{
@@ -231,7 +232,7 @@ func DecodeList(data []byte) (*List, error) {
 	}
 	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Purged: message.Purged, Serial: message.Serial, InBucket: message.InBucket}
 	for _, p := range message.Predecessors {
-		l.Predecessors = append(l.Predecessors, Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
+		l.Predecessors = append(l.Predecessors, Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted})
 	}
 	for _, b := range message.Blocks {
 		n := len(b.Tenants)

@@ -3,7 +3,11 @@ package block
 import "slices"
 
 // A Predecessor describes the last list that the log accepted under an earlier ID.
-type Predecessor struct{ ID, Version, Sealed, Purged uint64 }
+type Predecessor struct {
+	ID, Version, Sealed, Purged uint64
+	// Doubted says that the leader could not tell whether another log had gone on under the ID.
+	Doubted bool
+}
 
 // Lineage returns the Predecessors for a list that follows l in the log under another ID.
 func (l *List) Lineage() []Predecessor {
@@ -17,12 +21,14 @@ func (l *List) hasCaughtUp() bool {
 }
 
 // covers reports whether l has taken the place of the list that an object was made for. What was
-// uploaded for the version after a predecessor's last was never accepted, and is covered too.
+// uploaded for the version after a predecessor's last was never accepted, and is covered too, unless another log may have accepted it.
 func (l *List) covers(id, version uint64) bool {
 	if id == l.ID {
 		return version <= l.Version
 	}
-	return l.hasCaughtUp() && slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool { return id == p.ID && version <= p.Version+1 })
+	return l.hasCaughtUp() && slices.ContainsFunc(l.Predecessors, func(p Predecessor) bool {
+		return id == p.ID && (version <= p.Version || version == p.Version+1 && !p.Doubted)
+	})
 }
 
 // isOvertaken reports whether the bucket's objects show that some other log has gone on under the ID.
