@@ -21,6 +21,15 @@ Before a resolution is sent, the dispatcher asks for the page's *namesakes*: the
 - The other partition's leader answers after an entry of its log. An old answer could leave the resolution to a page that is already over, and nobody would send it.
 - The catalog keeps a superseded revision until its last pages have been resolved, since that is how the successor knows where to ask.
 
+That left a race. A successor's page that was opened just after the question could overtake the resolution on its way, and was then ended by it. So from cluster version 7 the two sends are ordered (`internal/ruler/notify/overtaking.go`):
+
+- A dispatcher notes a resolution before it asks for namesakes, and until the destination has answered. Before a page is first sent, its dispatcher asks the same partitions for such notes, and waits while there is one.
+  Each side shows its own intent before it looks, so at least one sees the other. If both do, the resolution steps back.
+- For its first 15 s, a new leader answers that every ended page may be being resolved, since its predecessor's request may be on its way.
+- A page waits for 15 s at most, also if the other partition does not answer. By then every resolution that did not see it has been given up: a request has 10 s, and a node that relays it 5 s more.
+- A node also asks the partitions that have asked it within that time, since its catalog may lack the old group's deletion.
+- The catalog keeps the revision until every destination has the resolution and it is no longer repeated, or for 10 minutes after the first took it.
+
 The old group still evaluates its windows and pages for them, so W19 stays fixed.
 
 ## The tests
@@ -28,16 +37,22 @@ The old group still evaluates its windows and pages for them, so W19 stays fixed
 `TestARenamedGroupsLatePageDoesNotResolveItsSuccessors` is the case that showed the bug, and was marked as expected to fail. `internal/ruler/namesakes_test.go` has four more: the alert is resolved when it does end, the opposite direction,
 a successor without a leader, and the repeated resolution. All but the first of those four, which guards against an alert that is left firing, fail when the dispatcher asks for no namesakes.
 
+`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage`, in `internal/ruler/notify`, showed the race and was marked too. `TestASuccessorsPageDoesNotOvertakeAResolution` plays it with whole schedulers, changes of leader and a catalog that lags,
+and its neighbours with a second Alertmanager that comes back late, and with an old partition that has no leader. Taking out the question, the new leader's answer, the 15 s, the askers or the longer revision each fails one of them. All of that is simulated.
+
 ## What it cost
 
 A new method between nodes, at cluster version 4. Until the upgrade is finalized, the bug remains. Such a resolution takes a call and an empty entry for each partition that is asked, and waits while one of those has no leader.
 While it waits for a node that is silent, other pages of its tenant from the same partition can be 2 s later. A superseded revision stays in the catalog for up to 5 minutes longer, or while no destination answers.
 
-A successor whose page is opened and taken between the question and the arrival of the resolution is still ended until its next repeat. That is the time of one request.
+The ordering adds two fields to that method, at cluster version 7. While a group is edited or deleted, a new page of a rule that has a namesake in another group takes the same call and entry. It is up to 15 s later if the other partition has no leader or a new one,
+and the pages that share its request 2 s. A deleted rule's revision stays up to 10 minutes longer after a change of leader, or while one of several destinations is down.
 
 ## What failed first
 
 Within one partition, a page was not looked at while an earlier one of its labels was unfinished. So the earlier could not wait for it. Now only a page that has yet to be sent waits for its turn.
+
+Having the successor repeat its page once the resolution has arrived was weighed, and not built. It only shortens the false resolution.
 
 ## How it was attacked
 
@@ -47,4 +62,9 @@ They broke it with a long `group_interval`, which is [W33](bug-w33-a-namesake-cu
 
 ## What is left
 
-`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` in `internal/ruler/notify` is marked as expected to fail. The old group's resolution takes two seconds to arrive, and ends the page that its successor has sent meanwhile. Nothing has been built for this.
+A resolution whose request has timed out can still arrive later, as from a proxy's queue, and end the successor's page until its next repeat. `TestAResolutionThatHasTimedOutSparesTheSuccessorsPage` in `internal/ruler/notify` is marked as expected to fail.
+
+No fix is possible for that. In one history the request was lost, and the successor's page must be sent, or it never comes. In another the request is still on its way, and arrives just after the page, however long that waits.
+Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
+
+By reading, the successor can also fail to know whom to ask. That takes a change of its leader, or its being made, during that one request, and besides either a catalog that lags on one of the two nodes or a resolution that comes over 10 minutes after another destination's. No test shows that.

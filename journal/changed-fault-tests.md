@@ -1296,3 +1296,8 @@ These fakes have no newcomers, so only the tests of P60 and P61 cover those.
 `make test-faults` runs one cluster for every three cores, where it ran one for each, after nearly every run failed on a busy host ([C48](bug-c48-fault-runs-starved-on-a-busy-host.md)). No run's limits, timing, workload or seed has changed, and nor has the checker.
 A second reader agrees. Each of the 29 windows with a false page had a scrape that was still in the test when the lateness ran out, which the promise does not cover. In one, that scrape waited behind a request whose delay the record cannot place.
 Each run is judged as strictly as before. But the stage as a whole puts less load on the machine, so it is less likely to find a bug that needs starved nodes. The missed pages and stalled writes of the failed stage were not traced.
+
+## A successor that asks for resolutions
+
+`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` lost its mark with the fix of [W27](bug-w27-a-renamed-group-resolves-its-successor.md). Its successor's dispatcher is now given the new question, as a scheduler gives it.
+Its times and assertions are the same, and it fails if the dispatcher does not ask. It shares its steps with the marked test of what is left. No second reader has checked this yet.

@@ -51,6 +51,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
+| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that arrives after its timeout | |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
@@ -100,7 +101,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [W44](bug-w44-a-gap-is-forgotten.md) | Over about 600 gaps of a tenant, and a node whose catalog lacks two changes | Suspending every reader of a time for which gaps were forgotten, which is a new format. Confirming the catalog before each window, which stops rules while it has no leader |
-| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor's page that overtakes a resolution on its way | Having the successor repeat its page once the resolution has arrived. That only shortens the false resolution |
 | [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |

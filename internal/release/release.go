@@ -94,6 +94,8 @@ const (
 	LastingRevisions Version = 4
 	// Namesakes lets the leader of a partition ask another for the pages that have the same labels as one which it is about to resolve.
 	Namesakes Version = 4
+	// OrderedNamesakes lets it also ask, before it sends a page, whether the other has a resolution with the same labels on its way.
+	OrderedNamesakes Version = 7
 	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.
 	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.

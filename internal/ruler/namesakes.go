@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
@@ -16,8 +18,8 @@ import (
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
-// While a rule moves between groups, a resolution must spare the other group's page of the same alert. This file finds such
-// pages, and notify/namesake.go decides. A tenant that is not being edited costs no call.
+// While a rule moves between groups, a resolution must spare the other group's page of the same alert, and a page must not overtake
+// the other's resolution. This file finds them, and package notify decides. A tenant that is not being edited costs no call.
 
 const methodNamesakes rpc.Method = "alert.namesakes"
 
@@ -26,26 +28,50 @@ type namesakesRequest struct {
 	Tenant    string          `json:"tenant"`
 	To        uint64          `json:"to"`
 	Labels    []model.Labels  `json:"labels"`
+	// From is the partition that asks because it is about to resolve such pages.
+	From *model.Partition `json:"from,omitempty"`
+	// Resolving asks for the pages whose resolutions may be on their way instead.
+	Resolving bool `json:"resolving,omitempty"`
 }
 
 // namesakes implements notify.DispatcherConfig.Namesakes.
-func (s *Scheduler) namesakes(ctx context.Context, state *rulestate.State, tenant string, to uint64, ending []*rulestate.Page) (found []notify.Namesake) {
+func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
 	if !s.cfg.allows(release.Namesakes) {
 		return nil
 	}
+	question := namesakesRequest{Tenant: tenant, To: to}
+	if s.cfg.allows(release.OrderedNamesakes) {
+		question.From = new(r.ID())
+	}
+	return s.askForNamesakes(ctx, question, s.placesOfNamesakes(r.Rules(), tenant, ending))
+}
+
+// resolutions implements notify.DispatcherConfig.Resolutions.
+func (s *Scheduler) resolutions(ctx context.Context, r Replica, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
+	if !s.cfg.allows(release.OrderedNamesakes) {
+		return nil
+	}
+	places := s.placesOfNamesakes(r.Rules(), tenant, opening)
+	s.askers.addPlaces(places, r.ID(), tenant, opening, s.cfg.Clock.Mono())
+	return s.askForNamesakes(ctx, namesakesRequest{Tenant: tenant, To: to, Resolving: true}, places)
+}
+
+// askForNamesakes puts a question to some partitions, each about its own labels.
+func (s *Scheduler) askForNamesakes(ctx context.Context, question namesakesRequest, places map[model.Partition][]model.Labels) (found []notify.Namesake) {
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	for p, labels := range s.placesOfNamesakes(state, tenant, ending) {
+	for p, labels := range places {
 		asking.Go(func() {
-			request := namesakesRequest{Partition: p, Tenant: tenant, To: to, Labels: labels}
+			request := question
+			request.Partition, request.Labels = p, labels
 			answer, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(p), 0, func(ctx context.Context, node rpc.NodeID) ([]notify.Namesake, error) {
 				return rpc.CallJSON[[]notify.Namesake](ctx, s.cfg.Network, node, rpc.Read, methodNamesakes, request)
 			})
 			if !ok {
 				for _, ls := range labels {
-					answer = append(answer, notify.Namesake{Labels: ls}) // There may be one, so the resolution waits.
+					answer = append(answer, notify.Namesake{Labels: ls}) // There may be one, so the page waits.
 				}
 			}
 			mu.Lock()
@@ -59,7 +85,7 @@ func (s *Scheduler) namesakes(ctx context.Context, state *rulestate.State, tenan
 
 // placesOfNamesakes returns the pages' labels by the partitions that may have a namesake. Those own another group with a rule of
 // the same name, where one of the two groups has been edited or deleted.
-func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, ending []*rulestate.Page) map[model.Partition][]model.Labels {
+func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, pages []*rulestate.Page) map[model.Partition][]model.Labels {
 	sources := s.cfg.Catalog.RuleRevisions(tenant)
 	edited := map[uint64]bool{}
 	for _, source := range sources {
@@ -70,7 +96,7 @@ func (s *Scheduler) placesOfNamesakes(state *rulestate.State, tenant string, end
 	}
 	byName := map[string][]*catalog.RuleGroup{}
 	places := map[model.Partition][]model.Labels{}
-	for _, page := range ending {
+	for _, page := range pages {
 		moved := edited[page.Rule.Group] || !hasRule(state, page.Rule)
 		if !moved && len(edited) == 0 {
 			continue
@@ -117,15 +143,78 @@ func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request na
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+	if request.Resolving {
+		h, ok := s.dispatching.Load(request.Partition)
+		if !ok || h.(*ownerPartition).term != r.Status().Term {
+			return nil, errors.New("this node has yet to take over the partition's pages")
+		}
+		return h.(*ownerPartition).dispatcher.Resolving(request.Tenant, request.To, request.Labels), nil
+	}
+	s.askers.note(request, s.cfg.Clock.Mono())
 	return notify.Namesakes(r.Rules().Pages(request.Tenant), request.To, request.Labels), nil
 }
 
-// stillShown returns the groups that have lost a rule, and of whose last pages some have yet to be resolved anywhere. The
-// catalog must keep their superseded revisions, since it is by those that other groups know where to ask.
-func stillShown(state *rulestate.State, tenant string) map[uint64]bool {
+// recentAskers are the partitions that have asked this node for namesakes so lately that their resolutions may be on their way.
+// This node's catalog need not name them: it may lack the deletion of their group, or have forgotten that group already.
+type recentAskers struct {
+	mu    sync.Mutex
+	until map[askedAbout]map[model.Partition]time.Duration
+}
+
+// askedAbout is an alerting rule of a tenant in one of this node's partitions.
+type askedAbout struct {
+	partition    model.Partition
+	tenant, name string
+}
+
+func (a *recentAskers) note(request namesakesRequest, mono time.Duration) {
+	if request.From == nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.until, func(_ askedAbout, askers map[model.Partition]time.Duration) bool {
+		maps.DeleteFunc(askers, func(_ model.Partition, until time.Duration) bool { return until <= mono })
+		return len(askers) == 0
+	})
+	if a.until == nil {
+		a.until = map[askedAbout]map[model.Partition]time.Duration{}
+	}
+	for _, ls := range request.Labels {
+		about := askedAbout{request.Partition, request.Tenant, string(ls.Get("alertname"))}
+		if a.until[about] == nil {
+			a.until[about] = map[model.Partition]time.Duration{}
+		}
+		a.until[about][*request.From] = mono + notify.LongestOnItsWay
+	}
+}
+
+// addPlaces adds the labels of a partition's pages to the places that have asked about their rules.
+func (a *recentAskers) addPlaces(places map[model.Partition][]model.Labels, p model.Partition, tenant string, pages []*rulestate.Page, mono time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, page := range pages {
+		for from, until := range a.until[askedAbout{p, tenant, string(page.Labels.Get("alertname"))}] {
+			if mono < until && !slices.ContainsFunc(places[from], func(ls model.Labels) bool { return bytes.Equal(ls, page.Labels) }) {
+				places[from] = append(places[from], page.Labels)
+			}
+		}
+	}
+}
+
+// otherDestinationsWait is how long after one destination has taken a page's resolution it keeps a revision for the sake of the
+// others, and of the repeats. Without a bound, one dead Alertmanager would use up its tenants' room for edits.
+const otherDestinationsWait = 10 * time.Minute
+
+// stillShown returns the groups that have lost a rule, and of whose last pages some may yet be resolved. The catalog must
+// keep their superseded revisions, since it is by those that other groups know where to ask. A page that needs nothing more is discarded.
+func stillShown(state *rulestate.State, tenant string, now int64) map[uint64]bool {
 	groups := map[uint64]bool{}
 	for _, page := range state.Pages(tenant) {
-		resolved := page.Settled || slices.ContainsFunc(page.Deliveries, func(d rulestate.Delivery) bool { return d.Resolved })
+		resolved := slices.ContainsFunc(page.Deliveries, func(d rulestate.Delivery) bool {
+			// A time far ahead is from a wrong date.
+			return d.Resolved && max(now-d.At, d.At-now) >= otherDestinationsWait.Milliseconds()
+		})
 		if !resolved && !hasRule(state, page.Rule) {
 			groups[page.Rule.Group] = true
 		}

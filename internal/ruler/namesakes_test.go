@@ -154,3 +154,96 @@ func TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager(t *testing.
 		})
 	}
 }
+
+// The old group is deleted at every moment around the successor's first page, and its resolution is slow to arrive.
+func TestASuccessorsPageDoesNotOvertakeAResolution(t *testing.T) {
+	for name, c := range map[string]struct {
+		owner int
+		// before comes before the deletion, and after two seconds after it.
+		before, after func(*world)
+	}{
+		"in one partition":               {},
+		"in two":                         {owner: 1},
+		"the old group's leader changes": {owner: 1, after: func(w *world) { w.elect(0, 2, true) }},
+		"the shared leader changes":      {after: func(w *world) { w.elect(0, 2, true) }},
+		"the successor's leader changes": {owner: 1, after: func(w *world) { w.elect(1, 2, false) }},
+		"the successor's catalog lacks the deletion": {owner: 1, before: func(w *world) {
+			w.nodes[1].catalog = &world{tenant: w.tenant, version: w.RulesVersion(), groups: w.RuleGroups("")}
+			w.restart(1)
+		}},
+	} {
+		for deleted := 101; deleted < 130; deleted += 3 {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a", "http://b")
+				w.send(`load{host="a"} 0-400=9`)
+				w.load(`{name: old, `+highLoad, 0)
+				w.runTo(100)
+				w.fail("resolutions to b", true)
+				w.load(`{name: new, `+highLoad, c.owner)
+				if c.before != nil {
+					c.before(w)
+				}
+				pages := w.runTo(deleted)
+				w.delete("old")
+				pages += w.runTo(deleted + 2)
+				if c.after != nil {
+					c.after(w)
+				}
+				pages += w.runTo(300)
+				_, later, fired := strings.Cut(pages, `b: High{host="a"} fires from 1`)
+				require.True(t, fired, "%s, deleted at %d s", name, deleted)
+				assert.NotContains(t, later, `b: High{host="a"} resolved`, "%s, deleted at %d s: the successor's page is ended", name, deleted)
+			})
+		}
+	}
+}
+
+// One Alertmanager has long taken the old group's resolution when the other comes back, and the successor's leader changes just then.
+func TestASuccessorsPageDoesNotOvertakeTheResolutionAtASecondAlertmanager(t *testing.T) {
+	for back := 195; back < 225; back += 3 {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a", "http://b")
+			w.send(`load{host="a"} 0-400=9`)
+			w.load(`{name: old, `+highLoad, 0)
+			w.runTo(100)
+			w.fail("b", true)
+			w.delete("old")
+			w.runTo(190)
+			w.load(`{name: new, interval: 10s, rules: [{alert: High, expr: load > 5, for: 10s}]}`, 1)
+			w.runTo(back)
+			w.fail("resolutions to b", true)
+			w.fail("b", false)
+			pages := w.runTo(back + 5)
+			w.elect(1, 2, false)
+			pages += w.runTo(350)
+			assert.NotRegexp(t, `(?s)b: High{host="a"} fires.*b: High{host="a"} resolved`, pages, "back at %d s: the successor's page is ended", back)
+			assert.Contains(t, pages, `b: High{host="a"} fires`)
+		})
+	}
+}
+
+func TestADeadAlertmanagerKeepsADeletedGroupsRevisionOnlyForAWhile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a", "http://b")
+		w.send(`load{host="a"} 0-800=9`)
+		w.load(`{name: old, `+highLoad, 0)
+		w.runTo(100)
+		w.fail("b", true)
+		w.delete("old")
+		w.runTo(750)
+		assert.Empty(t, w.RuleRevisions(""))
+	})
+}
+
+func TestASuccessorPagesThoughTheOldGroupsPartitionHasNoLeader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-400=9`)
+		w.load(`{name: old, `+highLoad, 0)
+		w.runTo(100)
+		w.elect(0, nodes, false)
+		w.load(`{name: new, `+highLoad, 1)
+		w.delete("old")
+		assert.Contains(t, w.runTo(145), `High{host="a"} fires from 1`)
+	})
+}

@@ -202,6 +202,9 @@ type alertmanagers struct {
 	stragglers []*http.Request
 }
 
+// slowResolution is how long a resolution takes to arrive, if those are out of order. That is just within a request's timeout.
+const slowResolution = 9 * time.Second
+
 type event struct{ alert, text string }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -230,6 +233,9 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	if err := json.NewDecoder(r.Body).Decode(&alerts); err != nil || w.fails(r.URL.Host) {
 		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	if w.fails("resolutions to "+r.URL.Host) && len(alerts) > 0 && !alerts[0].EndsAt.After(time.Now()) {
+		time.Sleep(slowResolution)
 	}
 	w.heardMu.Lock()
 	defer w.heardMu.Unlock()

@@ -196,7 +196,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 				}
 				states[state.ID] = state
 				if shown[source.Tenant] == nil {
-					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant)
+					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant, s.Now())
 				}
 				if !shown[source.Tenant][source.Created] {
 					finished[source.Tenant] = append(finished[source.Tenant], source)

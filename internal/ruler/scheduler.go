@@ -49,6 +49,8 @@ type Scheduler struct {
 	time           clusterTime
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // group ID → *leaderStatus
+	dispatching    sync.Map // partition → *ownerPartition, for those in owned
+	askers         recentAskers
 }
 
 // NewScheduler returns a Scheduler that already answers other nodes' questions.
@@ -158,15 +160,20 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
 		Expr: func(rule rulestate.RuleID) string { return s.exprOf(h, rule) },
 		Namesakes: func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
-			return s.namesakes(ctx, r.Rules(), tenant, to, ending)
+			return s.namesakes(ctx, r, tenant, to, ending)
+		},
+		Resolutions: func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
+			return s.resolutions(ctx, r, tenant, to, opening)
 		},
 	})
+	s.dispatching.Store(r.ID(), h)
 	s.tasks.Go(func() { h.dispatcher.Run(h.ctx) })
 	s.owned[r.ID()] = h
 }
 
 func (s *Scheduler) stepDown(h *ownerPartition) {
 	h.cancel()
+	s.dispatching.CompareAndDelete(h.ID(), h)
 	for _, j := range h.jobs {
 		s.dropJob(j)
 	}

@@ -48,6 +48,8 @@ type DispatcherConfig struct {
 	Expr func(rulestate.RuleID) string
 	// Namesakes, if set, returns the pages that other groups have with the labels of some that are to be resolved at a destination.
 	Namesakes func(ctx context.Context, tenant string, to uint64, ending []*rulestate.Page) []Namesake
+	// Resolutions, if set, returns what the dispatchers of other groups are Resolving with the labels of some pages that are to be sent.
+	Resolutions func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []Namesake
 }
 
 // A Dispatcher delivers the pages of one partition for as long as this node leads it.
@@ -57,6 +59,7 @@ type Dispatcher struct {
 	finished chan func()
 	tasks    sync.WaitGroup
 	inFlight inFlightPages
+	underWay resolutionsUnderWay
 
 	routes map[route]*routeState
 }
@@ -216,7 +219,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	}
 	state.keepRefusalsOf(pages)
 	for queue := state.batchesToTry(notifications, d.Clock.Mono()); len(queue) > 0; {
-		batch, left := d.spareNamesakes(ctx, r, state, queue[0])
+		batch, left, answered := d.takeTurn(ctx, r, state, queue[0])
 		queue = queue[1:]
 		var ops []rulestate.Op
 		if len(left) > 0 {
@@ -230,6 +233,9 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 			continue
 		}
 		delivery, err := d.send(ctx, r, batch, confirmed)
+		if !errors.Is(err, errUnknownOutcome) {
+			answered()
+		}
 		switch parts := smaller(batch); {
 		case err == nil:
 			state.noteSent(batch, d.Clock.Mono())
@@ -291,7 +297,9 @@ type notification struct {
 // news returns the notifications that cannot wait for the next repeats. A pager is told at once when a page that is left firing
 // really ended, so that it can judge it by the silences of that time.
 func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
-	news := slices.Concat(notificationsOf(p.firing, asFiring), notificationsOf(state.notWaiting(p.resolved, d.Clock.Mono()), asResolved))
+	mono := d.Clock.Mono()
+	state.noteNext(p.firing, mono)
+	news := slices.Concat(notificationsOf(state.notWaiting(p.firing, mono), asFiring), notificationsOf(state.notWaiting(p.resolved, mono), asResolved))
 	before := state.toldEnd
 	state.toldEnd = map[uint64]bool{}
 	for _, page := range p.lingering {

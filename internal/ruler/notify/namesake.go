@@ -16,7 +16,8 @@ import (
 //   - is left to a namesake that the destination has taken and that still fires, whose own resolution is sure to follow;
 //   - waits for one that is about to be sent, and for one that has ended but must be shown for longer.
 //
-// No two pages wait for each other: a page that is about to be sent waits for nothing, and the others are in a total order.
+// No two pages wait for each other: a page that is about to be sent waits only for a resolution that is already on its way, as
+// overtaking.go tells, and the others are in a total order.
 
 // askAgainAfter is how soon a resolution that waits for a namesake is looked at again.
 const askAgainAfter = time.Second
@@ -31,6 +32,11 @@ type Namesake struct {
 	// ShownUntil is when it will have been shown for as long as it really fired. It is 0 while it fires.
 	// A page that is resolved sooner has been shown for long enough to page, and so has every namesake with it.
 	ShownUntil int64 `json:"shown_until,omitempty"`
+}
+
+// isOf reports whether n is a namesake of a page.
+func (n Namesake) isOf(page *rulestate.Page) bool {
+	return n.Group != page.Rule.Group && bytes.Equal(n.Labels, page.Labels)
 }
 
 // Namesakes returns those of a tenant's pages in one partition that have some labels, and that a destination has or is to get next.
@@ -61,10 +67,19 @@ func namesakeOf(page *rulestate.Page, to uint64) Namesake {
 	return n
 }
 
-// A namesakeTimer knows the resolutions that have lately had to wait for a namesake.
+// A namesakeTimer knows the pages that have lately had to wait for a namesake.
 type namesakeTimer struct {
 	waiting    map[uint64]bool
 	askAgainAt time.Duration
+	// nextSince is when this leader first saw that each page was to be sent next.
+	nextSince map[uint64]time.Duration
+}
+
+func (t *namesakeTimer) wait(page uint64, until time.Duration) {
+	if t.waiting == nil {
+		t.waiting = map[uint64]bool{}
+	}
+	t.waiting[page], t.askAgainAt = true, until
 }
 
 // notWaiting leaves out the pages that it is too soon to ask about again.
@@ -78,12 +93,7 @@ func (t *namesakeTimer) notWaiting(pages []*rulestate.Page, mono time.Duration) 
 
 // spareNamesakes takes out of a batch the resolutions that would end another group's page. It returns those that are left to such a page.
 func (d *Dispatcher) spareNamesakes(ctx context.Context, r route, state *routeState, batch []notification) (rest []notification, left []uint64) {
-	var ending []*rulestate.Page
-	for _, n := range batch {
-		if n.purpose == asResolved {
-			ending = append(ending, n.Page)
-		}
-	}
+	ending := pagesSent(batch, asResolved)
 	if len(ending) == 0 || d.Namesakes == nil {
 		return batch, nil
 	}
@@ -102,10 +112,7 @@ func (d *Dispatcher) spareNamesakes(ctx context.Context, r route, state *routeSt
 		case fires:
 			left = append(left, n.ID)
 		default:
-			if state.waiting == nil {
-				state.waiting = map[uint64]bool{}
-			}
-			state.waiting[n.ID], state.askAgainAt = true, d.Clock.Mono()+askAgainAfter
+			state.wait(n.ID, d.Clock.Mono()+askAgainAfter)
 		}
 	}
 	return rest, left
@@ -116,7 +123,7 @@ func judge(page *rulestate.Page, to uint64, namesakes []Namesake) (fires, waits 
 	own := namesakeOf(page, to)
 	for _, n := range namesakes {
 		switch {
-		case n.Group == own.Group || !bytes.Equal(n.Labels, own.Labels):
+		case !n.isOf(page):
 		case !n.Taken:
 			waits = true
 		case !bytes.Equal(n.External, own.External):

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,10 +19,17 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
-// A distant Alertmanager gets each request after two seconds.
-type distant struct{ *recorder }
+// A distant Alertmanager gets each request after two seconds. If straggle is set, the next takes that long, though its sender gives up.
+type distant struct {
+	*recorder
+	straggle *atomic.Int64
+}
 
 func (d distant) RoundTrip(r *http.Request) (*http.Response, error) {
+	if delay := time.Duration(d.straggle.Swap(0)); delay > 0 {
+		time.AfterFunc(delay, func() { _, _ = d.recorder.RoundTrip(r) })
+		<-r.Context().Done()
+	}
 	select {
 	case <-time.After(2 * time.Second):
 		return configured{recorder: d.recorder}.RoundTrip(r)
@@ -32,36 +40,54 @@ func (d distant) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // The successor's page is opened just after the old group has asked for it, and overtakes the old group's resolution.
 func TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage(t *testing.T) {
+	overtakeResolution(t, 0)
+}
+
+// The resolution arrives after its request has been given up and made again.
+func TestAResolutionThatHasTimedOutSparesTheSuccessorsPage(t *testing.T) {
 	if knownbug.Open(t, "W27", "the successor's page is ended") {
 		return
 	}
+	overtakeResolution(t, 2*postTimeout)
+}
+
+func overtakeResolution(t *testing.T, straggle time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		now := func() int64 { return time.Now().UnixMilli() }
 		labels := model.FromStrings("alertname", "A")
 		alertmanager, old, successor := &recorder{began: time.Now()}, &recorder{state: rulestate.New()}, &recorder{state: rulestate.New()}
-		page := func(group uint64, log *recorder, link http.RoundTripper, namesakes func(context.Context, string, uint64, []*rulestate.Page) []Namesake) {
+		type question = func(context.Context, string, uint64, []*rulestate.Page) []Namesake
+		page := func(group uint64, log *recorder, link http.RoundTripper, namesakes, resolutions question) *Dispatcher {
 			at := now()
 			_ = log.Commit(t.Context(), rulestate.Define{Group: group, Tenant: "t", Revision: group, At: at, Next: at, Rules: []rulestate.RuleKey{1}},
 				rulestate.Advance{Group: group, Revision: group, Window: at, Next: at + 60_000, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: at}}}}})
-			go NewDispatcher(DispatcherConfig{
+			d := NewDispatcher(DispatcherConfig{
 				Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a" + alertsPath} }, Transport: link}),
 				State:  log.state, Log: log, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now,
-				Expr: func(rulestate.RuleID) string { return "" }, Namesakes: namesakes,
-			}).Run(t.Context())
+				Expr: func(rulestate.RuleID) string { return "" }, Namesakes: namesakes, Resolutions: resolutions,
+			})
+			go d.Run(t.Context())
+			return d
 		}
 		asked := make(chan struct{})
-		noteAsked := sync.OnceFunc(func() { close(asked) })
+		link := distant{alertmanager, new(atomic.Int64)}
+		noteAsked := sync.OnceFunc(func() {
+			link.straggle.Store(int64(straggle))
+			close(asked)
+		})
 		start := now()
-		page(1, old, distant{alertmanager}, func(_ context.Context, tenant string, to uint64, _ []*rulestate.Page) []Namesake {
+		first := page(1, old, link, func(_ context.Context, tenant string, to uint64, _ []*rulestate.Page) []Namesake {
 			defer noteAsked()
 			return Namesakes(successor.state.Pages(tenant), to, []model.Labels{labels})
-		})
+		}, nil)
 		time.Sleep(time.Minute)
 		_ = old.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: start + 60_000, Next: start + 120_000, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
 		<-asked
 		opened := time.Since(alertmanager.began)
-		page(2, successor, configured{recorder: alertmanager}, nil)
-		time.Sleep(10 * time.Second)
+		page(2, successor, configured{recorder: alertmanager}, nil, func(_ context.Context, tenant string, to uint64, _ []*rulestate.Page) []Namesake {
+			return first.Resolving(tenant, to, []model.Labels{labels})
+		})
+		time.Sleep(10*time.Second + straggle)
 
 		alertmanager.mu.Lock()
 		defer alertmanager.mu.Unlock()
