@@ -408,7 +408,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W41](bug-w41-a-namesake-hides-an-unsilenced-spell.md): a renamed group's silenced page hid its successor's, in a tenant's own pager.
 - [W42](bug-w42-an-offset-reaches-its-own-groups-gap.md): an early pass judged a gap of its own group through an offset.
 - [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) **(open)**: a breach never pages if it ends while the alert's range covers a hole.
-- [W44](bug-w44-a-gap-is-forgotten.md) **(open)**: a gap was forgotten when its rule moved, and its readers paged for the hole. It still is beyond about 600, or by a node with an old catalog.
+- [W44](bug-w44-a-gap-is-forgotten.md): a gap was forgotten when its rule moved, and its readers paged for the hole.
 - [W45](bug-w45-a-second-gap-replaces-the-first.md): a second gap replaced the first, and a reader with an offset of days paged for that.
 - [W46](bug-w46-a-gap-goes-round-too-long-or-not-at-all.md): recording rules passed a gap on for a month, or dropped it after an hour.
 - [W47](bug-w47-a-hole-is-taken-for-harmless.md): in two ways, a hole was taken not to be the reason for an alert though it was.
@@ -419,7 +419,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
 - [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that missed the end of a gap could seem whole.
 - [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) **(open)**: an alert that overwrites a label resolves late while its range covers a hole.
-- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) **(open)**: a revived catalog forgets the gap of a rule that has just moved.
+- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) **(open)**: a revived catalog forgot the gap of a rule that had just moved. It still forgets that of a rule which it never had.
 - [W61](bug-w61-a-failing-recorder-ends-its-gap.md) **(open)**: a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 - [W65](bug-w65-no-window-of-a-gap-to-count.md): an alert failed as its range left a gap whose recorder had become slower.
 - [W66](bug-w66-no-series-is-whole-in-joined-gaps.md): after nine gaps, no series counted as whole for a long range.

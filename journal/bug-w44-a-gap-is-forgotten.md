@@ -15,11 +15,22 @@ The hole is in the metric, so its gap now goes to the tenant, in two steps that 
 While the catalog has a superseded revision with the rule, its readers still depend on the old group. That group's Define now keeps the dropped rule's gap, so they go on finding it there.
 The change that finishes the revision carries the gap into the tenant's record in the catalog, with the metric's name. Every window and early pass reads those too, also in a group that is made later.
 
+That left two ways to lose a gap, which are closed from cluster version 7.
+
+**The catalog's bound.** It kept 606 of the 700 gaps of one large group, and forgot the oldest. Those are now merged, into at most eight that are parted where the most time lies between them. A merged gap spans its parts and knows their metrics by hashes of 48 bits.
+If even the hashes have no room, it stands for every metric. So the bound now makes readers wait, where it made them page.
+
+**A copy of the catalog that is behind.** One that lacked the finishing still had the rule, and asked the old group, whose next Define had dropped the gap. The partition now remembers the gaps that leave its groups, and its answers to readers include them.
+It has room for 2,048. When it forgets one, it notes the catalog version on whose word that had left, and a reader with an older copy waits.
+
 ## The tests
 
 `TestAHoleIsRememberedWhenItsRecorderMoves` in `ruler` is the first case. It also renames the group, changes the labels, moves the rule back, edits twice while the catalog finishes nothing, and makes the reader afterwards.
 Each has restarts from snapshots and an early pass, and demands that an alert on the newest points pages meanwhile and that every rule resumes. `TestNoGapIsKeptBeforeTheUpgradeIsFinalized` has the older cluster version.
-`TestTheGapsOfAFinishedRevisionStayWithinTheirBound` is the catalog's part. None of them runs real processes.
+`TestTheGapsOfAFinishedRevisionStayWithinTheirBound` is the catalog's part.
+
+`TestEveryGapOfALargeGroupIsRemembered` and `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` showed the two later cases, and were marked as expected to fail until version 7. `TestNoGapIsForgottenForThoseOfOtherTenants` has the bound of all tenants,
+`TestAMergedGapHoldsTheReadersOfItsMetrics` has the readers' side, and `TestAReaderWaitsForACatalogThatHasTheGapsWhichAPartitionHasForgotten` has the partition's bound. None of them runs real processes.
 
 ## What it cost
 
@@ -27,12 +38,16 @@ Two formats, from cluster version 5: Define's `keep_gaps`, and the catalog's `dr
 
 Moving a rule no longer frees its readers, so [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) lasts for their whole range. To record under another name does free them.
 
-A tenant's gaps take up to 256 KiB of the catalog. That is about 600 with names of 40 characters. They do not expire, and beyond the bound the oldest are forgotten.
-We know from the code of two more ways to lose one. A catalog that `recover` revives had no superseded revisions to finish, which a test has since shown as [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). And a node whose copy of the catalog lacks both the finishing and a further edit of the group finds the gap in neither place.
+Two more formats, from version 7: the catalog's `merged_gaps`, and the rule state's `former_gaps`. A tenant's gaps take up to 256 KiB of the catalog, which is about 600 with names of 40 characters, and its merged ones half as much again. They do not expire.
+The readers of a merged gap are held for its whole span, and so is a selector that names no metric. Beyond 16,000 names, or fewer if the gaps of all tenants fill 8 MiB, every rule of the tenant that reads that time is held. Each of those can lose a page as in W43.
+
+A catalog that `recover` revives could lose a gap too, which is [W57](bug-w57-a-revived-catalog-forgets-a-gap.md).
 
 ## What failed first
 
 Nothing that was built. To let the new rule take over the gap was ruled out beforehand: nothing orders its first window before the old rule's end, and to make the old group wait for that could deadlock with a successor that reads it.
+
+A reader could have waited whenever its recorder has a revision that its own node lacks. That would stop rules while the catalog has no leader, against promise O9. It would also miss a copy that has the edit and lacks only a later finishing.
 
 This page also told of a second gap that replaces the first. That became [W45](bug-w45-a-second-gap-replaces-the-first.md).
 
@@ -40,7 +55,4 @@ This page also told of a second gap that replaces the first. That became [W45](b
 
 A second reader undid it, and all six cases of its first test failed. They read each writer of the two formats for the cluster version, and filled a small catalog with the gaps of sixty tenants.
 That found [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md) and [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md). They ran no real processes, and no mix of releases.
-
-## What is left
-
-Two tests are marked as expected to fail. In the catalog's `TestEveryGapOfALargeGroupIsRemembered`, 606 of 700 gaps are kept. In the ruler's `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges`, a reader pages for the hole once a node with such a copy leads its partition. Nothing has been built for this.
+Nobody has attacked the two fixes of version 7 yet.

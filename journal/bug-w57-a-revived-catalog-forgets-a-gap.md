@@ -17,19 +17,23 @@ So the readers no longer asked the old group, and its next Define dropped the ga
 A revived catalog keeps its superseded revisions, and they are finished as usual, with their gaps. [W25's second fix](bug-w25-an-edit-without-a-kept-revision.md) did that for the groups that still exist, which covers the first case.
 Those of a deleted group are now kept too. A partition that has finished and forgotten the group would evaluate its windows again, so they are dated to the deletion, and have none left there. One that still knows the group goes on where it was.
 
+The lost catalog may also have taken the gap after the copy was made, and the partition may have dropped it since, because the group was deleted or edited again. From cluster version 7 the partition remembers such a gap, by its group and rule, even once the group is gone.
+A revived catalog that has the rule, in any revision, names it. The group's next Define takes it back, readers find it meanwhile, and it is handed over again if its revision is finished again.
+
 ## What is left
 
-The lost catalog may have taken the gap after the copy was made, and the partition may have dropped it since, because the group was deleted or edited again. Then no survivor has it, so nothing that a recovery does can bring it back.
-Only another place for every such gap, in a new format, would help. That was not built.
+A copy that is older than the rule cannot name its gap. The node that ran the rule had a newer copy, so this needs that node to be lost too. A partition also remembers only its last 2,048 former gaps.
+`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` is marked as expected to fail.
 
 ## The tests
 
-`TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` has four cases. Three fail if the revisions are dropped, and the one that is left is marked as expected to fail.
-`TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. Both revive a copy by the code that `recover` uses, and run no real processes.
+`TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` has four cases. Three fail if the revisions are dropped, and the fourth without the former gaps.
+`TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt` takes the copy before or after the move, edits or deletes the group, and restarts from snapshots. Three of its four cases fail without the former gaps.
+`TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. All revive a copy by the code that `recover` uses, and run no real processes.
 
 ## What it cost
 
-No format. The revisions take their room in the catalog until they are finished, as they would have without the loss.
+The rule state's `former_gaps`, from cluster version 7. The revisions take their room in the catalog until they are finished, as they would have without the loss.
 
 ## What failed first
 
@@ -40,3 +44,4 @@ Nothing.
 A second reader saw the tests fail both with the revisions dropped and with them not dated. In the simulated world they then edited and deleted a group in a hold: its recorder was relabelled, renamed, replaced or made faster, under an alert on its absence in the same group or another.
 They revived the catalog in the hold, twice over with a restart, and after the partition had finished the group. They also moved a recorder out of a deleted group, and revived the catalog during a later hold that hid a true absence.
 Each time the pages were those of a run without a recovery, and every revision was finished. They ran no real processes.
+That was before the former gaps, which nobody has attacked yet.

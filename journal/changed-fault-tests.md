@@ -1301,3 +1301,8 @@ Each run is judged as strictly as before. But the stage as a whole puts less loa
 
 `TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` lost its mark with the fix of [W27](bug-w27-a-renamed-group-resolves-its-successor.md). Its successor's dispatcher is now given the new question, as a scheduler gives it.
 Its times and assertions are the same, and it fails if the dispatcher does not ask. It shares its steps with the marked test of what is left. No second reader has checked this yet.
+
+## Merged gaps
+
+`TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bug-w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
+It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait. No second reader has checked these yet.

@@ -163,6 +163,10 @@ const (
 	DroppedGaps Version = 5
 	// GapHistories has a recording rule keep its earlier gaps too, each with its interval and with when it was last fed.
 	GapHistories Version = 6
+	// MergedGaps has the catalog merge the gaps for which it has no room, where it used to forget them.
+	MergedGaps Version = 7
+	// FormerGaps has a partition remember the gaps that have left its rule groups, for a catalog that is behind or was revived.
+	FormerGaps Version = 7
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.

@@ -15,6 +15,7 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	op := rulestate.Define{
 		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.definedAt(),
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
+		KeepGaps: s.gapsToKeep(state), FormerGaps: s.cfg.allows(release.FormerGaps),
 	}
 	if s.cfg.allows(release.AlertNames) {
 		op.Names = g.Names()
@@ -24,7 +25,6 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		if finishing := s.rulesInForce(); finishing != g {
 			op.Rules = append(op.Rules, finishing.Keys()...)
 		}
-		op.KeepGaps = s.gapsToKeep(state)
 		if err := rules.EndAlerts(ctx, s, state, op.Rules); err != nil {
 			return err
 		}

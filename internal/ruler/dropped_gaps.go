@@ -12,10 +12,33 @@ import (
 
 // The hole in a metric outlasts the rule that left it. While the catalog has a revision with that rule, its readers depend on the
 // group, whose state keeps the gap. The change that finishes the revision hands the gap to the catalog.
+// The partition remembers it even then, for a copy of the catalog that lacks that change and so still has the rule.
+
+// gapsOf returns the gaps of a group, with those that have left it. The state is nil for a group that the partition does not have.
+// The second result is as in rulestate.State.FormerGaps.
+func (s *Scheduler) gapsOf(in *rulestate.State, id uint64, state *rulestate.Group) (map[rulestate.RuleKey]rulestate.Gap, uint64) {
+	var present map[rulestate.RuleKey]rulestate.Gap
+	if state != nil {
+		present = state.Gaps()
+	}
+	gaps, forgottenAt := in.FormerGaps(id)
+	if gaps == nil {
+		return present, forgottenAt
+	}
+	maps.DeleteFunc(gaps, func(_ rulestate.RuleKey, gap rulestate.Gap) bool { return s.isOfWrongDate(gap.To) })
+	maps.Copy(gaps, present)
+	return gaps, forgottenAt
+}
+
+// isOfWrongDate reports whether a gap that no rewind can reach ends in the future. It could hold its readers for years.
+func (s *Scheduler) isOfWrongDate(end int64) bool { return end > s.Now()+farAhead.Milliseconds() }
+
+// mayLackGaps reports whether a replica has forgotten gaps that the step's copy of the catalog has yet to be handed.
+func (s *step) mayLackGaps(p progress) bool { return p.GapsForgottenAt > s.rulesVersion }
 
 // gapsToKeep returns a rulestate.Define's KeepGaps.
 func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
-	gaps := state.Gaps()
+	gaps, _ := s.gapsOf(s.owner.Rules(), s.id, state)
 	if len(gaps) == 0 || !s.cfg.allows(release.DroppedGaps) {
 		return nil
 	}
@@ -24,13 +47,13 @@ func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
 }
 
 // gapsToHandOver returns the gaps of the recording rules that only superseded revisions have, in the groups that are about to finish some.
-func (s *Scheduler) gapsToHandOver(tenant string, through map[uint64]uint64, states map[uint64]*rulestate.Group) (dropped []catalog.DroppedGap) {
+func (s *Scheduler) gapsToHandOver(tenant string, through map[uint64]uint64, all map[uint64]map[rulestate.RuleKey]rulestate.Gap) (dropped []catalog.DroppedGap) {
 	if !s.cfg.allows(release.DroppedGaps) {
 		return nil
 	}
 	groups := newTenantGroups(s.cfg.Catalog.RuleRevisions(tenant), nil, s.cfg.Processors)
 	for id := range through {
-		gaps := states[id].Gaps()
+		gaps := all[id]
 		maps.DeleteFunc(gaps, func(key rulestate.RuleKey, _ rulestate.Gap) bool { return !groups.graph().Ceases(id, key) })
 		if len(gaps) == 0 {
 			continue
@@ -51,9 +74,12 @@ func (s *step) droppedGaps(state *rulestate.Group, g *rules.Group) []rules.Short
 		short = append(short, gap.ShortOutput())
 	}
 	for _, gap := range s.cfg.Catalog.DroppedGaps(s.tenantID) {
-		// As in a rewind, a gap that ends in the future is of a date that was wrong. It could hold its readers for years.
-		if gap.To <= s.Now()+farAhead.Milliseconds() && graph.Reads(s.id, gap.Metric) {
-			short = append(short, rules.DroppedGap(gap).ShortOutput())
+		o := rules.DroppedGap(gap).ShortOutput()
+		if gap.Metric == "" {
+			o = rules.DroppedGap(gap).MergedOutput(gap.Covers)
+		}
+		if !s.isOfWrongDate(gap.To) && graph.Reads(s.id, o) {
+			short = append(short, o)
 		}
 	}
 	return short

@@ -115,9 +115,6 @@ func TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves(t *testing
 		"edited": {}, "edited and finished": {finished: true}, "deleted": {deleted: true}, "deleted and finished": {deleted: true, finished: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if c.deleted && c.finished && knownbug.Open(t, "W57", "a false page") {
-				return
-			}
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, "http://a")
 				w.send(`load{host="a"} 0-2200=1`)
@@ -141,6 +138,69 @@ func TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves(t *testing
 			})
 		})
 	}
+}
+
+// The lost catalog had taken over the gap, and the partition had let it go. The hole leaves the readers' range at 8,100 s.
+func TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt(t *testing.T) {
+	editAgain := func(w *world) { w.loadSlowly("g", "{record: third, expr: load}") }
+	deleteGroup := func(w *world) { w.delete("g") }
+	for name, c := range map[string]struct {
+		copiedBeforeMove bool
+		then             func(*world)
+	}{
+		"moved, copied and edited": {false, editAgain}, "moved, copied and deleted": {false, deleteGroup},
+		"copied, moved and edited": {true, editAgain}, "copied, moved and deleted": {true, deleteGroup},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-9000=1`)
+				w.send(`costly{host="a"} 0-2600=1 2600-9000=9`)
+				w.loadSlowly("g", holedRecorder+", "+falseAlert)
+				w.loadSlowly("reader", falseAlert+", {alert: High, expr: holed > 5}")
+				w.loadSlowly("wholes", wholeRecorder)
+				w.makeHole(300)
+				saved := w.copyOfCatalog()
+				w.loadSlowly("new", holedRecorder)
+				w.loadSlowly("g", "{record: second, expr: load}")
+				if !c.copiedBeforeMove {
+					saved = w.copyOfCatalog()
+				}
+				pages := w.runTo(1600)
+				c.then(w)
+				pages += w.runTo(2000)
+				for i := range nodes {
+					w.restart(i)
+				}
+				w.reviveCatalog(saved)
+				pages += w.runTo(8700)
+				assert.NotContains(t, pages, "False", "a false page")
+				assert.Contains(t, pages, "High", "a missed page")
+				assert.NotContains(t, w.status(), "fails", "it never resumes")
+			})
+		})
+	}
+}
+
+// The copy is from before the recorder was made. Its tenant posts the rules again after the recovery.
+func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.T) {
+	if knownbug.Open(t, "W57", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-2200=1`)
+		w.send(`costly{host="a"} 0-2200=1`)
+		saved := w.copyOfCatalog()
+		w.loadSlowly("g", holeRecorders)
+		w.makeHole(300)
+		w.reviveCatalog(saved)
+		w.runTo(1300)
+		w.loadSlowly("g", holeRecorders)
+		w.loadSlowly("reader", falseAlert)
+		assert.NotContains(t, w.runTo(2100), "False", "a false page")
+	})
 }
 
 // The group is edited and deleted in a hold, and its two revisions each have a breach. The copy is from then.
@@ -238,9 +298,6 @@ func TestTheGapOfARetiredRuleReachesTheCatalogOnlyByTheClusterVersion(t *testing
 // The last node's copy of the catalog stands still before the revision with the rule is finished, and the group is edited again.
 // That node then comes to lead the reader's partition.
 func TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges(t *testing.T) {
-	if knownbug.Open(t, "W44", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-2600=1`)
@@ -264,5 +321,79 @@ func TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges(t *testing.T) {
 		require.NotContains(t, pages+w.runTo(2000), "False", "it pages with a current catalog")
 		w.elect(1, nodes-1, false)
 		assert.NotContains(t, w.runTo(2400), "False", "a false page")
+		assert.Greater(t, w.nodes[nodes-1].replicas[1].state.Group(2).Last, w.epoch+2_200_000, "the reader waits for the catalog")
+	})
+}
+
+// The catalog has had no room for the name "holed", or even for its hash.
+func TestAMergedGapHoldsTheReadersOfItsMetrics(t *testing.T) {
+	for name, hashes := range map[string]string{"by its hash": "XdDS02mn", "for every metric": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-2200=1 2200-9000=9`)
+				w.send(`costly{host="a"} 0-9000=1`)
+				w.loadSlowly("g", holeRecorders)
+				w.loadSlowly("reader", falseAlert+`, {alert: High, expr: 'avg_over_time(load[30m]) > 2'}`)
+				w.makeHole(300)
+				moveHoled(w)
+				pages := w.runTo(1800)
+				w.mu.Lock()
+				require.Len(t, w.dropped, 1)
+				w.dropped = slices.Clone(w.dropped)
+				w.dropped[0].Metric, w.dropped[0].Hashes = "", hashes
+				w.mu.Unlock()
+				if pages += w.runTo(2600); hashes != "" {
+					assert.Contains(t, pages, "High", "the reader of another metric is held")
+				}
+				pages += w.runTo(8700)
+				assert.Contains(t, pages, "High", "a missed page")
+				assert.NotContains(t, pages, "False", "a false page")
+				assert.NotContains(t, w.status(), "fails", "it never resumes")
+			})
+		})
+	}
+}
+
+func TestNoFormerGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		synctest.Wait()
+		for _, n := range w.nodes {
+			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.FormerGaps - 1 }
+		}
+		w.send(`costly{host="a"} 0-2000=1`)
+		w.loadSlowly("g", holeRecorders)
+		w.makeHole(300)
+		w.delete("g")
+		w.runTo(1600)
+		require.NotEmpty(t, w.DroppedGaps(""))
+		former, _ := w.nodes[0].replicas[0].state.FormerGaps(1)
+		assert.Empty(t, former, "a node of the last release cannot decode that")
+	})
+}
+
+// So many gaps leave another group of the recorder's partition that it forgets some, on the word of a catalog version that no node has yet.
+func TestAReaderWaitsForACatalogThatHasTheGapsWhichAPartitionHasForgotten(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-100=1 100-300=9`)
+		w.load(`{name: g, interval: 10s, rules: [`+wholeRecorder+`]}`, 0)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: whole > 5}]}`, 1)
+		w.runTo(60)
+		define, advance := rulestate.Define{Group: 3, Catalog: 3, Revision: 3, Next: 1}, rulestate.Advance{Group: 3, Revision: 3, Window: 1, Next: 2}
+		for key := range rulestate.RuleKey(3000) {
+			define.Rules = append(define.Rules, key)
+			advance.Changes = append(advance.Changes, rulestate.Change{Rule: key, Gap: rulestate.Gap{From: 1, To: 1, Cause: 1}})
+		}
+		for _, n := range w.nodes {
+			n.replicas[0].state.Apply(rulestate.Entry(define, advance, rulestate.Remove{Group: 3, Catalog: 4, Expect: 2, FormerGaps: true}))
+		}
+		assert.Empty(t, w.runTo(200), "the reader has gone on")
+		w.mu.Lock()
+		w.version = 4
+		w.mu.Unlock()
+		assert.Contains(t, w.runTo(250), "High", "a missed page")
 	})
 }

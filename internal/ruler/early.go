@@ -164,6 +164,9 @@ func (s earlyStore) Gaps(ctx context.Context, r *rules.Rule) (gaps []rules.Short
 		if !p.confirmed {
 			return nil, waitf(WaitDependency, "too few replicas of group %s/%s answer", source.Namespace, source.Name)
 		}
+		if s.mayLackGaps(p) {
+			return nil, catalogBehind()
+		}
 		gaps = slices.Concat(gaps, graph.ShortOutputs(p.ID, p.Gaps), s.tenantGroups.entries[p.ID].knownRedefined(s.cfg.Processors))
 	}
 	return gaps, nil

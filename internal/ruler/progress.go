@@ -32,8 +32,9 @@ type progress struct {
 	Delay    int64        `json:"delay,omitempty"`
 	Leading  bool         `json:"leading,omitempty"`
 	Leader   leaderStatus `json:"note,omitzero"`
-	// Gaps are as of Next.
-	Gaps map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
+	// Gaps are as of Next, with those that have left the group. GapsForgottenAt is as in rulestate.State.FormerGaps.
+	Gaps            map[rulestate.RuleKey]rulestate.Gap `json:"gaps,omitempty"`
+	GapsForgottenAt uint64                              `json:"gaps_forgotten_at,omitempty"`
 	// Added has the first windows of the recording rules that were added within addedMemory of Next.
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
@@ -79,7 +80,13 @@ func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, b
 	if r == nil {
 		return progress{}, false
 	}
-	return progressOf(id, r.Rules().Group(id)), true
+	return s.progressWithGaps(r.Rules(), id, r.Rules().Group(id)), true
+}
+
+func (s *Scheduler) progressWithGaps(in *rulestate.State, id uint64, g *rulestate.Group) progress {
+	p := progressOf(id, g)
+	p.Gaps, p.GapsForgottenAt = s.gapsOf(in, id, g)
+	return p
 }
 
 func progressOf(id uint64, g *rulestate.Group) progress {
@@ -88,7 +95,7 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 	}
 	return progress{
 		ID: id, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
-		Gaps: g.Gaps(), Added: g.AddedAfter(g.Next - addedMemory.Milliseconds()),
+		Added: g.AddedAfter(g.Next - addedMemory.Milliseconds()),
 	}
 }
 
@@ -104,7 +111,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		leading := status.Leading
 		for _, id := range ids {
 			g := r.Rules().Group(id)
-			p := progressOf(id, g)
+			p := s.progressWithGaps(r.Rules(), id, g)
 			p.Leading = leading
 			if leading {
 				p.Leader = s.leaderStatusOf(id)

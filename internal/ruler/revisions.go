@@ -9,6 +9,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 )
 
@@ -139,7 +140,7 @@ func (s *step) giveWay(ctx context.Context, state *rulestate.Group) error {
 		}
 		return s.commit(ctx, rulestate.Define{
 			Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.EndedBy, At: end, Expect: state.Next, Next: never,
-			KeepGaps: s.gapsToKeep(state),
+			KeepGaps: s.gapsToKeep(state), FormerGaps: s.cfg.allows(release.FormerGaps),
 		})
 	}
 	s.revisions = s.revisions[1:]
@@ -183,7 +184,7 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 func (s *Scheduler) finishRevisions(ctx context.Context) {
 	for clock.Sleep(ctx, finishEvery) {
 		finished := map[string][]*catalog.RuleGroup{}
-		states := map[uint64]*rulestate.Group{}
+		gaps := map[uint64]map[rulestate.RuleKey]rulestate.Gap{}
 		for p, r := range *s.replicas.Load() {
 			shown := map[string]map[uint64]bool{}
 			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
@@ -194,7 +195,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 				if state == nil || state.Revision <= source.Revision {
 					continue
 				}
-				states[state.ID] = state
+				gaps[state.ID], _ = s.gapsOf(r.Rules(), state.ID, state)
 				if shown[source.Tenant] == nil {
 					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant, s.Now())
 				}
@@ -205,7 +206,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 		}
 		for tenant, sources := range finished {
 			if through := s.passedByReaders(ctx, tenant, sources); len(through) > 0 {
-				finish := catalog.FinishRevisions{Tenant: tenant, Through: through, Gaps: s.gapsToHandOver(tenant, through, states)}
+				finish := catalog.FinishRevisions{Tenant: tenant, Through: through, Gaps: s.gapsToHandOver(tenant, through, gaps)}
 				if err := s.cfg.Catalog.FinishRuleRevisions(ctx, finish); err != nil {
 					break // The next round tries again.
 				}

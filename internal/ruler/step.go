@@ -148,7 +148,7 @@ func (s *step) advance(ctx context.Context, state *rulestate.Group) (due int64, 
 	}
 	state = s.state()
 	if state == nil || state.Revision != s.source.Revision {
-		return 0, waitf(WaitCatalog, "this node's copy of the catalog is behind")
+		return 0, catalogBehind()
 	}
 	if !s.streak.batch.Serves(state.Next) || s.streak.alone > longestStreak {
 		s.streak = streak{}
@@ -194,7 +194,8 @@ func (s *step) remove(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.commit(ctx, rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next}); err != nil {
+	op := rulestate.Remove{Group: s.id, Catalog: s.rulesVersion, Expect: state.Next, FormerGaps: s.cfg.allows(release.FormerGaps)}
+	if err := s.commit(ctx, op); err != nil {
 		return err
 	}
 	if s.state() != nil {
@@ -285,12 +286,15 @@ func (s *step) awaitDependencies(ctx context.Context, state *rulestate.Group) (s
 	graph := s.tenantGroups.graph()
 	window := state.Next
 	for _, source := range s.owing(window) {
-		if p, ok := s.localProgress(source.Owner, source.Created); ok {
+		if p, ok := s.localProgress(source.Owner, source.Created); ok && !s.mayLackGaps(p) {
 			s.tenantGroups.entries[p.ID].noteProgress(p)
 		}
 	}
 	if sources := s.owing(window); len(sources) > 0 {
 		for id, p := range s.gather(ctx, sources, false) {
+			if s.mayLackGaps(p) {
+				return false, catalogBehind()
+			}
 			s.tenantGroups.entries[id].noteProgress(p)
 			s.unreadable = s.unreadable || p.Leader.Unreadable
 		}
@@ -441,6 +445,8 @@ func (w *Wait) Error() string { return w.Reason + ": " + w.Detail }
 func waitf(reason, format string, args ...any) *Wait {
 	return &Wait{Reason: reason, Detail: rpc.Anonymize(fmt.Sprintf(format, args...))}
 }
+
+func catalogBehind() *Wait { return waitf(WaitCatalog, "this node's copy of the catalog is behind") }
 
 // A leaderStatus is what only a group's leader knows of it.
 type leaderStatus struct {

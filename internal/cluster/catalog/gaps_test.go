@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/release"
 )
@@ -102,21 +102,101 @@ func TestRevisionsAreFinishedHoweverManyGapsGoWithThem(t *testing.T) {
 	})
 }
 
-// 700 recording rules, each with a hole of ten minutes, leave their group. A reader pages for any hole that is forgotten.
+// handOver edits a tenant's group, and finishes the revision before with some gaps as a node would.
+func (s *state) handOver(t *testing.T, tenant string, gaps []DroppedGap) {
+	require.NoError(t, s.proposeKeepingAll(textGroup(tenant, "g", fmt.Appendf(nil, "%9d", s.Version))))
+	g := s.Superseded[tenant][0]
+	finish := FinishRevisions{Tenant: tenant, Through: map[uint64]uint64{g.Created: g.Revision}, Gaps: gaps}.fitted(s.Versions.Current)
+	require.NoError(t, s.proposeKeepingAll(Change{FinishRevisions: &finish}))
+}
+
+func stateWithGroups(t *testing.T, v release.Version, tenants int) *state {
+	s := roomyState(t, v, 1<<30)
+	for i := range tenants {
+		require.NoError(t, s.proposeKeepingAll(configure(fmt.Sprint("t", i), `{}`)))
+		require.NoError(t, s.proposeKeepingAll(textGroup(fmt.Sprint("t", i), "g", make([]byte, 9))))
+	}
+	return s
+}
+
+// holesAt returns the gaps of some rules, which each last for ten minutes.
+func holesAt(from int64, rules int) (gaps []DroppedGap) {
+	for i := range rules {
+		gaps = append(gaps, DroppedGap{Metric: fmt.Sprintf("m%019d_%019d", from, i), From: from, To: from + 600_000, Cause: from + 600_000, Interval: 60_000})
+	}
+	return gaps
+}
+
+// remembers reports whether a tenant has a gap that suspends all the readers which the given one would.
+func (s *state) remembers(tenant string, gap DroppedGap) bool {
+	return slices.ContainsFunc((&Catalog{state: s}).DroppedGaps(tenant), func(g DroppedGap) bool {
+		return g.Covers(gap.Metric) && g.From <= gap.From && g.To >= gap.To && g.Cause >= gap.Cause && g.Interval >= gap.Interval && (g.Derived || !gap.Derived)
+	})
+}
+
+// Recording rules, each with a hole of ten minutes, leave their group. A reader pages for any hole that is forgotten.
 func TestEveryGapOfALargeGroupIsRemembered(t *testing.T) {
-	if knownbug.Open(t, "W44", "gaps are forgotten") {
-		return
+	for rules, spares := range map[int]bool{700: true, 5000: true, 20_000: false} {
+		s := stateWithGroups(t, release.MergedGaps, 1)
+		gaps := holesAt(1, rules)
+		gaps[1].Derived = true
+		s.handOver(t, "t0", gaps)
+		var saved bytes.Buffer
+		require.NoError(t, s.WriteJSON(&saved))
+		require.Less(t, saved.Len(), maxGapBytes*3/2)
+		s, err := decodeState(saved.Bytes())
+		require.NoError(t, err)
+		for i := 0; i < rules; i += 1 + i/700 {
+			require.True(t, s.remembers("t0", gaps[i]), "gaps are forgotten")
+		}
+		gaps[0].Metric = "whole"
+		require.Equal(t, spares, !s.remembers("t0", gaps[0]), "whether a metric without a hole is spared, with %d rules", rules)
 	}
-	s := roomyState(t, release.DroppedGaps, 1<<30)
-	s.proposeKeeping(t, configure("a", `{}`), put("n", "g", "first", 1))
-	s.proposeKeeping(t, put("n", "g", "second", 1))
-	g := s.Superseded["a"][0]
-	finish := &FinishRevisions{Tenant: "a", Through: map[uint64]uint64{g.Created: g.Revision}}
-	for i := range 700 {
-		finish.Gaps = append(finish.Gaps, DroppedGap{Metric: fmt.Sprintf("m%039d", i), From: 1, To: 600_000, Cause: 600_000, Interval: 60_000})
+}
+
+func TestAnOldGapIsNotMergedWithNewOnes(t *testing.T) {
+	const day = 24 * 3_600_000
+	s := stateWithGroups(t, release.MergedGaps, 1)
+	old := holesAt(1, 3)
+	s.handOver(t, "t0", old)
+	for i := range int64(20) {
+		s.handOver(t, "t0", holesAt(100*day+i*day, 300))
 	}
-	s.proposeKeeping(t, Change{FinishRevisions: finish})
-	kept := len(s.Tenants["a"].DroppedGaps)
-	require.NotZero(t, kept)
-	require.Equal(t, len(finish.Gaps), kept, "gaps are forgotten")
+	require.Len(t, s.Tenants["t0"].MergedGaps, maxMergedGaps)
+	require.True(t, s.remembers("t0", old[0]))
+	old[0].To++
+	require.False(t, s.remembers("t0", old[0]), "its readers are held for the holes of other metrics")
+}
+
+func TestNoGapIsForgottenForThoseOfOtherTenants(t *testing.T) {
+	const tenants = 60
+	s := stateWithGroups(t, release.MergedGaps, tenants)
+	gaps := holesAt(1, 700)
+	for i := range tenants {
+		s.handOver(t, fmt.Sprint("t", i), gaps)
+	}
+	require.LessOrEqual(t, s.allGapBytes(), maxAllGapBytes)
+	require.Less(t, len(s.Tenants["t0"].DroppedGaps), 400)
+	for _, gap := range gaps {
+		require.True(t, s.remembers("t0", gap), "gaps are forgotten")
+	}
+}
+
+func TestMergedGapsFitAnyBound(t *testing.T) {
+	gaps := slices.Concat(holesAt(1, 50), holesAt(1e7, 5), holesAt(1e8, 100))
+	for bound := 0; bound < 3000; bound += 50 {
+		merged := mergeGaps(gaps, bound)
+		require.LessOrEqual(t, mergedBytes(merged), bound)
+		require.Equal(t, merged, mergeGaps(merged, bound))
+		for _, gap := range gaps {
+			require.True(t, slices.ContainsFunc(merged, func(g DroppedGap) bool { return g.Covers(gap.Metric) && g.From <= gap.From && g.To >= gap.To }))
+		}
+	}
+}
+
+func TestNoGapIsMergedBeforeTheUpgradeIsFinalized(t *testing.T) {
+	s := stateWithGroups(t, release.MergedGaps-1, 1)
+	s.handOver(t, "t0", holesAt(1, 700))
+	s.handOver(t, "t0", holesAt(2, 700))
+	require.Empty(t, s.Tenants["t0"].MergedGaps, "a node of the last release cannot decode that")
 }

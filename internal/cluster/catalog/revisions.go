@@ -26,6 +26,10 @@ type FinishRevisions struct {
 	Through map[uint64]uint64 `json:"through"`
 	// Gaps are those of the recording rules that go with them. They need release.DroppedGaps.
 	Gaps []DroppedGap `json:"gaps,omitempty"`
+	// Merge has the gaps for which there is no room merged, and Merged are those that did not fit into the change.
+	// FinishRuleRevisions sets both from release.MergedGaps on.
+	Merge  bool         `json:"merge,omitempty"`
+	Merged []DroppedGap `json:"merged,omitempty"`
 }
 
 // Superseded reports whether the revision has been replaced or deleted.
@@ -60,7 +64,7 @@ func followedBy(superseded, current []*RuleGroup) []*RuleGroup {
 
 // FinishRuleRevisions forgets superseded revisions. See FinishRevisions.
 func (c *Catalog) FinishRuleRevisions(ctx context.Context, finish FinishRevisions) error {
-	finish.Gaps = newestGaps(finish.Gaps, maxGapBytes) // All of them might not fit into an entry.
+	finish = finish.fitted(c.Versions().Current)
 	return c.Apply(ctx, Change{FinishRevisions: &finish})
 }
 
@@ -116,7 +120,7 @@ func (s *state) finishRevisions(c FinishRevisions) {
 	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
 	// A change that finishes nothing is a repetition, or was meant for a deleted tenant of the name.
 	if slices.ContainsFunc(s.Superseded[c.Tenant], finished) {
-		s.keepGaps(c.Tenant, c.Gaps)
+		s.keepGaps(c)
 	}
 	s.setSuperseded(c.Tenant, slices.DeleteFunc(slices.Clone(s.Superseded[c.Tenant]), finished))
 }

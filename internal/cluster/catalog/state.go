@@ -66,6 +66,8 @@ type TenantRecord struct {
 	RaisedFromDays float64 `json:"raised_from_days,omitempty"`
 	// DroppedGaps are in the order in which they ended.
 	DroppedGaps []DroppedGap `json:"dropped_gaps,omitempty"`
+	// MergedGaps cover those for which there was no room.
+	MergedGaps []DroppedGap `json:"merged_gaps,omitempty"`
 }
 
 // InitialSnapshot returns the catalog of a new cluster, at version 0.

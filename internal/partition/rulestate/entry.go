@@ -43,7 +43,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Define{
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
 			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names,
-			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }),
+			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
@@ -69,7 +69,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Rewind{Group: m.Group, At: m.At, Expect: m.Expect, Next: m.Next, Remember: m.Remember}
 	case *rulestatepb.Op_Remove:
 		m := op.Remove
-		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect}
+		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect, FormerGaps: m.FormerGaps}
 	case *rulestatepb.Op_Deliver:
 		m := op.Deliver
 		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved}
@@ -84,7 +84,7 @@ func (d Define) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Define{Define: &rulestatepb.Define{
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
 		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names,
-		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }),
+		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
 	}}}
 }
 
@@ -126,7 +126,7 @@ func (r Rewind) toProto() *rulestatepb.Op {
 }
 
 func (r Remove) toProto() *rulestatepb.Op {
-	return &rulestatepb.Op{Op: &rulestatepb.Op_Remove{Remove: &rulestatepb.Remove{Group: r.Group, Catalog: r.Catalog, Expect: r.Expect}}}
+	return &rulestatepb.Op{Op: &rulestatepb.Op_Remove{Remove: &rulestatepb.Remove{Group: r.Group, Catalog: r.Catalog, Expect: r.Expect, FormerGaps: r.FormerGaps}}}
 }
 
 func (d Deliver) toProto() *rulestatepb.Op {

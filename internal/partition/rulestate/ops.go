@@ -35,6 +35,8 @@ type Define struct {
 	Names []uint64
 	// KeepGaps are the rules, in order, whose gap stays in the state until the next Define even if they are dropped.
 	KeepGaps []RuleKey
+	// FormerGaps has the state remember the gaps that are not kept, and give back to KeepGaps those that it remembers.
+	FormerGaps bool
 }
 
 func (d Define) apply(s *State) bool {
@@ -87,7 +89,12 @@ func (d Define) apply(s *State) bool {
 	g.Next = d.Next
 	s.forgetAhead(&g)
 	g.Delay = d.Delay
+	before := g
 	g.Rules = rules
+	if d.FormerGaps {
+		s.takeBackGaps(&g, d.KeepGaps)
+		s.rememberGaps(&before, &g, d.Catalog)
+	}
 	s.groups[g.ID] = &g
 	return true
 }
@@ -246,6 +253,8 @@ type Remove struct {
 	Catalog uint64
 	// Expect is the group's Next.
 	Expect int64
+	// FormerGaps has the state remember the group's gaps.
+	FormerGaps bool
 }
 
 func (r Remove) apply(s *State) bool {
@@ -255,6 +264,9 @@ func (r Remove) apply(s *State) bool {
 	}
 	for _, rule := range g.Rules {
 		s.resolveAll(g, rule)
+	}
+	if r.FormerGaps {
+		s.rememberGaps(g, &Group{}, r.Catalog)
 	}
 	delete(s.groups, g.ID)
 	delete(s.ahead, g.ID)

@@ -16,6 +16,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
+	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
 		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 	}
@@ -37,6 +38,10 @@ func Restore(snapshot []byte) (*State, error) {
 		if g.Ahead != nil {
 			s.ahead[g.Id] = aheadFromProto(g.Ahead)
 		}
+	}
+	s.gapsForgottenAt = m.GapsForgottenAt
+	for _, f := range m.FormerGaps {
+		s.putFormerGap(formerGapFromProto(f))
 	}
 	for _, p := range m.Pages {
 		s.outbox.put(p.Tenant, d.page(p))

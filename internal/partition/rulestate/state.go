@@ -191,12 +191,15 @@ type State struct {
 	outbox    outbox
 	// announcements are by tenant and labels.
 	announcements map[string]Announcement
+	// formerGaps are by group and rule. See former_gaps.go.
+	formerGaps      map[uint64]map[RuleKey]formerGap
+	gapsForgottenAt uint64
 }
 
 // New returns an empty rule state.
 func New() *State {
 	return &State{
-		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{},
+		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]formerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
 	}
 }
@@ -241,5 +244,10 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	maps.DeleteFunc(s.ahead, func(id uint64, _ *Ahead) bool { return s.groups[id] == nil })
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
+	for _, f := range s.allFormerGaps() {
+		if f.tenant == tenant {
+			s.forgetFormerGap(f.rule)
+		}
+	}
 	s.removedAt = max(s.removedAt, catalog)
 }

@@ -9,7 +9,7 @@ import (
 
 // A DroppedGap is the gap of a recording rule that has left its group, with the fields of catalog.DroppedGap.
 type DroppedGap struct {
-	Metric                    string
+	Metric, Hashes            string
 	From, To, Cause, Interval int64
 	Derived                   bool
 }
@@ -20,6 +20,16 @@ func (d DroppedGap) ShortOutput() ShortOutput {
 		name: d.Metric, recording: true, interval: time.Duration(d.Interval) * time.Millisecond,
 		gap: rulestate.Gap{From: d.From, To: d.To, Cause: d.Cause}, derived: d.Derived, dropped: true,
 	}
+}
+
+// MergedOutput is ShortOutput for a gap that stands for those of many metrics.
+func (d DroppedGap) MergedOutput(covers func(metric string) bool) ShortOutput {
+	o := d.ShortOutput()
+	o.name, o.covers = "a recording rule that has left its group", covers
+	if o.gap.Cause == o.gap.To-longestHold.Milliseconds() {
+		o.gap.Cause++ // That cause would tell readers that it lacks nothing.
+	}
+	return o
 }
 
 // Ceases reports whether only superseded revisions of a group have a recording rule.
@@ -47,9 +57,9 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 	return dropped
 }
 
-// Reads reports whether a group may read a metric.
-func (g *Graph) Reads(id uint64, metric string) bool {
-	return slices.ContainsFunc(g.flows[id].reads, func(s selector) bool { return s.sees(metric, true) })
+// Reads reports whether a group may read an output.
+func (g *Graph) Reads(id uint64, o ShortOutput) bool {
+	return slices.ContainsFunc(g.flows[id].reads, o.isSeenBy)
 }
 
 // HasRecorder reports whether the group has a recording rule with a key.

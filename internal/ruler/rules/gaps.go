@@ -39,6 +39,16 @@ type ShortOutput struct {
 	derived bool
 	// dropped says that the rule has left its group, so that the graph may not know its metric for a recorded one.
 	dropped bool
+	// covers, if set, says which metrics the gap may be of. The name is then only for errors.
+	covers func(metric string) bool
+}
+
+// isSeenBy reports whether a selector may read the series that have the gap.
+func (o ShortOutput) isSeenBy(s selector) bool {
+	if o.covers != nil {
+		return s.name == "" || o.covers(s.name)
+	}
+	return s.sees(o.name, o.recording)
 }
 
 // onlyLacksSeries reports whether all that the rule did store is right. A gap whose cause lies before its end is not of series that the rule left out.
@@ -115,7 +125,7 @@ func (o ShortOutput) affects(s selector, window int64) bool {
 	return o.gap.From <= window+s.ahead.Milliseconds() &&
 		o.gap.To >= latest-s.back.Milliseconds() &&
 		o.gap.Cause >= latest-longestHold.Milliseconds() &&
-		s.sees(o.name, o.recording)
+		o.isSeenBy(s)
 }
 
 // sees reports whether a selector may read the series that a rule of the given name writes.
@@ -136,7 +146,8 @@ func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
 func (w *Window) noteGap(r *Rule, cause int64) {
 	at := w.state.Next
 	gap, known := w.gaps[r]
-	ended := !known || at-gap.To > gapMemory.Milliseconds()
+	// After a recovery of the catalog, a group may evaluate windows from before a gap that it has taken back.
+	ended := !known || at-gap.To > gapMemory.Milliseconds() || at < gap.To
 	// An earlier leader may have learnt of the cluster version before this one.
 	if r.Recording && (w.gapHistories || gap.Interval != 0) {
 		// Readers count a series' points in a gap, so its windows must be evenly spaced. An edit may have changed that for a while.
@@ -163,7 +174,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 		return all
 	}
 	first, second := all[0], all[1]
-	joined := rulestate.Gap{From: first.From, To: second.To, Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
+	joined := rulestate.Gap{From: min(first.From, second.From), To: max(first.To, second.To), Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
 	if first.Revision == second.Revision && first.Interval == second.Interval {
 		// Its windows are evenly spaced, so readers can still tell which series have all their points.
 		joined.Interval, joined.Revision = second.Interval, second.Revision

@@ -46,7 +46,7 @@ func (s selector) times(window int64) (oldest, newest int64) {
 func (o ShortOutput) flawIn(s selector, window int64) flaw {
 	oldest, newest := s.times(window)
 	switch {
-	case !o.recording || o.gap.From > newest || o.gap.To < oldest-o.interval.Milliseconds() || !s.sees(o.name, true):
+	case !o.recording || o.gap.From > newest || o.gap.To < oldest-o.interval.Milliseconds() || !o.isSeenBy(s):
 		return flawless
 	case !o.derived && o.gap.Cause == o.gap.To-longestHold.Milliseconds():
 		return flawless // Those windows were recorded by a new expression. See queryAlone.

@@ -292,7 +292,9 @@ type Define struct {
 	// From cluster version 3: beside each rule, the hash of its name if it is an alerting rule, and otherwise 0.
 	Names []uint64 `protobuf:"fixed64,10,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// From cluster version 5.
-	KeepGaps      []uint64 `protobuf:"fixed64,11,rep,packed,name=keep_gaps,json=keepGaps,proto3" json:"keep_gaps,omitempty"`
+	KeepGaps []uint64 `protobuf:"fixed64,11,rep,packed,name=keep_gaps,json=keepGaps,proto3" json:"keep_gaps,omitempty"`
+	// From cluster version 7.
+	FormerGaps    bool `protobuf:"varint,12,opt,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +404,13 @@ func (x *Define) GetKeepGaps() []uint64 {
 		return x.KeepGaps
 	}
 	return nil
+}
+
+func (x *Define) GetFormerGaps() bool {
+	if x != nil {
+		return x.FormerGaps
+	}
+	return false
 }
 
 // Advance records the outcome of a group's next window. It is by far the commonest operation, so it uses differences.
@@ -1111,10 +1120,12 @@ func (x *Rewind) GetRemember() bool {
 
 // Remove forgets a group and resolves its alerts.
 type Remove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	Catalog       uint64                 `protobuf:"varint,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
-	Expect        int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Group   uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Catalog uint64                 `protobuf:"varint,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	Expect  int64                  `protobuf:"varint,3,opt,name=expect,proto3" json:"expect,omitempty"`
+	// From cluster version 7.
+	FormerGaps    bool `protobuf:"varint,4,opt,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1179,13 @@ func (x *Remove) GetExpect() int64 {
 		return x.Expect
 	}
 	return 0
+}
+
+func (x *Remove) GetFormerGaps() bool {
+	if x != nil {
+		return x.FormerGaps
+	}
+	return false
 }
 
 // Deliver records which pages an Alertmanager has accepted.
@@ -1499,8 +1517,12 @@ type Snapshot struct {
 	Groups        []*Group        `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	Pages         []*Page         `protobuf:"bytes,4,rep,name=pages,proto3" json:"pages,omitempty"`
 	Announcements []*Announcement `protobuf:"bytes,5,rep,name=announcements,proto3" json:"announcements,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The rest is from cluster version 7.
+	FormerGaps []*FormerGap `protobuf:"bytes,6,rep,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
+	// The newest catalog of a former gap that was forgotten for lack of room.
+	GapsForgottenAt uint64 `protobuf:"varint,7,opt,name=gaps_forgotten_at,json=gapsForgottenAt,proto3" json:"gaps_forgotten_at,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -1568,6 +1590,98 @@ func (x *Snapshot) GetAnnouncements() []*Announcement {
 	return nil
 }
 
+func (x *Snapshot) GetFormerGaps() []*FormerGap {
+	if x != nil {
+		return x.FormerGaps
+	}
+	return nil
+}
+
+func (x *Snapshot) GetGapsForgottenAt() uint64 {
+	if x != nil {
+		return x.GapsForgottenAt
+	}
+	return 0
+}
+
+// A FormerGap has left its group.
+type FormerGap struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Group  uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Rule   uint64                 `protobuf:"fixed64,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	Tenant string                 `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Gap    *Gap                   `protobuf:"bytes,4,opt,name=gap,proto3" json:"gap,omitempty"`
+	// The catalog version on whose word it left.
+	Catalog       uint64 `protobuf:"varint,5,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerGap) Reset() {
+	*x = FormerGap{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerGap) ProtoMessage() {}
+
+func (x *FormerGap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
+func (*FormerGap) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FormerGap) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *FormerGap) GetRule() uint64 {
+	if x != nil {
+		return x.Rule
+	}
+	return 0
+}
+
+func (x *FormerGap) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *FormerGap) GetGap() *Gap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *FormerGap) GetCatalog() uint64 {
+	if x != nil {
+		return x.Catalog
+	}
+	return 0
+}
+
 type Group struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Id       uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1588,7 +1702,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1714,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1727,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1711,7 +1825,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1837,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1850,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -1830,7 +1944,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1956,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1969,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Page) GetTenant() string {
@@ -1953,7 +2067,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2079,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2092,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2021,7 +2135,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stamp\x12:\n" +
 	"\bannounce\x18\n" +
 	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounceB\x04\n" +
-	"\x02op\"\x87\x02\n" +
+	"\x02op\"\xa8\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -2034,7 +2148,9 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05rules\x18\t \x03(\x06R\x05rules\x12\x14\n" +
 	"\x05names\x18\n" +
 	" \x03(\x06R\x05names\x12\x1b\n" +
-	"\tkeep_gaps\x18\v \x03(\x06R\bkeepGaps\"\xcc\x01\n" +
+	"\tkeep_gaps\x18\v \x03(\x06R\bkeepGaps\x12\x1f\n" +
+	"\vformer_gaps\x18\f \x01(\bR\n" +
+	"formerGaps\"\xcc\x01\n" +
 	"\aAdvance\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0frevisions_since\x18\x02 \x01(\x04R\x0erevisionsSince\x12\x16\n" +
@@ -2091,11 +2207,13 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\x03R\x04next\x12\x1a\n" +
-	"\bremember\x18\x0f \x01(\bR\bremember\"P\n" +
+	"\bremember\x18\x0f \x01(\bR\bremember\"q\n" +
 	"\x06Remove\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\x04R\acatalog\x12\x16\n" +
-	"\x06expect\x18\x03 \x01(\x03R\x06expect\"u\n" +
+	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x1f\n" +
+	"\vformer_gaps\x18\x04 \x01(\bR\n" +
+	"formerGaps\"u\n" +
 	"\aDeliver\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
@@ -2117,14 +2235,23 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"\xf1\x01\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"\xdd\x02\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
 	"\tlast_page\x18\x02 \x01(\x04R\blastPage\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.tidemark.rulestate.GroupR\x06groups\x12.\n" +
 	"\x05pages\x18\x04 \x03(\v2\x18.tidemark.rulestate.PageR\x05pages\x12F\n" +
-	"\rannouncements\x18\x05 \x03(\v2 .tidemark.rulestate.AnnouncementR\rannouncements\"\xaf\x02\n" +
+	"\rannouncements\x18\x05 \x03(\v2 .tidemark.rulestate.AnnouncementR\rannouncements\x12>\n" +
+	"\vformer_gaps\x18\x06 \x03(\v2\x1d.tidemark.rulestate.FormerGapR\n" +
+	"formerGaps\x12*\n" +
+	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\"\x92\x01\n" +
+	"\tFormerGap\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
+	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
+	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
+	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaf\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -2182,7 +2309,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -2203,10 +2330,11 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Announcement)(nil), // 16: tidemark.rulestate.Announcement
 	(*Discard)(nil),      // 17: tidemark.rulestate.Discard
 	(*Snapshot)(nil),     // 18: tidemark.rulestate.Snapshot
-	(*Group)(nil),        // 19: tidemark.rulestate.Group
-	(*Rule)(nil),         // 20: tidemark.rulestate.Rule
-	(*Page)(nil),         // 21: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 22: tidemark.rulestate.Delivery
+	(*FormerGap)(nil),    // 19: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 20: tidemark.rulestate.Group
+	(*Rule)(nil),         // 21: tidemark.rulestate.Rule
+	(*Page)(nil),         // 22: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 23: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -2228,20 +2356,22 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	6,  // 16: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
 	10, // 17: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
 	16, // 18: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	19, // 19: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	21, // 20: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	20, // 19: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	22, // 20: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
 	16, // 21: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	20, // 22: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	10, // 23: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	6,  // 24: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 25: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 26: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	22, // 27: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	19, // 22: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	5,  // 23: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	21, // 24: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	10, // 25: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	6,  // 26: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	8,  // 27: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	5,  // 28: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	23, // 29: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2267,7 +2397,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

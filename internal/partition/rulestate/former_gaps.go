@@ -1,0 +1,104 @@
+package rulestate
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/codec"
+	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
+)
+
+// A gap leaves its group once the catalog has taken it over. But a node's copy of the catalog may be from before that, and so may one
+// that a recovery revives. Such a copy still has the rule. So the state remembers these former gaps by their rules, even of a group that is gone.
+
+// maxFormerGaps bounds those of a partition. It decides what applying an entry does, so it must not change.
+const maxFormerGaps = 2048
+
+type formerGap struct {
+	rule   RuleID
+	tenant string
+	gap    Gap
+	// catalog is the catalog version on whose word the gap left its group.
+	catalog uint64
+}
+
+// FormerGaps returns the last gap that has left a group with each rule. Some may have been forgotten, of those that left on the word
+// of a catalog version up to forgottenAt. Whoever asks for the Group first finds each other gap in the one or the other.
+func (s *State) FormerGaps(group uint64) (gaps map[RuleKey]Gap, forgottenAt uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for key, f := range s.formerGaps[group] {
+		if gaps == nil {
+			gaps = map[RuleKey]Gap{}
+		}
+		gaps[key] = f.gap
+	}
+	return gaps, s.gapsForgottenAt
+}
+
+// rememberGaps keeps the gaps that a group had before a change, and that its rules now lack.
+func (s *State) rememberGaps(before, after *Group, catalog uint64) {
+	count := 0
+	for _, r := range before.Rules {
+		if !r.Gap.IsZero() && after.Rule(r.Key).Gap.IsZero() {
+			s.putFormerGap(formerGap{rule: RuleID{before.ID, r.Key}, tenant: before.Tenant, gap: r.Gap, catalog: catalog})
+			count++
+		}
+	}
+	if count == 0 {
+		return
+	}
+	all := s.allFormerGaps()
+	for _, f := range all[:max(0, len(all)-maxFormerGaps)] {
+		s.forgetFormerGap(f.rule)
+		s.gapsForgottenAt = max(s.gapsForgottenAt, f.catalog)
+	}
+}
+
+// takeBackGaps gives each of the listed rules its former gap, unless it has one. A rule that the group lacks is added as retired.
+func (s *State) takeBackGaps(g *Group, keys []RuleKey) {
+	for _, key := range keys {
+		f, known := s.formerGaps[g.ID][key]
+		switch i, exists := g.find(key); {
+		case known && !exists:
+			g.Rules = slices.Insert(g.Rules, i, Rule{Key: key, Retired: true, Gap: f.gap})
+		case known && g.Rules[i].Gap.IsZero():
+			g.Rules[i].Gap = f.gap
+		}
+	}
+}
+
+func (s *State) putFormerGap(f formerGap) {
+	if s.formerGaps[f.rule.Group] == nil {
+		s.formerGaps[f.rule.Group] = map[RuleKey]formerGap{}
+	}
+	s.formerGaps[f.rule.Group][f.rule.Key] = f
+}
+
+func (s *State) forgetFormerGap(rule RuleID) {
+	if delete(s.formerGaps[rule.Group], rule.Key); len(s.formerGaps[rule.Group]) == 0 {
+		delete(s.formerGaps, rule.Group)
+	}
+}
+
+// allFormerGaps returns them in the order in which they left their groups.
+func (s *State) allFormerGaps() (all []formerGap) {
+	for _, gaps := range s.formerGaps {
+		all = slices.AppendSeq(all, maps.Values(gaps))
+	}
+	slices.SortFunc(all, func(a, b formerGap) int {
+		return cmp.Or(cmp.Compare(a.catalog, b.catalog), cmp.Compare(a.rule.Group, b.rule.Group), cmp.Compare(a.rule.Key, b.rule.Key))
+	})
+	return all
+}
+
+func (s *State) formerGapsToProto() []*rulestatepb.FormerGap {
+	return codec.Convert(s.allFormerGaps(), func(f formerGap) *rulestatepb.FormerGap {
+		return &rulestatepb.FormerGap{Group: f.rule.Group, Rule: uint64(f.rule.Key), Tenant: f.tenant, Gap: f.gap.toProto(), Catalog: f.catalog}
+	})
+}
+
+func formerGapFromProto(m *rulestatepb.FormerGap) formerGap {
+	return formerGap{rule: RuleID{m.Group, RuleKey(m.Rule)}, tenant: m.Tenant, gap: gapFromProto(m.Gap), catalog: m.Catalog}
+}
