@@ -455,7 +455,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D23](bug-d23-leader-stuck-behind-a-lost-block.md): a leader still sealed nothing if the block that it never saw was recent, or the only one.
 - [D24](bug-d24-blocks-of-a-first-list-that-failed.md): the blocks of a partition's first seal stayed in the bucket for good if its proposal failed.
 - [D25](bug-d25-salvage-forgets-the-predecessors.md): after two leaders had gone back, the earlier blocks stayed in the bucket.
-- [D26](bug-d26-rescued-points-come-last.md) **(open)**: a rescued point gave way to a later one with its timestamp, and still can if followers have different old lists, and none has all of the lost block.
+- [D26](bug-d26-rescued-points-come-last.md): a rescued point gave way to a later one with its timestamp.
 - [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) **(open)**: a majority that is given a copy of the bucket seals into the copy.
 - [D28](bug-d28-kept-catalog-is-overwritten.md): a catalog that was kept from before a recovery could be overwritten.
 - [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.

@@ -6,37 +6,43 @@ We found it by reading the fix of [D22](bug-d22-follower-that-never-saw-a-lost-b
 
 ## The cause
 
-Of two such points the earlier block's stands, and the rescued blocks were added at the end of the list.
+Of two such points the earlier block's stands, and the rescued blocks were added at the end of the list. Nothing said where they belonged, since a block did not record which periods it was made of.
 
 ## The fix
 
-They take the lost block's place in the order, and hold only the lost blocks' tenants and times.
+It came in three steps.
+
+1. The rescued blocks take the lost block's place in the order, and hold only the lost blocks' tenants and times.
+2. From cluster version 6, a follower's answer says whether it still had all that the lost block was made of, and the leader puts such an answer first.
+3. From cluster version 7, the list records each block's first and last period. A rescued block goes behind every block that begins with an earlier period, whether that was rescued too or was never lost.
+
+The third step is right only if each block has, for each of its points, the first value that was sent since its first period. Merging could break that. If periods 1 and 3 were merged, and then 2 and 4, the second block began with period 2 and had a value that period 3 had sent before. So a merge now takes in such an earlier block too. If that block lies outside the run that is being merged, the run is divided instead.
 
 ## The tests
 
-`TestARescuedPointStandsAgainstALaterOneWithItsTimestamp` in `shard` fails if the blocks are added at the end, and passes.
+These are in `internal/shard`, and each failed without its part of the fix. None was played with real processes.
+
+- `TestARescuedPointStandsAgainstALaterOneWithItsTimestamp` is for the first step, and `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` was for the second.
+- `TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock` was the marked test, and passes unchanged. `TestTheEarliestValueThatAnyFollowerHasKeptStands` tries six pairs of lists.
+- `TestARescuedPointGivesWayToAnEarlierOneThatWasNotLost` shows the bug's mirror image, which we found while writing the third step. A single follower saved a second value from its own files, and that went ahead of a sound block with the first.
+- `TestARescuedPointStandsAgainstABlockThatBeginsEarlierAndEndsLater`, and its like with another follower's block, are for the rule about merges.
+- `TestEachBlockHasTheFirstValuesSinceItsFirstPeriodHoweverItIsMerged` in `block` seals, purges and merges at random. It also checks that no merge has too many series, and that merging ends. It has 200 seeds, and passed once with 40,000.
 
 ## What it cost
 
-Nothing.
+One more field in a follower's answer, and from cluster version 7 about eight bytes for each block in the list. Where periods interleave, a merge may rewrite a block more, or leave a window in more blocks. We have not measured how often.
 
 ## What failed first
 
-Nothing.
+The first step put the blocks of two followers in the order of their answers, and the second did so if neither had all. The age of a follower's list does not tell the order either: the older list's block with the first value can be gone, while the newer list has what that was merged into.
+
+The first form of the rule about merges always took the earlier block in. The random test then found merges of more series than `MaxNewSeries`, which bounds a node's memory. That is why runs are divided.
 
 ## How it was attacked
 
-A second reader saw the test fail with the blocks added at the end. By reading, the blocks of two followers are put in the order of their answers. So a later value could still win if only the second follower has the earlier one, which takes followers at different old lists.
-
-## Followers with different lists
-
-That case was real. `TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` in `internal/shard` read the second value after the rescue. From cluster version 6, a follower's answer says whether it still had all that the lost block was made of, and the leader puts such an answer first. That follower has every first value, in the right order. The cost is one more field in the answer.
-
-We did not order the answers by the age of the followers' lists. By reading, the older list's block with the first value can be gone, while the newer list has what that was merged into.
-
-A second reader saw the test fail without this fix. They then had each of the two followers adopt every subset of the first two lists, and read all three replicas after the rescue. The later value stood in 8 of those 16 cases before the fix, and in 4 with it.
-In those four both followers had given up their files for the block with the first value, so neither had it to save. No case became worse. By reading, a follower of an older release never claims to have all, and an older leader ignores the claim. They tried no real nodes, and no deletions.
+A second reader saw the tests of the first two steps fail without them. They had each of two followers adopt every subset of the first two lists, and read all three replicas after the rescue. The later value stood in 8 of those 16 cases before the second step, and in 4 with it.
+In those four both followers had given up their files for the block with the first value, so neither had it to save. By reading, a follower of an older release never claims to have all, and an older leader ignores the claim. They tried no real nodes, and no deletions.
 
 ## What is left
 
-If no follower has all the points, or before version 6, the order of the answers still decides. `TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock` shows it, and is marked as expected to fail. A block does not record which periods it was made of, so the leader cannot tell which value came first. That would be a new format, and was not built.
+A block that has points from before cluster version 7 has no first period, since blocks are never converted. If it is lost, and no follower has all of it, the order of the answers still decides. If no replica has kept the first value, that is lost with the block, and a later one stands.

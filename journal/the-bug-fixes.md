@@ -103,7 +103,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
-| [D26](bug-d26-rescued-points-come-last.md) | Two values for one time, saved by followers of which none has all of the lost block. The case in which one has is fixed | Recording each block's periods, which is a new format. The age of a follower's list does not give the order |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
 | [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |

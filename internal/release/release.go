@@ -182,6 +182,8 @@ const (
 	RestoredLosses Version = 6
 	// WholeRescues has a replica that saves a lost block's points say whether it had all that the block was made of.
 	WholeRescues Version = 6
+	// BlockPeriods has a list say which periods each block was made of, so that rescued blocks can be put in the order of the log.
+	BlockPeriods Version = 7
 )
 
 // A Range is the cluster versions at which a build can run, both ends included.

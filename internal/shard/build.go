@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/crashguard"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
@@ -27,6 +28,7 @@ type source interface {
 	list(ctx context.Context, t *tenant, into *seriesList) error
 	// read appends at least a series' points in [minT, maxT], less the deleted ones, in the order of the log. Series are read in order of key.
 	read(ctx context.Context, t *tenant, s *listedSeries, minT, maxT int64, into *chunk.Points) error
+	periods() block.Periods
 }
 
 // build writes the unexpired points of a source to new blocks, one for each retention and
@@ -48,8 +50,19 @@ func (c *compaction) build(kind string, from source) (*history, error) {
 			return nil, err
 		}
 	}
+	if c.recordsPeriods() {
+		for _, m := range built.Blocks {
+			m.Periods = from.periods()
+		}
+	}
 	slices.SortStableFunc(built.Blocks, func(a, b *block.Meta) int { return cmp.Compare(a.MinT, b.MinT) })
 	return built, nil
+}
+
+// recordsPeriods reports whether new blocks say which periods they are made of. The list may know of the cluster's version before this node does.
+func (c *compaction) recordsPeriods() bool {
+	return c.store.cfg.ClusterVersion() >= release.BlockPeriods ||
+		slices.ContainsFunc(c.next.Blocks, func(m *block.Meta) bool { return m.Periods.Last != 0 })
 }
 
 // A builder writes the blocks of one retention in a single pass, with a writer open for each window.
@@ -208,6 +221,8 @@ type periodSource struct {
 	lost chunk.Points
 }
 
+func (p *periodSource) periods() block.Periods { return block.Periods{First: p.period, Last: p.period} }
+
 func (p *periodSource) list(ctx context.Context, t *tenant, into *seriesList) error {
 	p.listMemory(into)
 	for {
@@ -282,6 +297,8 @@ type blockSource struct {
 	inputs  []*sealedBlock
 	tables  []*table.Table // each is opened when it is first needed
 	cursors []table.Cursor
+	// replaced are the served blocks that the outputs stand for.
+	replaced []*block.Meta
 }
 
 func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
@@ -290,12 +307,14 @@ func (c *compaction) blockSource(inputs []*block.Meta) *blockSource {
 		at := slices.IndexFunc(c.served.Blocks, func(served *block.Meta) bool { return served.Name == m.Name })
 		blocks = append(blocks, c.served.blocks[at])
 	}
-	return c.sourceOf(blocks)
+	return c.sourceOf(blocks, inputs)
 }
 
-func (c *compaction) sourceOf(inputs []*sealedBlock) *blockSource {
-	return &blockSource{compaction: c, inputs: inputs, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs))}
+func (c *compaction) sourceOf(inputs []*sealedBlock, replaced []*block.Meta) *blockSource {
+	return &blockSource{compaction: c, inputs: inputs, tables: make([]*table.Table, len(inputs)), cursors: make([]table.Cursor, len(inputs)), replaced: replaced}
 }
+
+func (s *blockSource) periods() block.Periods { return block.PeriodsOf(s.replaced) }
 
 func (s *blockSource) open(ctx context.Context, i int) (_ *table.Table, err error) {
 	if b := s.inputs[i]; s.tables[i] == nil {

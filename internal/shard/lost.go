@@ -98,7 +98,11 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 		sh.store.cfg.Logger.Warn("a lost block cannot be given up yet", "partition", sh.partition, "block", name, "error", err)
 		return err
 	}
-	c.next.Blocks = slices.Replace(slices.Clone(c.next.Blocks), i, i+1, rescued...)
+	lost := c.next.Blocks[i]
+	for _, m := range rescued {
+		c.next.Blocks = block.Insert(c.next.Blocks, slices.Index(c.next.Blocks, lost), m)
+	}
+	c.next.Blocks = slices.DeleteFunc(slices.Clone(c.next.Blocks), func(m *block.Meta) bool { return m == lost })
 	if err := c.publish(nil); err != nil {
 		return err
 	}

@@ -53,7 +53,7 @@ func (c *compaction) rescue(logged *block.List) error {
 		if at < 0 {
 			at = len(c.next.Blocks)
 		}
-		c.next.Blocks = slices.Insert(slices.Clone(c.next.Blocks), at, built)
+		c.next.Blocks = block.Insert(c.next.Blocks, at, built)
 	}
 	c.rescued = rescue{c.next, lost}
 	return c.publish(added)
@@ -166,6 +166,7 @@ func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ erro
 			return nil, err
 		}
 		// Of two points with one timestamp the earlier block's stands. A replica that has all the points has the first of the two.
+		// That decides only among blocks whose periods are not recorded.
 		at := len(rescued)
 		if built.Sealed > 0 {
 			at = 0

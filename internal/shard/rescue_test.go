@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
@@ -341,9 +340,6 @@ func TestARescuedPointStandsThoughTheFollowersHaveDifferentLists(t *testing.T) {
 
 // The second follower has also given up its files for a block that was merged into the lost one.
 func TestARescuedPointStandsThoughNoFollowerHasAllOfTheLostBlock(t *testing.T) {
-	if knownbug.Open(t, "D26", "the value after the rescue") {
-		return
-	}
 	rescueFromDifferentLists(t, longAgo+30*24*hour+1000)
 }
 

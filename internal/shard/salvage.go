@@ -137,7 +137,7 @@ func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salv
 		}
 	}
 	h := c.acquire(&inputs)
-	return &salvageSource{blockSource: c.sourceOf(h.blocks), spans: spans}, h
+	return &salvageSource{blockSource: c.sourceOf(h.blocks, gone), spans: spans}, h
 }
 
 func (s *salvageSource) list(ctx context.Context, t *tenant, into *seriesList) error {

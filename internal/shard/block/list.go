@@ -8,6 +8,8 @@
 // Invariants:
 //   - A List is in the order of the log. Where two blocks have a point of one series at one
 //     time, the earlier block's stands.
+//   - Each point of a block has the first value that was sent for it in the block's first
+//     period or later. [Insert] depends on this, and [WithConflicts] keeps it so.
 //   - A List names only blocks of the version before it, or blocks whose names carry its
 //     own version. [List.Garbage] depends on this.
 package block
@@ -47,6 +49,7 @@ type Meta struct {
 	// LossRecord says that its points are no data, but mark what damage took before it could be sealed. Each series in
 	// it has lost points between its first and its last one here. It is never merged or rewritten.
 	LossRecord bool
+	Periods    Periods
 }
 
 // A Share is one tenant's part of a block.
@@ -211,7 +214,7 @@ func (l *List) Encode() []byte {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
 			MinTime: m.MinT, MaxTime: m.MaxT, RetentionNanoseconds: int64(m.Retention), NewSeries: m.NewSeries, Purged: m.Purged,
-			Downsampled: m.Downsampled, LossRecord: m.LossRecord,
+			Downsampled: m.Downsampled, LossRecord: m.LossRecord, FirstPeriod: m.Periods.First, LastPeriod: m.Periods.Last,
 		}
 		for _, s := range m.Tenants {
 			b.Tenants = append(b.Tenants, s.Tenant)
@@ -243,7 +246,7 @@ func DecodeList(data []byte) (*List, error) {
 			Ref:            blockstore.Ref{Name: b.Name, Size: b.Size, Hash: xxh3.Uint128{Hi: b.HashHigh, Lo: b.HashLow}},
 			FooterChecksum: b.FooterChecksum, MinT: b.MinTime, MaxT: b.MaxTime,
 			Retention: time.Duration(b.RetentionNanoseconds), Tenants: make([]Share, n), NewSeries: b.NewSeries, Purged: b.Purged,
-			Downsampled: b.Downsampled, LossRecord: b.LossRecord,
+			Downsampled: b.Downsampled, LossRecord: b.LossRecord, Periods: Periods{First: b.FirstPeriod, Last: b.LastPeriod},
 		}
 		for i := range n {
 			m.Tenants[i] = Share{Tenant: b.Tenants[i], Bytes: b.TenantBytes[i], Points: b.TenantPoints[i]}

@@ -149,7 +149,9 @@ func (p Policy) Runs(blocks []*Meta, now int64) (runs []Run) {
 		}
 		for _, g := range groups {
 			for _, run := range splitByNewSeries(g.blocks) {
-				runs = append(runs, Run{Blocks: run, closed: p.IsClosed(g.window, now), crowded: len(g.blocks) >= maxOpenWindowBlocks})
+				for _, part := range splitByPeriods(blocks, run) {
+					runs = append(runs, Run{Blocks: part, closed: p.IsClosed(g.window, now), crowded: len(g.blocks) >= maxOpenWindowBlocks})
+				}
 			}
 		}
 	}
@@ -231,6 +233,8 @@ func worthMerging(blocks []*Meta) []*Meta {
 
 // WithConflicts adds to the inputs each block that a later input would otherwise overtake and
 // may disagree with. There are such blocks only when a tenant's retention has been changed.
+//
+// It also adds an earlier block that may disagree with a later input, and reaches into the periods that the output would begin with.
 func WithConflicts(blocks, inputs []*Meta) []*Meta {
 	var result []*Meta
 	for _, m := range slices.Backward(blocks[slices.Index(blocks, inputs[0]):]) {
@@ -239,6 +243,11 @@ func WithConflicts(blocks, inputs []*Meta) []*Meta {
 		}
 	}
 	slices.Reverse(result)
+	for _, m := range blocks[:slices.Index(blocks, inputs[0])] {
+		if m.reachesInto(inputs[0]) && slices.ContainsFunc(result[1:], m.conflictsWith) {
+			return WithConflicts(blocks, slices.Insert(result, 0, m))
+		}
+	}
 	return result
 }
 

@@ -234,7 +234,10 @@ type Block struct {
 	// How many of its series had not been sealed before. After a merge it is the sum over the inputs.
 	NewSeries uint64 `protobuf:"varint,15,opt,name=new_series,json=newSeries,proto3" json:"new_series,omitempty"`
 	// Its points are no data. Each series in it has lost its points from its first one here to its last.
-	LossRecord    bool `protobuf:"varint,16,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
+	LossRecord bool `protobuf:"varint,16,opt,name=loss_record,json=lossRecord,proto3" json:"loss_record,omitempty"`
+	// From cluster version 7, the first and last period that it was made of. Zero is unknown.
+	FirstPeriod   uint64 `protobuf:"varint,17,opt,name=first_period,json=firstPeriod,proto3" json:"first_period,omitempty"`
+	LastPeriod    uint64 `protobuf:"varint,18,opt,name=last_period,json=lastPeriod,proto3" json:"last_period,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -374,6 +377,20 @@ func (x *Block) GetLossRecord() bool {
 	return false
 }
 
+func (x *Block) GetFirstPeriod() uint64 {
+	if x != nil {
+		return x.FirstPeriod
+	}
+	return 0
+}
+
+func (x *Block) GetLastPeriod() uint64 {
+	if x != nil {
+		return x.LastPeriod
+	}
+	return 0
+}
+
 var File_internal_shard_block_blockpb_blockpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
@@ -393,7 +410,7 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\x04R\x06sealed\x12\x16\n" +
 	"\x06purged\x18\x04 \x01(\x04R\x06purged\x12\x18\n" +
-	"\adoubted\x18\x05 \x01(\bR\adoubted\"\xd7\x03\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\"\x9b\x04\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
@@ -412,7 +429,10 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\n" +
 	"new_series\x18\x0f \x01(\x04R\tnewSeries\x12\x1f\n" +
 	"\vloss_record\x18\x10 \x01(\bR\n" +
-	"lossRecordB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
+	"lossRecord\x12!\n" +
+	"\ffirst_period\x18\x11 \x01(\x04R\vfirstPeriod\x12\x1f\n" +
+	"\vlast_period\x18\x12 \x01(\x04R\n" +
+	"lastPeriodB>Z<github.com/harborlight/tidemark/internal/shard/block/blockpbb\x06proto3"
 
 var (
 	file_internal_shard_block_blockpb_blockpb_proto_rawDescOnce sync.Once
