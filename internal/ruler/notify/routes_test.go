@@ -40,16 +40,23 @@ func (c configured) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // sendLatePage starts a dispatcher for a breach of 20 minutes, which is over before it is sent.
 func sendLatePage(t *testing.T, r *recorder, alertmanager http.RoundTripper) {
+	sendPage(t, r, alertmanager, time.Now().Add(-time.Hour), time.Now().Add(-40*time.Minute))()
+}
+
+// sendPage starts a dispatcher for a breach, and returns a function that evaluates the window in which it is over.
+func sendPage(t *testing.T, r *recorder, alertmanager http.RoundTripper, from, to time.Time) (evaluateEnd func()) {
 	now := func() int64 { return time.Now().UnixMilli() }
-	start, end := now()-time.Hour.Milliseconds(), now()-40*time.Minute.Milliseconds()
+	start, end := from.UnixMilli(), to.UnixMilli()
 	labels := model.FromStrings("alertname", "A")
 	_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
-		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}},
-		rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}})
 	go NewDispatcher(DispatcherConfig{
 		Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a/prefix" + alertsPath} }, Transport: alertmanager}),
 		State:  r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now, Expr: func(rulestate.RuleID) string { return "" },
 	}).Run(t.Context())
+	return func() {
+		_ = r.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{labels}}}})
+	}
 }
 
 func TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed(t *testing.T) {
@@ -160,5 +167,21 @@ func TestALatePageOutlastsALongGroupIntervalBehindAProxy(t *testing.T) {
 		defer r.mu.Unlock()
 		require.NotEmpty(t, r.resolved)
 		require.Greater(t, r.resolved[0]-r.firing[0], 15*time.Minute, "it is resolved before its group's turn")
+	})
+}
+
+// A breach of an hour lies within a silence, which ends a minute after it. A hold makes its first page half an hour late.
+// The Alertmanager hides its status, and would page if the alert still fired at the end of the silence.
+func TestAPageThatBeganLateDoesNotOutlastItsSilenceBehindAProxy(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		end := sendPage(t, r, configured{recorder: r}, r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
+		time.Sleep(30 * time.Minute)
+		end()
+		time.Sleep(time.Minute)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
 	})
 }
