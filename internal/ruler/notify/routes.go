@@ -93,7 +93,7 @@ func (c *Client) status(ctx context.Context, destination, tenant string) (s aler
 }
 
 // learnRoutes reads an outside Alertmanager's routes if a page is about to be cut short there, and they have not been read lately.
-// One that does not show them may have any, so it is shown each page for as long as that really fired.
+// One that does not show them is taken to have what it last showed, or the defaults.
 func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState) {
 	mono := d.Clock.Mono()
 	if IsPager(r.destination) || mono < state.learnAt {
@@ -110,7 +110,6 @@ func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState
 	state.learnAt = mono + repeatEvery
 	status, err := d.Client.status(ctx, r.destination, r.tenant)
 	if err != nil {
-		state.longestTurn = 365 * 24 * time.Hour
 		return
 	}
 	state.longestTurn = status.longestWait + turnSlack
