@@ -11,21 +11,27 @@ The ruler did not know an outside Alertmanager's routes, and assumed the default
 ## The fix
 
 Just before it resolves a page that has been shown for less time than it really fired, the dispatcher reads the Alertmanager's `/api/v2/status`. The longest `group_wait` or `group_interval` of any route, and 10 s, is then the bound, if that is over the default.
-Leaving every alert firing for as long as it really fired would have needed no routes. But after a long hold, everyone's resolutions and next spells would be hours late.
+
+At first, one question that failed meant the defaults. Now a question that gets no answer, or 429, 500, 502, 503 or 504, is asked again every 10 s for a minute, and the page is left firing meanwhile.
+From cluster version 7, a leader that posts through another node reads the status through that one too. And the routes are read for the very plan that is then sent: by reading, a page that came due during the commit between them was resolved without a question.
 
 ## The tests
 
 `TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed`, in `internal/ruler/notify`, runs a dispatcher against five configurations, and fails if the routes are not read.
 `TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager` was marked as expected to fail. It had no Alertmanager to ask, so it is now given the interval. Neither runs a real Alertmanager. The status of one was read once by hand, and gave the 15 minutes of its route.
 
+`TestALatePageIsNotCutShortBecauseOneQuestionForTheRoutesFailed` and `TestALatePageOutlastsALongGroupIntervalThoughItsLeaderIsCutOffFromAlertmanager` fail without the further questions, and without the relay.
+
 ## What it cost
 
 One more request, at most once a minute for each tenant, partition and Alertmanager, and only for such a resolution. One slow route makes the late resolutions of all routes later, though never by more than the alert fired.
-An Alertmanager that does not show its status to the leading node, as behind a proxy or a cut link, is still taken to have the defaults.
+Where the question is never answered, such a resolution can be a minute later. A question that hangs holds up its tenant's other pages from that partition for 3 s. The relay is a new method between nodes, `notify.status`.
 
 ## What failed first
 
-Nothing.
+An Alertmanager that hides its status was shown every page for as long as that really fired, in the commit "notify: show a late page for as long as it fired if Alertmanager hides its routes (an attempt at W23)". That passed the marked test.
+It was taken out again, because **an alert then outlasts its silence.** A breach of an hour whose first page came half an hour late still fired a minute after its end, where it is otherwise resolved at once. If a silence covered the breach and has ended,
+Alertmanager pages for it, only because data was late. `TestAPageThatBeganLateDoesNotOutlastItsSilenceBehindAProxy` guards that. It looks at the time of the resolution, and runs no real Alertmanager. The scenario `flapping` failed too.
 
 ## How it was attacked
 
@@ -34,4 +40,8 @@ and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-no
 
 ## What is left
 
-`TestALatePageOutlastsALongGroupIntervalBehindAProxy` in `internal/ruler/notify` is marked as expected to fail. An Alertmanager that hides its status is shown a breach of 20 minutes for 5 min 10 s, which is too short for a `group_interval` of 15 minutes. Nothing has been built for this.
+`TestALatePageOutlastsALongGroupIntervalBehindAProxy` in `internal/ruler/notify` is marked as expected to fail. An Alertmanager that hides its status is shown a breach of 20 minutes for 5 min 10 s, which is too short for a `group_interval` of 15 minutes.
+
+No fix is possible for that. Take the test's breach, and a proxy that passes only `POST /api/v2/alerts`. In one history the Alertmanager has `group_interval: 15m`, and its group has just had a turn, so the alert must fire for 15 minutes or its page is lost.
+In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows within 5 minutes, or it pages falsely.
+Tidemark gets the same answers in both. Only whoever runs the proxy can tell them apart, by letting `/api/v2/status` through, or by answering it with `{"config": {"original": "route: {group_interval: 15m}"}}`.

@@ -50,6 +50,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
+| [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that arrives after its timeout | |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
@@ -100,7 +101,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
 | [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
-| [W23](bug-w23-a-long-group-interval-outside.md) | An Alertmanager that hides its status | Showing a late page there for as long as it really fired. After a long hold its resolutions would be hours late |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |

@@ -96,6 +96,8 @@ const (
 	Namesakes Version = 4
 	// OrderedNamesakes lets it also ask, before it sends a page, whether the other has a resolution with the same labels on its way.
 	OrderedNamesakes Version = 7
+	// RelayedStatus lets a node that posts its alerts through another also read Alertmanager's status through that one.
+	RelayedStatus Version = 7
 	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.
 	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.

@@ -155,6 +155,7 @@ func NewClient(cfg Config) *Client {
 	}
 	if cfg.Network != nil {
 		rpc.HandleJSON(cfg.Network, methodRelay, c.serveRelay)
+		rpc.HandleJSON(cfg.Network, methodRelayStatus, c.serveStatus)
 	}
 	return c
 }

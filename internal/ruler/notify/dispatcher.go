@@ -198,20 +198,24 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
-	state.learnAt = 0 // A destination that was down could not show its routes either.
+	state.learnAt, state.unanswered = 0, 0 // A destination that was down could not show its routes either.
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a
 // commit: a deposed leader would otherwise send as firing what its successor has
 // already resolved, and so page again.
 func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, repeat bool) error {
-	d.learnRoutes(ctx, r, state)
 	confirmed := d.Clock.Mono()
 	pages, err := d.confirmedPages(ctx, r.tenant)
 	if err != nil {
 		return err
 	}
-	p := state.planFor(pages, d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono())
+	// Both plans are for one moment, so that no page comes due between the question and the resolutions.
+	to, now, planned := d.Client.destinationID(r.destination), d.Now(), d.Clock.Mono()
+	p := state.planFor(pages, to, now, planned)
+	if d.learnRoutes(ctx, r, state, p.resolved) {
+		p = state.planFor(pages, to, now, planned)
+	}
 	notifications := d.news(r, state, p)
 	if repeat {
 		mono := d.Clock.Mono()
@@ -223,7 +227,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 		queue = queue[1:]
 		var ops []rulestate.Op
 		if len(left) > 0 {
-			ops = append(ops, rulestate.Deliver{Tenant: r.tenant, To: d.Client.destinationID(r.destination), At: d.latestTime(), Resolved: left})
+			ops = append(ops, rulestate.Deliver{Tenant: r.tenant, To: to, At: d.latestTime(), Resolved: left})
 		}
 		if len(batch) == 0 {
 			confirmed = d.Clock.Mono()

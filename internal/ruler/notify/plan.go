@@ -14,6 +14,8 @@ const (
 	// maxShown is a little more than Alertmanager's default group_interval, which is the longest that it
 	// waits before it passes on a new alert. If the alert is resolved during that wait, nobody is notified.
 	maxShown = 5*time.Minute + 10*time.Second
+	// anyTurn is longer than any route waits.
+	anyTurn = 365 * 24 * time.Hour
 	// otherDestinationsTimeout is how long a page that one destination has taken as firing and as resolved
 	// is kept for the destinations that have not heard of it. Sending it later would only notify someone twice.
 	otherDestinationsTimeout = time.Hour
@@ -51,6 +53,9 @@ type shownTimer struct {
 	seen map[uint64]time.Duration
 	// longestTurn takes the place of maxShown if it is longer. It is from the destination's routes, which are read again from learnAt on.
 	longestTurn, learnAt time.Duration
+	// unanswered counts the questions for the routes in a row that got no answer. No page is cut short before unknownUntil, when the next is due.
+	unanswered   int
+	unknownUntil time.Duration
 	// started is when the destination last started, if knowsStart.
 	started    time.Duration
 	knowsStart bool
@@ -64,6 +69,9 @@ type shownTimer struct {
 // that flapped for hours is not replayed for hours.
 func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
 	bound := max(maxShown, h.longestTurn)
+	if mono < h.unknownUntil {
+		bound = anyTurn
+	}
 	before := h.seen
 	h.seen = make(map[uint64]time.Duration, len(pages))
 	newest := make(map[string]uint64, len(pages))

@@ -91,6 +91,16 @@ func (c *Client) noteDirectPost(destination string, err error) {
 	}
 }
 
+// presentRelay returns the node through which alerts now go to a destination, or zero. It looks for none.
+func (c *Client) presentRelay(destination string) rpc.NodeID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if f := c.failures[destination]; f != nil {
+		return f.relay
+	}
+	return 0
+}
+
 // relayFor returns the node through which to post to a destination, or zero to post directly.
 func (c *Client) relayFor(ctx context.Context, destination, tenant string) rpc.NodeID {
 	c.mu.Lock()
@@ -203,10 +213,19 @@ func (c *Client) serveRelay(ctx context.Context, _ rpc.NodeID, r relayRequest) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
-	for _, destination := range c.outside(r.Tenant) {
-		if c.destinationID(destination) == r.Destination {
-			return struct{}{}, c.postDirectly(ctx, destination, r.Tenant, r.Alerts)
+	destination, err := c.outsideByID(r.Tenant, r.Destination)
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, c.postDirectly(ctx, destination, r.Tenant, r.Alerts)
+}
+
+// outsideByID returns the URL by which this node knows one of a tenant's Alertmanagers.
+func (c *Client) outsideByID(tenant string, id uint64) (string, error) {
+	for _, destination := range c.outside(tenant) {
+		if c.destinationID(destination) == id {
+			return destination, nil
 		}
 	}
-	return struct{}{}, errors.New("it does not know that Alertmanager; give all nodes the same --alertmanager")
+	return "", errors.New("it does not know that Alertmanager; give all nodes the same --alertmanager")
 }

@@ -3,6 +3,7 @@ package notify
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 // A late page is resolved before it has been shown for as long as it really fired only if Alertmanager has surely had
@@ -27,7 +30,15 @@ const (
 	maxStatusBytes = 4 << 20
 	// turnSlack is added to the longest wait of a route.
 	turnSlack = 10 * time.Second
+	// statusTries is how often the status is asked for, turnSlack apart, before a destination that takes alerts but leaves the
+	// question unanswered is taken to hide it. A firewall may drop the question for good.
+	statusTries = 7
+
+	methodRelayStatus rpc.Method = "notify.status"
 )
+
+// errUnanswered marks a question that the destination may well answer the next time.
+var errUnanswered = errors.New("the destination has not answered")
 
 // An alertmanagerRoute is what matters here of a route in Alertmanager's configuration.
 type alertmanagerRoute struct {
@@ -68,9 +79,13 @@ func (c *Client) status(ctx context.Context, destination, tenant string) (s aler
 	request.Header.Set("X-Scope-OrgID", tenant)
 	response, err := c.questions.Do(request)
 	if err != nil {
-		return s, err
+		return s, fmt.Errorf("%w: %w", errUnanswered, err)
 	}
 	defer response.Body.Close()
+	switch response.StatusCode {
+	case http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return s, fmt.Errorf("%w: %s", errUnanswered, response.Status)
+	}
 	if response.StatusCode != http.StatusOK {
 		return s, fmt.Errorf("%s answered %s", redact(destination), response.Status)
 	}
@@ -79,7 +94,11 @@ func (c *Client) status(ctx context.Context, destination, tenant string) (s aler
 		// Uptime is the time at which it started.
 		Uptime string
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxStatusBytes)).Decode(&status); err != nil {
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxStatusBytes))
+	if err != nil {
+		return s, fmt.Errorf("%w: %w", errUnanswered, err)
+	}
+	if err := json.Unmarshal(body, &status); err != nil {
 		return s, err
 	}
 	var config struct{ Route alertmanagerRoute }
@@ -92,29 +111,75 @@ func (c *Client) status(ctx context.Context, destination, tenant string) (s aler
 	return s, err
 }
 
-// learnRoutes reads an outside Alertmanager's routes if a page is about to be cut short there, and they have not been read lately.
-// One that does not show them is taken to have what it last showed, or the defaults.
-func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState) {
-	mono := d.Clock.Mono()
-	if IsPager(r.destination) || mono < state.learnAt {
-		return
+// A statusRequest asks a node to read an Alertmanager's status. Like a relayRequest, it carries no URL.
+type statusRequest struct {
+	Tenant      string `json:"tenant"`
+	Destination uint64 `json:"destination"`
+}
+
+type statusReply struct {
+	LongestWait time.Duration `json:"longest_wait"`
+	Uptime      time.Duration `json:"uptime"`
+	// Hidden says that the destination has answered, but not with its status.
+	Hidden bool `json:"hidden,omitempty"`
+}
+
+// statusByAnyNode reads an Alertmanager's status by the way that its alerts take. It fails only if there was no answer.
+func (c *Client) statusByAnyNode(ctx context.Context, destination, tenant string) (statusReply, error) {
+	relay := c.presentRelay(destination)
+	if relay == 0 || !c.Allows(release.RelayedStatus) {
+		return c.statusDirectly(ctx, destination, tenant)
 	}
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return rpc.CallJSON[statusReply](ctx, c.cfg.Network, relay, rpc.Control, methodRelayStatus, statusRequest{tenant, c.destinationID(destination)})
+}
+
+func (c *Client) statusDirectly(ctx context.Context, destination, tenant string) (statusReply, error) {
+	status, err := c.status(ctx, destination, tenant)
+	if errors.Is(err, errUnanswered) {
+		return statusReply{}, errUnanswered // The cause may name the URL, with its credentials.
+	}
+	return statusReply{LongestWait: status.longestWait, Uptime: status.uptime, Hidden: err != nil}, nil
+}
+
+func (c *Client) serveStatus(ctx context.Context, _ rpc.NodeID, r statusRequest) (statusReply, error) {
+	destination, err := c.outsideByID(r.Tenant, r.Destination)
+	if err != nil {
+		return statusReply{}, err
+	}
+	return c.statusDirectly(ctx, destination, r.Tenant)
+}
+
+// learnRoutes reads an outside Alertmanager's routes if one of some resolved pages is about to be cut short there, and they have
+// not been read lately. It reports whether it has asked. One that hides them is taken to have what it last showed, or the defaults.
+func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState, resolved []*rulestate.Page) (asked bool) {
+	mono := d.Clock.Mono()
 	to, now := d.Client.destinationID(r.destination), d.Now()
 	cutShort := func(page *rulestate.Page) bool {
 		delivery, _ := page.Delivery(to)
 		return now-delivery.At+turnSlack.Milliseconds() < page.EndsAt-page.StartsAt
 	}
-	if !slices.ContainsFunc(state.planFor(d.State.Pages(r.tenant), to, now, mono).resolved, cutShort) {
-		return
+	if IsPager(r.destination) || mono < state.learnAt || !slices.ContainsFunc(resolved, cutShort) {
+		return false
 	}
 	state.learnAt = mono + repeatEvery
-	status, err := d.Client.status(ctx, r.destination, r.tenant)
+	status, err := d.Client.statusByAnyNode(ctx, r.destination, r.tenant)
 	if err != nil {
-		return
+		if state.unanswered++; state.unanswered < statusTries {
+			state.learnAt = mono + turnSlack
+			state.unknownUntil = state.learnAt
+		}
+		return true
 	}
-	state.longestTurn = status.longestWait + turnSlack
-	if status.uptime > 0 {
-		state.started, state.knowsStart = d.Clock.Mono()-status.uptime, true
+	state.unanswered = 0
+	if status.Hidden {
+		return true
+	}
+	state.longestTurn = status.LongestWait + turnSlack
+	if status.Uptime > 0 {
+		state.started, state.knowsStart = d.Clock.Mono()-status.Uptime, true
 		state.learnAt = mono + turnSlack
 	}
+	return true
 }

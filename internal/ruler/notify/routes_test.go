@@ -18,6 +18,8 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
 
 // A configured Alertmanager shows its configuration, unless that is empty.
@@ -40,18 +42,24 @@ func (c configured) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // sendLatePage starts a dispatcher for a breach of 20 minutes, which is over before it is sent.
 func sendLatePage(t *testing.T, r *recorder, alertmanager http.RoundTripper) {
-	sendPage(t, r, alertmanager, time.Now().Add(-time.Hour), time.Now().Add(-40*time.Minute))()
+	sendPage(t, r, clientOf(alertmanager), time.Now().Add(-time.Hour), time.Now().Add(-40*time.Minute))()
+}
+
+const routedURL = "http://a/prefix" + alertsPath
+
+func clientOf(alertmanager http.RoundTripper) *Client {
+	return NewClient(Config{TenantURLs: func(string) []string { return []string{routedURL} }, Transport: alertmanager})
 }
 
 // sendPage starts a dispatcher for a breach, and returns a function that evaluates the window in which it is over.
-func sendPage(t *testing.T, r *recorder, alertmanager http.RoundTripper, from, to time.Time) (evaluateEnd func()) {
+func sendPage(t *testing.T, r *recorder, client *Client, from, to time.Time) (evaluateEnd func()) {
 	now := func() int64 { return time.Now().UnixMilli() }
 	start, end := from.UnixMilli(), to.UnixMilli()
 	labels := model.FromStrings("alertname", "A")
 	_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
 		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: labels, FiredAt: start}}}}})
 	go NewDispatcher(DispatcherConfig{
-		Client: NewClient(Config{TenantURLs: func(string) []string { return []string{"http://a/prefix" + alertsPath} }, Transport: alertmanager}),
+		Client: client,
 		State:  r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now, Expr: func(rulestate.RuleID) string { return "" },
 	}).Run(t.Context())
 	return func() {
@@ -175,7 +183,7 @@ func TestALatePageOutlastsALongGroupIntervalBehindAProxy(t *testing.T) {
 func TestAPageThatBeganLateDoesNotOutlastItsSilenceBehindAProxy(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		r := &recorder{state: rulestate.New(), began: time.Now()}
-		end := sendPage(t, r, configured{recorder: r}, r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
+		end := sendPage(t, r, clientOf(configured{recorder: r}), r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
 		time.Sleep(30 * time.Minute)
 		end()
 		time.Sleep(time.Minute)
@@ -183,5 +191,67 @@ func TestAPageThatBeganLateDoesNotOutlastItsSilenceBehindAProxy(t *testing.T) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
+	})
+}
+
+// An overloaded Alertmanager takes alerts, but leaves the questions for its status unanswered until some time.
+type overloaded struct {
+	configured
+	until time.Duration
+	// status is what a proxy says instead. If it is 0, the question hangs.
+	status int
+}
+
+func (a overloaded) RoundTrip(r *http.Request) (*http.Response, error) {
+	switch {
+	case r.Method == http.MethodPost || time.Since(a.began) >= a.until:
+		return a.configured.RoundTrip(r)
+	case a.status != 0:
+		return &http.Response{StatusCode: a.status, Body: http.NoBody}, nil
+	}
+	<-r.Context().Done()
+	return nil, r.Context().Err()
+}
+
+func TestALatePageIsNotCutShortBecauseOneQuestionForTheRoutesFailed(t *testing.T) {
+	for _, status := range []int{0, http.StatusServiceUnavailable} {
+		for until, want := range map[time.Duration]time.Duration{maxShown + 30*time.Second: 15*time.Minute + turnSlack, time.Hour: maxShown + time.Minute} {
+			bubble.Test(t, func(t *testing.T) {
+				r := &recorder{state: rulestate.New(), began: time.Now()}
+				sendLatePage(t, r, overloaded{configured{r, "route: {group_interval: 15m}"}, until, status})
+				time.Sleep(time.Hour)
+
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				require.NotEmpty(t, r.resolved)
+				shown := r.resolved[0] - r.firing[0]
+				assert.GreaterOrEqual(t, shown, want, "status %d until %v", status, until)
+				assert.Less(t, shown, want+30*time.Second, "status %d until %v", status, until)
+			})
+		}
+	}
+}
+
+func TestALatePageOutlastsALongGroupIntervalThoughItsLeaderIsCutOffFromAlertmanager(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		cut := &uplink{}
+		cut.cut.Store(true)
+		networks := rpctest.New(t, 2)
+		var clients []*Client
+		for i, link := range []http.RoundTripper{cut, configured{r, "route: {group_interval: 15m}"}} {
+			clients = append(clients, NewClient(Config{
+				URLs: []string{routedURL}, TenantURLs: func(string) []string { return nil }, Transport: link, Clock: clock.System(),
+				Network: networks[i], Nodes: func() []rpc.NodeID { return []rpc.NodeID{networks[0].Self(), networks[1].Self()} },
+			}))
+		}
+		sendPage(t, r, clients[0], r.began.Add(-time.Hour), r.began.Add(-40*time.Minute))()
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Greater(t, r.resolved[0]-r.firing[0], 15*time.Minute, "it is resolved before its group's turn")
+		require.Less(t, r.resolved[0]-r.firing[0], 16*time.Minute)
 	})
 }
