@@ -1,7 +1,5 @@
 # W61: a recording rule that failed ended its gap, and its readers paged for the series that had been left out
 
-**Part of this bug is open.**
-
 ## How it showed
 
 In a test for [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md), and also without that fix. New series of `each` were left out, and then its rule failed for 100 s on a bad join. `count(each) < count(load)` fired. With room it did not.
@@ -12,20 +10,19 @@ A rule that fails writes nothing, so nothing is left out, and its gap ended. But
 
 ## The fix
 
-A later alerting rule of the same group stays suspended while the recorder goes on failing, for as long as a query can still see the points of the last short window. One that judges each stored series apart goes on, as it does in the gap.
+From cluster version 7 a gap says up to which window its rule has failed since, for as long as a query can still see the points of the last short window. Every reader takes that for the gap's end, in any group and through any number of recorders.
+The gap's own last window stays as it was. So it still says that only series were left out, and an alert that judges each stored series apart goes on. Nor are the failed windows counted when a reader asks which series are whole.
 
-## What is left
-
-An alert can still page so if it is in another group, comes before the recorder, or reads it through a second one. A gap would have to say that its rule has failed since, which is a new field. That has not been built.
-`TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissThem` is marked as expected to fail.
+An earlier fix needs no format, and is all there is until the upgrade is finalized. It keeps a later alerting rule of the same group suspended in the same way.
 
 ## The tests
 
-`TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem`, in `internal/ruler`, fails without the fix. `TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert` shows that one whole window ends the suspension.
+All are in `internal/ruler`. `TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertMissThem` is the first case. `TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder` has a reader in another group, before its recorder, behind a second recorder, and with an offset. Each pages without the new field.
+`TestAFailingRecorderHoldsNoAlertOfAStoredSeriesAndNoneOnceItsPointsAreGone` and `TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert` are the other side. None runs real processes.
 
 ## What it cost
 
-A total or a join that reads the rule is suspended for up to five minutes more, in which it has no new values. A breach whose `for` ends in that time can lose its page, which is a case of [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md).
+A gap's field `failed`. A total or a join that reads the rule is suspended for up to five minutes more, in which it has no new values. A breach whose `for` ends in that time can lose its page, which is a case of [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md).
 
 ## What failed first
 
@@ -37,3 +34,4 @@ That was taken out. `TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSer
 
 A second reader played ten alerts beside the failing recorder: with room, without room, and without room or this fix. The fix took away the false pages of a count, an `unless` and an `absent`, and added none.
 It cost one true page, that of `max(each) > 5` with a `for` of 70 s. We keep it, since a false page is worse. `TestABreachOfATotalPagesThoughItsRecorderFailsAfterSeriesWereLeftOut` shows that cost, and is marked as expected to fail.
+That was the fix for one group. Nobody has attacked the new field yet.

@@ -83,7 +83,7 @@ None of these is a point that a sender wrote.
 
 - **An exemplar** that was not stored within a second, or had over 1 MiB of others after it, used to be left out. That was a loss of acknowledged data, and is fixed as [D34](bug-d34-acknowledged-exemplars-were-dropped.md). One that is invalid or over 1 KiB is still left out, as is a 257th of one point in OTLP. That is neither overload nor a tenant's limit, and no retry would store it.
 - **A description** is not waited for, and comes again with its sender's next repeat, as `TestOnlyNewDescriptionsAreSentAndLostOnesAreSentAgain` shows. The brief says to carry on without what can be had again. Waiting for it is possible, at the price that D34 has paid.
-- **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert, unless the recording rule then fails ([W61](bug-w61-a-failing-recorder-ends-its-gap.md)). A total in the same group mostly goes on with the values that were left out. Others can miss a true alert, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
+- **A rule's new series** beyond `max_series` are left out, as `TestDerivedSeriesBeyondMaxSeriesAreLeftOutAndNamed` shows, and the rules that read them fire no false alert, from cluster version 7 even if the recording rule then fails ([W61](bug-w61-a-failing-recorder-ends-its-gap.md)). A total in the same group mostly goes on with the values that were left out. Others can miss a true alert, which is [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md). **A fix is left to try:** evaluate those windows again once there is room.
 
 ## X29: queries wait for a second replica that stalls
 

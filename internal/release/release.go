@@ -169,6 +169,8 @@ const (
 	MergedGaps Version = 7
 	// FormerGaps has a partition remember the gaps that have left its rule groups, for a catalog that is behind or was revived.
 	FormerGaps Version = 7
+	// FailedRecorders has a gap say for how long its rule has failed since, so that no reader goes by its last points.
+	FailedRecorders Version = 7
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.

@@ -14,6 +14,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -244,9 +245,6 @@ func TestARecorderThatFailsAfterItsGapHasEndedSuspendsNoAlert(t *testing.T) {
 }
 
 func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissThem(t *testing.T) {
-	if knownbug.Open(t, "W61", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="x"} 0-500=1` + "\n" + `load{host="y"} 50-150=1 150-250=0.5`)
@@ -256,6 +254,57 @@ func TestARecorderThatFailsAfterSeriesWereLeftOutMakesNoAlertInAnotherGroupMissT
 		w.fail("headroom", true)
 		assert.Empty(t, w.runTo(300), "a false page")
 	})
+}
+
+// pagesAfterAFailure has the series of host y left out from 50 s, if the tenant is full. The recorder fails from 160 s to 700 s,
+// so its last points can be seen until 460 s. There is room again at 300 s. Host x is stored, and high from 100 s.
+func pagesAfterAFailure(t *testing.T, full bool, v release.Version, end int, groups ...string) (pages string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		synctest.Wait()
+		for _, n := range w.nodes {
+			n.scheduler.cfg.ClusterVersion = func() release.Version { return v }
+		}
+		w.send(`load{host="x"} 0-100=1 100-900=9` + "\n" + `load{host="y"} 50-150=1 150-700=0.5`)
+		for i, rules := range groups {
+			w.load(fmt.Sprintf(`{name: g%d, interval: 20s, rules: [%s]}`, i, rules), i%partitions)
+		}
+		w.runTo(40)
+		w.fail("headroom", full)
+		pages = w.runTo(300)
+		w.fail("headroom", false)
+		pages += w.runTo(end)
+		if v < release.FailedRecorders {
+			for _, gap := range w.nodes[0].replicas[0].state.Group(1).Gaps() {
+				assert.Zero(t, gap.Failed, "a node of the last release cannot decode that")
+			}
+		}
+	})
+	return pages
+}
+
+func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder(t *testing.T) {
+	const fewer = `{alert: False, expr: 'count(each) < count(load)', for: 1m}`
+	for name, groups := range map[string][]string{
+		"in another group":          {failingRecorder, fewer},
+		"before its recorder":       {fewer + ", " + failingRecorder},
+		"through a second recorder": {failingRecorder, `{record: again, expr: each}`, `{alert: False, expr: 'count(again) < count(load)', for: 1m}`},
+		"through an offset":         {failingRecorder, `{alert: False, expr: 'count(each offset 2m) < count(load offset 2m)', for: 1m}`},
+	} {
+		assert.Empty(t, pagesAfterAFailure(t, false, release.FailedRecorders, 690, groups...), name)
+		assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders, 690, groups...), name)
+	}
+}
+
+func TestALaterAlertOfAFailingRecordersGroupIsHeldBeforeTheUpgradeIsFinalized(t *testing.T) {
+	assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders-1, 500, failingRecorder+`, {alert: False, expr: 'count(each) < count(load)'}`))
+}
+
+func TestAFailingRecorderHoldsNoAlertOfAStoredSeriesAndNoneOnceItsPointsAreGone(t *testing.T) {
+	const recorder = `{record: each, expr: 'max by (host) (load * on () group_left () (load == 0.5 or vector(1)))'}`
+	pages := pagesAfterAFailure(t, true, release.FailedRecorders, 600, recorder, `{alert: High, expr: each > 5, for: 70s}, {alert: Gone, expr: absent(each)}`)
+	assert.Regexp(t, `High{host="x"} fires from 1\d\ds`, pages, "a missed page")
+	assert.Regexp(t, `Gone{} fires from 4\d\ds`, pages, "a missed page")
 }
 
 // With room, the first rule's points stay, since they are stored before the second's. No total is then over 12.

@@ -275,6 +275,7 @@ func (s *step) showGaps(state *rulestate.Group) {
 	gaps := append(s.tenantGroups.dependencyGaps(s.id), s.droppedGaps(state, s.rulesInForce())...)
 	s.work.window.SetDependencyGaps(gaps)
 	s.work.window.SetGapHistories(s.cfg.allows(release.GapHistories))
+	s.work.window.SetFailedRecorders(s.cfg.allows(release.FailedRecorders))
 	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
 		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
 	}

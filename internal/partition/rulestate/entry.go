@@ -159,12 +159,15 @@ func (g Gap) toProto() *rulestatepb.Gap {
 		return nil
 	}
 	return &rulestatepb.Gap{
-		From: g.From, To: g.To, Cause: g.Cause, Interval: g.Interval, Revision: g.Revision, Fed: g.Fed, Earlier: codec.Convert(g.Earlier, Gap.toProto),
+		From: g.From, To: g.To, Cause: g.Cause, Interval: g.Interval, Revision: g.Revision, Fed: g.Fed, Failed: g.Failed,
+		Earlier: codec.Convert(g.Earlier, Gap.toProto),
 	}
 }
 
 func gapFromProto(m *rulestatepb.Gap) Gap {
-	g := Gap{From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause(), Interval: m.GetInterval(), Revision: m.GetRevision(), Fed: m.GetFed()}
+	g := Gap{
+		From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause(), Interval: m.GetInterval(), Revision: m.GetRevision(), Fed: m.GetFed(), Failed: m.GetFailed(),
+	}
 	for _, earlier := range m.GetEarlier() {
 		g.Earlier = append(g.Earlier, gapFromProto(earlier))
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 func TestEarlierGapsOutlastASnapshotAndARewind(t *testing.T) {
-	first, second := Gap{From: 10, To: 20, Cause: 19}, Gap{From: 40, To: 50, Cause: 30, Interval: 10, Revision: 4, Fed: 45}
+	first, second := Gap{From: 10, To: 20, Cause: 19}, Gap{From: 40, To: 50, Cause: 30, Interval: 10, Revision: 4, Fed: 45, Failed: 60}
 	latest := Gap{From: 100, To: 100, Cause: 100, Interval: 30, Revision: 5, Fed: 100, Earlier: []Gap{first, second}}
 	s := stateAfter(t, define, Advance{Group: 5, Revision: 5, Window: 100, Next: 130, Changes: []Change{{Rule: 2, Gap: latest}}})
 	s, err := Restore(s.Snapshot())

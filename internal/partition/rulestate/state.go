@@ -106,12 +106,18 @@ type Gap struct {
 	Revision uint64 `json:",omitempty"`
 	// Fed is the latest window in which it was taken over from a rule that its own does not feed in turn.
 	Fed int64 `json:",omitempty"`
+	// Failed, from release.FailedRecorders on, is the last of the windows straight after To in which the rule failed while a query could
+	// still see its last points. Those windows have no points, so unlike the gap's own they say nothing of which series are whole.
+	Failed int64 `json:",omitempty"`
 	// Earlier are the rule's gaps before this one, oldest first. They have no Earlier of their own.
 	Earlier []Gap `json:",omitempty"`
 }
 
 // IsZero reports whether there is no gap.
 func (g Gap) IsZero() bool { return g.From == 0 && g.To == 0 && g.Cause == 0 }
+
+// End returns the last window in which the rule's newest points were short.
+func (g Gap) End() int64 { return max(g.To, g.Failed) }
 
 // All yields the earlier gaps, and then this one without them.
 func (g Gap) All(yield func(Gap) bool) {

@@ -49,7 +49,7 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 		if latest, ok := gaps[f.keys[i]]; ok {
 			for gap := range latest.All {
 				dropped = append(dropped, DroppedGap{
-					Metric: name, From: gap.From, To: gap.To, Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
+					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
 				})
 			}
 		}

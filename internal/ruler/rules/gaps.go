@@ -123,7 +123,7 @@ func (g *Graph) judgesSeriesApart(r *Rule) bool {
 func (o ShortOutput) affects(s selector, window int64) bool {
 	latest := window - o.interval.Milliseconds()
 	return o.gap.From <= window+s.ahead.Milliseconds() &&
-		o.gap.To >= latest-s.back.Milliseconds() &&
+		o.gap.End() >= latest-s.back.Milliseconds() &&
 		o.gap.Cause >= latest-longestHold.Milliseconds() &&
 		o.isSeenBy(s)
 }
@@ -142,6 +142,18 @@ func (w *Window) SetDependencyGaps(short []ShortOutput) { w.dependencyGaps = sho
 // SetGapHistories tells the window whether it may write what release.GapHistories has added to a gap.
 func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
 
+// SetFailedRecorders does the same for release.FailedRecorders.
+func (w *Window) SetFailedRecorders(allowed bool) { w.failedRecorders = allowed }
+
+// noteFailure says in a recording rule's gap that the rule has failed in this window too, if its last points are of that gap and can still be seen.
+func (w *Window) noteFailure(r *Rule) {
+	at := w.state.Next
+	if gap, known := w.gaps[r]; known && w.failedRecorders && gap.End() == w.state.Last && at-gap.To <= lookback.Milliseconds() {
+		gap.Failed = at
+		w.gaps[r] = gap
+	}
+}
+
 // noteGap adds this window to a rule's gap. cause is the latest window in which series were left out.
 func (w *Window) noteGap(r *Rule, cause int64) {
 	at := w.state.Next
@@ -159,7 +171,7 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	} else if ended {
 		gap = rulestate.Gap{From: at}
 	}
-	gap.To = at
+	gap.To, gap.Failed = at, 0
 	gap.Cause = max(gap.Cause, cause)
 	w.gaps[r] = gap
 }
@@ -175,6 +187,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	}
 	first, second := all[0], all[1]
 	joined := rulestate.Gap{From: min(first.From, second.From), To: max(first.To, second.To), Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
+	joined.Failed = max(first.Failed, second.Failed)
 	if first.Revision == second.Revision && first.Interval == second.Interval {
 		// Its windows are evenly spaced, so readers can still tell which series have all their points.
 		joined.Interval, joined.Revision = second.Interval, second.Revision
@@ -190,6 +203,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 // checkFailedInputs returns an error if an alerting rule must stay suspended, because an earlier rule of its group has failed in each window since
 // series were left out. That rule's last points are short, and a query sees them for a while yet. Its gap must not go on, since it would then
 // have windows without points, and so suspend the readers that need only the series which are stored.
+// From release.FailedRecorders on, the gap itself says that to every reader.
 func (w *Window) checkFailedInputs(r *Rule) error {
 	at := w.state.Next
 	if own, held := w.gaps[r]; r.Recording || !held || own.To < w.state.Last {
@@ -280,7 +294,7 @@ func (w *Window) keepGaps() {
 	changeOf := w.indexChanges()
 	for _, r := range w.group.Rules {
 		gap, ok := w.gaps[r]
-		if !ok || gap.To != w.state.Next {
+		if !ok || gap.End() != w.state.Next {
 			continue
 		}
 		if i, changed := changeOf[r.Key]; changed {

@@ -46,11 +46,11 @@ func (s selector) times(window int64) (oldest, newest int64) {
 func (o ShortOutput) flawIn(s selector, window int64) flaw {
 	oldest, newest := s.times(window)
 	switch {
-	case !o.recording || o.gap.From > newest || o.gap.To < oldest-o.interval.Milliseconds() || !o.isSeenBy(s):
+	case !o.recording || o.gap.From > newest || o.gap.End() < oldest-o.interval.Milliseconds() || !o.isSeenBy(s):
 		return flawless
 	case !o.derived && o.gap.Cause == o.gap.To-longestHold.Milliseconds():
 		return flawless // Those windows were recorded by a new expression. See queryAlone.
-	case o.derived || newest < o.gap.To+o.interval.Milliseconds():
+	case o.derived || newest < o.gap.End()+o.interval.Milliseconds():
 		return unreliable
 	}
 	return lacksPoints

@@ -90,12 +90,13 @@ type Window struct {
 	changes []rulestate.Change
 	logged  int
 	// gaps are those of the group's own rules, with what this window has added.
-	gaps           map[*Rule]rulestate.Gap
-	dependencyGaps []ShortOutput
-	gapHistories   bool
-	circles        *Circles
-	unrecorded     []string
-	succession     Succession
+	gaps            map[*Rule]rulestate.Gap
+	dependencyGaps  []ShortOutput
+	gapHistories    bool
+	failedRecorders bool
+	circles         *Circles
+	unrecorded      []string
+	succession      Succession
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -230,6 +231,9 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 	if err != nil {
 		if !isFault(err) {
 			return err
+		}
+		if r.Recording {
+			w.noteFailure(r)
 		}
 		change = rulestate.Change{Rule: r.Key, Error: clip(err)}
 		out = output{at: out.at}
