@@ -276,7 +276,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z16](bug-z16-never-confirmed.md): over slow links, a node could never confirm its copy of the catalog.
 - [Z17](bug-z17-settings-refused-without-need.md): a change of lateness got 503 although nobody could have missed it.
 - [Z18](bug-z18-forgotten-deletion.md): a tenant was refused after a recovery that forgot the deletion of an earlier one of its name.
-- [Z19](bug-z19-abandoned-write.md) **(open)**: a write that its client had given up brought deleted points back. One still can behind a proxy that hides the hang-up.
+- [Z19](bug-z19-abandoned-write.md): a write that its client had given up brought deleted points back, also behind a proxy that hid the hang-up.
 - [Z20](bug-z20-rule-deleted-and-posted-again.md): a rule that was deleted and posted again went on paging by its old definition.
 - [Z21](bug-z21-a-full-tenant-posts-a-rule-again.md): a full tenant's rule that was deleted and posted again paged by its old definition.
 - [Z22](bug-z22-later-tenant-loses-its-history.md): a later tenant lost its history after a recovery that forgot the earlier one's deletion.

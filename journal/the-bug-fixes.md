@@ -98,7 +98,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [L12](bug-l12-a-node-that-began-alone.md) | A restored process that is killed at once. For a node on a new machine, no fix is possible | Reading the peers file before each acknowledgement. The like of it failed for L19 |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Edits before an upgrade is finalized, and a deleted group's newest alerts after a recovery | Refusing edits in a hold. No fix can be whole while a node of 0.1.0 may lead. There is no idea for the second part |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
-| [Z19](bug-z19-abandoned-write.md) | A write whose client hung up behind a proxy that does not pass that on | There is no idea. The node sees a client that still waits |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | Over a MiB of exemplars while commits are slow | Sending the entries at once, which loses their order and takes more memory |

@@ -2,17 +2,24 @@ package intake_test
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 func TestAWriteWhoseClientHungUpBringsNoDeletedPointBack(t *testing.T) {
@@ -20,9 +27,6 @@ func TestAWriteWhoseClientHungUpBringsNoDeletedPointBack(t *testing.T) {
 }
 
 func TestAWriteWhoseClientHungUpBehindAProxyBringsNoDeletedPointBack(t *testing.T) {
-	if knownbug.Open(t, "Z19", "the deleted point is back") {
-		return
-	}
 	deleteBehindAnAbandonedWrite(t, context.WithoutCancel)
 }
 
@@ -61,4 +65,131 @@ func deleteBehindAnAbandonedWrite(t *testing.T, proxy func(client context.Contex
 		time.Sleep(10 * time.Second)
 		require.Empty(t, values(), "the deleted point is back")
 	})
+}
+
+// The node cannot tell a proxy whose client has gone from a sender that waits, so it must not drop the points and say 204.
+func TestAWriteThatADeletionOvertakesIsRefusedOnlyIfThatNamesAPointOfIt(t *testing.T) {
+	const hour = time.Hour
+	for name, test := range map[string]struct {
+		metric string
+		// ago is the age of the point. Those from three hours ago until one hour ago are deleted.
+		ago       time.Duration
+		newLeader bool
+		want      int
+	}{
+		"a series that stays known": {metric: "load", ago: 2 * hour, want: 503},
+		"the leader has changed":    {metric: "load", ago: 2 * hour, newLeader: true, want: 503},
+		"another time":              {metric: "load", want: 204},
+		"another series":            {metric: "heat", ago: 2 * hour, want: 204},
+		"another, new series":       {metric: "noise", ago: 2 * hour, want: 204},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.leadAll(2)
+				now := time.Now()
+				c.post("team", hosts("load", 0, 1, now.Add(-time.Minute), 1), hosts("heat", 0, 1, now.Add(-time.Minute), 1)).is(t, 204, "")
+
+				c.nodes[1].delay.Store(int64(600 * time.Millisecond))
+				point, held := hosts(test.metric, 0, 1, now.Add(-test.ago), 7), make(chan response)
+				go func() { held <- c.post("team", point) }()
+				time.Sleep(100 * time.Millisecond)
+				c.deleteSeries(shard.Deletion{ID: 1, Tenant: "team", MinT: now.Add(-3 * hour).UnixMilli(), MaxT: now.Add(-hour).UnixMilli()}, "__name__", "load")
+				if test.newLeader {
+					c.leadAll(3)
+				}
+				(<-held).is(t, test.want, "")
+				stored := func() bool {
+					return slices.Contains(slices.Concat(slices.Collect(maps.Values(c.stored("team")))...), 7)
+				}
+				require.Equal(t, test.want == 204, stored())
+
+				c.post("team", point).is(t, 204, "")
+				require.True(t, stored(), "the sender's retry is a later write")
+			})
+		})
+	}
+}
+
+func TestOnSoundLinksADeletionRefusesNoWriteThatOverlapsOrFollowsIt(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		for _, n := range c.nodes {
+			n.delay.Store(int64(10 * time.Millisecond))
+		}
+		ctx, stop := context.WithCancel(t.Context())
+		var senders sync.WaitGroup
+		defer senders.Wait()
+		defer stop()
+		for i := range 5 {
+			senders.Go(func() {
+				for clock.Sleep(ctx, time.Duration(7+i)*time.Millisecond) {
+					assert.Equal(t, 204, c.post("team", hosts("load", 10*i, 10*i+10, time.Now(), 1)).Code)
+				}
+			})
+		}
+		point := hosts("load", 100, 112, time.Now(), 1)
+		for id := range uint64(20) {
+			c.deleteSeries(shard.Deletion{ID: id, Tenant: "team", MaxT: math.MaxInt64}, "__name__", "load")
+			c.post("team", point).is(t, 204, "")
+			require.Contains(t, c.stored("team"), `{__name__="load", host="host-00100.eu-west-1.example.com"}`)
+		}
+	})
+}
+
+func TestAStreamOfDeletionsShutsOutNoFarWriteOfOtherSeries(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.leadAll(2)
+		c.nodes[1].delay.Store(int64(600 * time.Millisecond))
+		ctx, stop := context.WithCancel(t.Context())
+		var deleter sync.WaitGroup
+		defer deleter.Wait()
+		defer stop()
+		deleter.Go(func() {
+			for id := uint64(1); ctx.Err() == nil; id++ {
+				c.deleteSeries(shard.Deletion{ID: id, Tenant: "team", MaxT: math.MaxInt64}, "__name__", "load")
+			}
+		})
+		for range 5 {
+			c.post("team", hosts("heat", 0, 20, time.Now(), 1)).is(t, 204, "")
+		}
+	})
+}
+
+func TestExemplarsThatADeletionOvertakesAreRefusedOnlyIfThatNamesThem(t *testing.T) {
+	for _, leader := range []rpc.NodeID{1, 2} {
+		t.Run(fmt.Sprint("leader ", leader), func(t *testing.T) {
+			simulate(t, func(t *testing.T, c *cluster) {
+				c.leadAll(leader)
+				team := c.configure("team", func(*tenant.Settings) {})
+				c.keepExemplars()
+				traced := func(metric string) []prompb.TimeSeries {
+					series := hosts(metric, 0, 1, time.Now(), 1)
+					series[0].Samples, series[0].Exemplars = nil, []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+					return series
+				}
+				kept := func(metric string) int {
+					found, complete := c.exemplars.service.Lookup(t.Context(), team, []string{metric}, 0, math.MaxInt64)
+					require.True(t, complete)
+					return len(found)
+				}
+				deleteLoad := func(id uint64) {
+					c.deleteSeries(shard.Deletion{ID: id, Tenant: "team", MaxT: math.MaxInt64}, "__name__", "load")
+				}
+
+				c.exemplars.takes = time.Second
+				load, heat := make(chan response), make(chan response)
+				go func() { load <- c.post("team", traced("load")) }()
+				go func() { heat <- c.post("team", traced("heat")) }()
+				time.Sleep(100 * time.Millisecond)
+				deleteLoad(1)
+				(<-heat).is(t, 204, "")
+				answer := <-load
+				require.Equal(t, []int{0, 1}, []int{kept("load"), kept("heat")})
+				answer.is(t, 503, "exemplars")
+
+				deleteLoad(2)
+				c.post("team", traced("load")).is(t, 204, "")
+				require.Equal(t, 1, kept("load"), "a later write")
+			})
+		})
+	}
 }

@@ -29,6 +29,8 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
+	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
@@ -273,6 +275,14 @@ func (c *cluster) leader(p model.Partition) *partition.Replica {
 	return replica
 }
 
+func (c *cluster) leadAll(leader rpc.NodeID) {
+	c.change(func() {
+		for p := range c.leaders {
+			c.leaders[p] = leader
+		}
+	})
+}
+
 // deleteSeries has all partitions at once carry out a deletion of the series that have a label.
 func (c *cluster) deleteSeries(d shard.Deletion, name, value string) {
 	d.Selectors = [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, name, value)}}
@@ -376,18 +386,38 @@ type discardMetadata struct{}
 
 func (discardMetadata) Note(_ *tenant.Tenant, all []model.Metadata) int { return len(all) }
 
-// discardExemplars takes some time to store exemplars, which nobody looks at.
+// discardExemplars takes some time to store exemplars, which nobody looks at unless it has a service to pass them to.
 type discardExemplars struct {
 	takes           time.Duration
 	waiting, stored atomic.Int64
+	service         *exemplars.Service
 }
 
-func (d *discardExemplars) Store(ctx context.Context, _ *tenant.Tenant, all []model.Exemplar) (int, error) {
+func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (int, error) {
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
 	if !clock.Sleep(ctx, d.takes) {
 		return 0, ctx.Err()
 	}
+	if d.service != nil {
+		return d.service.Store(ctx, t, all)
+	}
 	d.stored.Add(int64(len(all)))
 	return len(all), nil
 }
+
+// keepExemplars has the partitions store exemplars.
+func (c *cluster) keepExemplars() {
+	for _, n := range slices.Backward(c.nodes) {
+		c.exemplars.service = exemplars.NewService(exemplars.Config{
+			Client: remote.Client{Catalog: c, Network: n},
+			Local: remote.Local[exemplars.Replica]{
+				Get:     func(p model.Partition) (exemplars.Replica, bool) { return n.set.Get(p) },
+				CatchUp: func(context.Context, model.Partition) error { return nil },
+			},
+			Room: func(string) int64 { return memory },
+		})
+	}
+}
+
+func (*cluster) Sync(context.Context) error { return nil }

@@ -103,6 +103,8 @@ type request struct {
 	newMetadata int
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
+	// reached is when it is first known to have been on this machine, by the same clock.
+	reached time.Duration
 }
 
 // Accept stores a request's valid points. The error tells the sender what to do:
@@ -111,7 +113,7 @@ type request struct {
 //   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	began := in.clock.Mono()
-	written, err := in.accept(ctx, &request{Request: r})
+	written, err := in.accept(ctx, &request{Request: r, reached: began})
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
 	return written, err
 }
@@ -386,8 +388,12 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 	expected := a.body.Expected(r.Encoding)
 	estimate := min(requestOverhead+3*expected, int(in.memory.Writes.Most()))
 	began := in.clock.Mono()
-	left := r.timeLeft(ctx)
-	r.deadline = began + left
+	var age time.Duration
+	if r.Age != nil {
+		age = r.Age(ctx)
+	}
+	left := timeLeft(age)
+	r.reached, r.deadline = min(r.reached, began-age), began+left
 	if left < scheduler.MaxWriteWait {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, left)
@@ -428,11 +434,9 @@ func (in *Intake) receive(ctx context.Context, r *request) (*job, error) {
 
 // timeLeft is what a request whose body has just been read has left of answerWithin. If that has run out, as after a pause
 // of the node, a prompt answer is no longer to be had. A sender that still waits is a patient one, and its time starts afresh.
-func (r *request) timeLeft(ctx context.Context) time.Duration {
-	if r.Age != nil {
-		if age := r.Age(ctx); age < answerWithin {
-			return answerWithin - age
-		}
+func timeLeft(age time.Duration) time.Duration {
+	if age < answerWithin {
+		return answerWithin - age
 	}
 	return answerWithin
 }
@@ -516,7 +520,10 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 		return ctx.Err() != nil
 	}
 	// The job is pooled, and must not keep the request alive.
-	defer func() { j.request.GivenUp, j.origins = nil, nil }()
+	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
+	if in.writer.clusterVersion() >= release.WriteAges {
+		j.request.Reached = new(r.reached)
+	}
 	if len(j.builder.Origins) > 0 && in.writer.clusterVersion() >= release.DeltaOrigins {
 		j.origins = j.builder.Origins
 	}

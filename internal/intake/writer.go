@@ -204,6 +204,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 				failure = cmp.Or(failure, fmt.Errorf("partition %d cannot store the write: %s", item.Partition, ack.Detail))
 			case forward.Outdated:
 				return limits.Refuse(limits.Unavailable, time.Second, "%s", ack.Detail)
+			case forward.Overtaken:
+				return limits.Refuse(limits.Unavailable, time.Second, "some of its points were deleted while this request was held up; send it again if they are to be kept")
 			case forward.Conflict:
 				job.noteConflicts(item)
 			case forward.Throttled:

@@ -22,6 +22,9 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 	if err := r.leads(); err != nil {
 		return err
 	}
+	if err := r.announceDeletion(ctx, d); err != nil {
+		return err
+	}
 	// Late writes and exemplars are shut out before the search for what is to be deleted.
 	if err := r.deletions.Change(ctx, func() {}); err != nil {
 		return err
@@ -83,7 +86,8 @@ func (r *Replica) deleteExemplars(ctx context.Context, d *shard.Deletion) error 
 	if entry == nil {
 		return err
 	}
-	return r.ProposeExemplars(ctx, entry)
+	_, err = r.proposeInOrder(ctx, r.deletions.Follow, append(newEntry(kindExemplars, len(entry)), entry...))
+	return err
 }
 
 func (r *Replica) applyDeleteSeries(body []byte) error {
@@ -93,6 +97,8 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 		if len(d.Selectors) > 0 {
 			r.recentDeletions.add(d.ID)
 			r.lastDeletions.Store(d.Tenant, d.ID)
+			r.datedDeletions.note(*d)
+			r.deleters[d.Tenant] = true
 		}
 	}
 	return err
@@ -154,6 +160,8 @@ func (r *Replica) applyDeleteTenant(body []byte) error {
 		r.fencedAtDeletion[e.Tenant] = r.FencedShardSize(e.Tenant)
 		r.knownDeletions.note(e.Tenant, e.CatalogVersion)
 		r.lastDeletions.Delete(e.Tenant)
+		r.datedDeletions.forget(e.Tenant)
+		delete(r.deleters, e.Tenant)
 		r.shard.DeleteTenant(e.Tenant)
 		r.usage.DeleteTenant(e.Tenant)
 		r.rules.DeleteTenant(e.Tenant, e.CatalogVersion)

@@ -77,6 +77,9 @@ type Replica struct {
 	recentDeletions recentDeletions
 	lastDeletions   sync.Map // has a uint64 for each tenant; see LastDeletion
 	opening         uint64   // is random; see LastDeletion
+	datedDeletions  datedDeletions
+	// deleters has the tenants that have deleted series. Only Apply and Capture use it.
+	deleters map[string]bool
 	// These keep late calls from taking effect. orders has an *rpc.Order for each orderKey.
 	deletions *rpc.Order
 	orders    sync.Map
@@ -160,12 +163,6 @@ func (r *Replica) ProposeMetadata(ctx context.Context, entry []byte) error {
 // ProposeUsage proposes an entry for usage.Store.Apply, and waits until it is applied.
 func (r *Replica) ProposeUsage(ctx context.Context, entry []byte) error {
 	_, err := r.proposeAndWait(ctx, append(newEntry(kindUsage, len(entry)), entry...))
-	return err
-}
-
-// ProposeExemplars proposes an entry for exemplars.Store.Apply, and waits until it is applied.
-func (r *Replica) ProposeExemplars(ctx context.Context, entry []byte) error {
-	_, err := r.proposeInOrder(ctx, r.deletions.Follow, append(newEntry(kindExemplars, len(entry)), entry...))
 	return err
 }
 
@@ -283,6 +280,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		SaveMarks:      r.saves.snapshot(),
 		Leaps:          r.snapshotLeaps(),
 		RecoveredAt:    r.RecoveredAt(),
+		Deleters:       r.snapshotDeleters(),
 	}
 	encodeExemplars := r.exemplars.Capture()
 	writeShard := r.shard.Capture()
@@ -347,7 +345,7 @@ func (r *Replica) restore(dir vfs.FS, state []byte) error {
 // restoreAllButShard restores the parts that need no files, and returns the shard's state. That is nil for a new
 // partition.
 func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error) {
-	r.deletedTenants, r.fencedAtDeletion = map[string]uint64{}, map[string]int{}
+	r.deletedTenants, r.fencedAtDeletion, r.deleters = map[string]uint64{}, map[string]int{}, map[string]bool{}
 	if len(state) == 0 {
 		r.watermark = watermark.New()
 		r.rules = rulestate.New()
@@ -363,6 +361,7 @@ func (r *Replica) restoreAllButShard(state []byte) (shardState []byte, err error
 	r.fences.restore(snapshot.Fences)
 	r.saves.marks = snapshot.SaveMarks
 	r.recoveredAt.Store(snapshot.RecoveredAt)
+	r.restoreDeleters(snapshot.Deleters)
 	for _, d := range snapshot.DeletedTenants {
 		r.deletedTenants[d.Tenant] = d.CatalogVersion
 		r.fencedAtDeletion[d.Tenant] = int(d.FencedShardSize)

@@ -177,6 +177,8 @@ const (
 	RecordedRecoveries Version = 5
 	// DeltaOrigins has an intake send a hash of each OTLP delta's exact times, by which its leader tells it from a retry.
 	DeltaOrigins Version = 6
+	// WriteAges has an intake say how long ago a write reached it, so that a leader can refuse points and exemplars that a deletion has overtaken.
+	WriteAges Version = 7
 	// PairTakeovers has a scan's points say where one half of a pair has taken over from the other.
 	PairTakeovers Version = 6
 	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.

@@ -2,8 +2,10 @@ package rpc
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -136,6 +138,9 @@ func (l *clientConn) confirm(question frame) {
 	l.mu.Unlock()
 	if found {
 		_ = Review(asked.ctx) // The context is looked at under the lock.
+		if began, ok := Beginning(asked.ctx); ok {
+			question.body = binary.AppendUvarint(slices.Clip(question.body), uint64(time.Since(began)))
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

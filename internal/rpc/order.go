@@ -138,15 +138,61 @@ func Review(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// MadeAfter returns a time that had passed when the call that ctx belongs to was made. That is when the last question was
+// asked which its connection had answered before the call came, so it may be long ago. For a call that needs no asking it is now.
+func MadeAfter(ctx context.Context) time.Time {
+	if call := servedCallOf(ctx); call != nil {
+		return call.madeAfter
+	}
+	return time.Now()
+}
+
+// Ask asks the caller a question and waits for the answer, which brings MadeAfter up to date for its later calls.
+func Ask(ctx context.Context) {
+	if call := servedCallOf(ctx); call != nil {
+		call.ask(ctx)
+	}
+}
+
+type beganKey struct{}
+
+// WithBeginning returns a context for calls that are made on behalf of a request which began at some time. See BeganAfter.
+func WithBeginning(ctx context.Context, began time.Time) context.Context {
+	return context.WithValue(ctx, beganKey{}, began)
+}
+
+// Beginning returns what WithBeginning has put into ctx.
+func Beginning(ctx context.Context) (began time.Time, ok bool) {
+	began, ok = ctx.Value(beganKey{}).(time.Time)
+	return began, ok
+}
+
+// BeganAfter asks the caller how long ago its request began, and returns a time of this node's that had passed by then.
+// That is early by as long as the question took to arrive. It is zero if the caller does not say.
+func BeganAfter(ctx context.Context) time.Time {
+	call := servedCallOf(ctx)
+	if call == nil {
+		began, _ := Beginning(ctx)
+		return began
+	}
+	call.ask(ctx)
+	call.conn.mu.Lock()
+	defer call.conn.mu.Unlock()
+	return call.beganAfter
+}
+
 // A servedCall is another node's call that is being answered.
 type servedCall struct {
-	conn    *serverConn
-	number  uint64
-	arrived time.Time
-	cancel  context.CancelFunc
+	conn      *serverConn
+	number    uint64
+	arrived   time.Time
+	madeAfter time.Time
+	cancel    context.CancelFunc
 
 	// These are guarded by the connection's lock. The caller was still waiting at awaitedAt, or later.
 	awaitedAt time.Time
+	// beganAfter is for BeganAfter.
+	beganAfter time.Time
 	// answered is closed by the answer to the question that is open, and is nil if none is.
 	answered chan struct{}
 }
@@ -187,12 +233,16 @@ func (c *serverConn) lastRoundTrip() time.Duration {
 }
 
 func (c *serverConn) confirmed(f frame) {
-	askedAt := c.opened.Add(time.Duration(codec.NewReader(f.body).Uvarint()))
+	body := codec.NewReader(f.body)
+	askedAt := c.opened.Add(time.Duration(body.Uvarint()))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.askedAt, c.roundTrip = later(c.askedAt, askedAt), time.Since(askedAt)
 	if call := c.calls[f.call]; call != nil && call.answered != nil {
 		call.awaitedAt = askedAt
+		if body.Len() > 0 {
+			call.beganAfter = askedAt.Add(-time.Duration(body.Uvarint()))
+		}
 		close(call.answered)
 		call.answered = nil
 	}

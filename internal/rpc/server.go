@@ -114,7 +114,7 @@ func (c *serverConn) start(ctx context.Context, f frame) {
 		c.refuse(f, fmt.Errorf("node %s is already answering %d calls from this one", c.network.cfg.Self, maxCalls))
 		return
 	}
-	call := &servedCall{conn: c, number: f.call, arrived: time.Now(), awaitedAt: c.askedAt}
+	call := &servedCall{conn: c, number: f.call, arrived: time.Now(), madeAfter: c.askedAt, awaitedAt: c.askedAt}
 	ctx, call.cancel = context.WithCancel(ctx)
 	if c.confirms {
 		ctx = context.WithValue(ctx, servedCallKey{}, call)

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bufio"
 	"fmt"
 	"net/http"
 	"slices"
@@ -98,6 +99,38 @@ func TestALateCopyOfAWriteBringsNoDeletedPointBack(t *testing.T) {
 
 	time.Sleep(time.Until(healed) + time.Second)
 	assert.Equal(t, feedSeries, countPoints(t, n, "a", "cpu.load"), "the deleted points are back")
+}
+
+// A proxy keeps a write open at a node that is held up, though its client has gone on to store the point and delete it.
+func TestAWriteThatAProxyKeepsOpenBringsNoDeletedPointBack(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"paused", "cut off"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			leader, slow, _ := startOnePartition(t)
+			m, direct := team{t, leader.URL, "a"}, team{t, slow.URL, "a"}
+			direct.must("POST", "/api/v2/write", "kept value=1")
+			goOn := slow.Resume
+			if fault == "paused" {
+				slow.Pause()
+			} else {
+				direct.must("POST", "/admin/faults", `{"isolate_seconds": 600}`)
+				goOn = func() { direct.must("POST", "/admin/faults", `{"isolate_seconds": 0}`) }
+			}
+			write := markedChange{method: "POST", path: "/api/v2/write", body: fmt.Sprint("deleted value=1 ", time.Now().UnixNano())}
+			conn, _ := beginRequest(t, slow, write)
+			fmt.Fprint(conn, write.body[5:])
+			time.Sleep(100 * time.Millisecond)
+
+			m.must(write.method, write.path, write.body)
+			m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted_value", "")
+			goOn()
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			require.NoError(t, err)
+			assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+			assert.NotContains(t, m.must("GET", "/api/v1/query?query=deleted_value", "").body, "deleted_value", "the deleted point is back")
+		})
+	}
 }
 
 // A write waits at a node until its client hangs up, and is repeated at another. Its points are deleted, and then the first node goes on.

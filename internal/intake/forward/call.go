@@ -24,6 +24,8 @@ const (
 	maxExtraTimeout = 5 * silenceTimeout
 
 	maxBackoff = 160 * time.Millisecond
+	// A leader that says Overtaken may only have been unsure when the message was sent, and knows better for the next.
+	overtakenTries = 3
 )
 
 var (
@@ -158,7 +160,13 @@ func (fw *Forwarder) startCall(ctx context.Context, c *call) {
 	fw.messages.Inc()
 	fw.goroutines.Go(func() {
 		// Reading c.items without the lock is safe here, because no ack can arrive before the message has been sent.
-		body := appendMessage(make([]byte, 0, c.bytes+(len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
+		now := fw.clock.Mono()
+		for _, item := range c.items {
+			if item.reached != nil {
+				item.age = now - *item.reached + time.Millisecond // The message rounds it down.
+			}
+		}
+		body := appendMessage(make([]byte, 0, c.bytes+(2*len(c.items)+4)*binary.MaxVarintLen32), c.id, c.class, c.linger, c.items)
 		response, err := fw.network.Call(rpc.WhenAsked(callCtx, func() { fw.cancelIfAbandoned(c) }), c.node, c.class.connClass(), methodAppend, body)
 		if callCtx.Err() != nil && err != nil {
 			err = context.Cause(callCtx)
@@ -249,6 +257,12 @@ func (fw *Forwarder) complete(item *Item, ack Ack) {
 		q.probe = nil
 		q.failures = 0
 		fw.schedule(q, true)
+	}
+	if ack.Outcome == Overtaken {
+		if item.overtaken++; item.overtaken < overtakenTries {
+			fw.enqueue(item, true)
+			return
+		}
 	}
 	if ack.Outcome != Stored {
 		item.Ack = ack

@@ -9,6 +9,7 @@
 //
 // Storing a batch twice is harmless, so the Forwarder sends it again whenever it is in doubt. Invariants:
 //   - A message that the Forwarder has given up is not stored after a deletion that was sent later. See rpc.Order.
+//   - No point is stored after a deletion that names it, if its request had reached the intake when that was called.
 //   - A batch is reported as Stored only when a leader has said so.
 //   - No batch waits for another partition's. The handler sends acks ahead as they become ready, and sends empty
 //     progress messages otherwise. That is also how a busy node is told from a paused one.
@@ -122,6 +123,11 @@ type Item struct {
 
 	request *Request
 	queue   *queue
+	// reached is its request's, and age is what the last message said of that.
+	reached *time.Duration
+	age     time.Duration
+	// overtaken counts the acks that have said so.
+	overtaken int
 }
 
 // A Request tracks the batches of one write. The caller opens it, calls Send and Wait in turn until Wait returns
@@ -130,6 +136,8 @@ type Request struct {
 	// GivenUp, unless nil, reports whether the sender has stopped waiting, and then Wait's context must have ended. It is
 	// called while the request is open, before batches are sent or confirmed, and must not block.
 	GivenUp func() bool
+	// Reached, unless nil, is when the request reached this machine, by the monotonic clock. It needs release.WriteAges.
+	Reached *time.Duration
 
 	forwarder *Forwarder
 	class     Class
@@ -202,7 +210,7 @@ func (r *Request) Send(items []*Item) {
 	r.outstanding += len(items)
 	r.sent = true
 	for _, item := range items {
-		item.request = r
+		item.request, item.reached = r, r.Reached
 		item.queue = fw.queueOf(item.Partition, r.class)
 		fw.enqueue(item, immediate)
 	}

@@ -96,8 +96,10 @@ type scratch struct {
 
 // A reply collects the acks of one message, as its proposals finish.
 type reply struct {
-	via     uint32 // the intake that a live message came through, or 0
-	changed wakeup.Signal
+	via uint32 // the intake that a live message came through, or 0
+	// sentAfter is a time that had passed when the message was sent.
+	sentAfter time.Time
+	changed   wakeup.Signal
 
 	mu        sync.Mutex
 	response  []byte
@@ -117,7 +119,7 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if err := m.decode(body); err != nil {
 		return nil, err
 	}
-	r := &reply{changed: wakeup.New(), response: newResponse(m.id, 3*len(m.batches))}
+	r := &reply{sentAfter: rpc.MadeAfter(ctx), changed: wakeup.New(), response: newResponse(m.id, 3*len(m.batches))}
 	r.sentAhead = len(r.response)
 	if m.class == Live {
 		r.via = uint32(from)
@@ -173,10 +175,16 @@ func (h *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64,
 
 // An admittedBatch is a batch that has passed its checks, and what it holds until its proposal ends.
 type admittedBatch struct {
-	position  int
-	holder    budget.Holder
-	bytes     int64
-	newSeries int // series that it creates
+	position int
+	// data is the batch as it came, and minT and maxT bound its timestamps.
+	data       []byte
+	minT, maxT int64
+	// If dated, only a deletion that was called after reachedAfter can have overtaken the batch.
+	dated        bool
+	reachedAfter time.Time
+	holder       budget.Holder
+	bytes        int64
+	newSeries    int // series that it creates
 	// reserved is the memory that their labels will take, beyond what is usual.
 	reserved int64
 	// creation is held only if newSeries is not zero.
@@ -237,6 +245,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		data := m.batches[i]
 		t, ack := h.admit(replica, m.class, data, s)
 		t.position, t.origins = i, m.origins[i]
+		t.dated, t.reachedAfter = m.ages[i] > 0, r.sentAfter.Add(-m.ages[i])
 		if ack != nil {
 			r.add(i, *ack)
 			continue
@@ -296,8 +305,12 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 }
 
 // appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
-// fails.
+// fails. It runs in the order of the partition's deletions.
 func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
+	if batches, accepted = h.setAsideOvertaken(ctx, replica, batches, accepted, r); len(accepted) == 0 {
+		r.complete(nil, Ack{}, nil)
+		return
+	}
 	size := 0
 	for _, data := range batches {
 		size += len(data)
@@ -349,6 +362,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unlabelled}
 	}
 	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
+	t.data, t.minT, t.maxT = data, p.MinT, p.MaxT
 	// Any one batch must be able to enter, however small the pool has become.
 	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
 	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {

@@ -3,6 +3,7 @@ package forward
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -17,6 +18,8 @@ const (
 	methodProgress rpc.Method = "forward.progress"
 
 	version = 2
+	// withAges is the version of a message that has an age for each batch. It needs release.WriteAges.
+	withAges = 3
 )
 
 // Class says what kind of points a batch holds. Classes travel in separate messages.
@@ -70,6 +73,9 @@ const (
 	// Conflict says that the batch is stored, but that some series have a delta which does not count, because they had
 	// another value for its time.
 	Conflict
+	// Overtaken says that the batch has a point which a deletion names, and that its request may have reached the intake
+	// before that deletion was called. Only a batch with an age gets this answer.
+	Overtaken
 
 	numOutcomes
 )
@@ -87,10 +93,17 @@ type Ack struct {
 
 // appendMessage writes items, of which those for one partition must be next to each other.
 func appendMessage(dst []byte, id uint64, class Class, linger time.Duration, items []*Item) []byte {
-	dst = append(dst, version, byte(class), byte(linger.Milliseconds()))
+	v := byte(version)
+	if slices.ContainsFunc(items, func(item *Item) bool { return item.age > 0 }) {
+		v = withAges
+	}
+	dst = append(dst, v, byte(class), byte(linger.Milliseconds()))
 	dst = codec.AppendCount(binary.AppendUvarint(dst, id), len(items))
 	for _, item := range items {
 		dst = codec.AppendBytes(binary.AppendUvarint(dst, uint64(item.Partition)), item.Batch)
+		if v == withAges {
+			dst = binary.AppendUvarint(dst, uint64(item.age.Milliseconds()))
+		}
 	}
 	return dst
 }
@@ -101,13 +114,19 @@ type message struct {
 	linger     time.Duration // how long the leader should wait for other messages
 	partitions []model.Partition
 	batches    [][]byte
+	// ages has how long before the message each batch's request reached the intake, or 0.
+	ages []time.Duration
 	// origins has those of each batch that came with some, by its position.
 	origins map[int][]Origin
 }
 
 func (m *message) decode(body []byte) error {
 	r := codec.NewReader(body)
-	r.Version(version)
+	v := byte(version)
+	if len(body) > 0 && body[0] == withAges {
+		v = withAges
+	}
+	r.Version(v)
 	m.class = Class(r.Byte())
 	m.linger = time.Duration(r.Byte()) * time.Millisecond
 	m.id = r.Uvarint()
@@ -117,10 +136,14 @@ func (m *message) decode(body []byte) error {
 	n := r.Count(2)
 	m.partitions = make([]model.Partition, n)
 	m.batches = make([][]byte, n)
+	m.ages = make([]time.Duration, n)
 	for i := range n {
 		m.partitions[i] = model.Partition(r.Uvarint())
 		origins, batch := cutOrigins(r.Bytes())
 		m.batches[i] = batch
+		if v == withAges {
+			m.ages[i] = time.Duration(min(r.Uvarint(), math.MaxInt32)) * time.Millisecond
+		}
 		if len(origins) > 0 {
 			if m.origins == nil {
 				m.origins = map[int][]Origin{}

@@ -29,8 +29,8 @@ const (
 // Replica is a partition on this node.
 type Replica interface {
 	Exemplars() *Store
-	// ProposeExemplars proposes an entry, and waits until it is applied.
-	ProposeExemplars(ctx context.Context, entry []byte) error
+	// AddExemplars proposes an entry, and waits until it is applied. mostAge is as in a StoreRequest.
+	AddExemplars(ctx context.Context, entry *exemplarspb.Entry, mostAge time.Duration) error
 }
 
 // Config connects a Service to its node.
@@ -68,12 +68,21 @@ func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemp
 			bytes += sizeOf(e)
 			entry.Exemplars = append(entry.Exemplars, &exemplarspb.Exemplar{Series: e.Series, Labels: e.Labels, Time: e.T, Value: math.Float64bits(e.V)})
 		}
-		request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry)}
+		request := &exemplarspb.StoreRequest{Partition: uint32(t.Layout.First()), Entry: marshal(entry), MostAge: mostAge(ctx)}
 		if err := s.cfg.Client.CallPatiently(ctx, t, rpc.Write, methodStore, request, new(emptypb.Empty)); err != nil {
 			return 0, err
 		}
 	}
 	return len(all) - first, nil
+}
+
+// mostAge returns what a StoreRequest says of the age of its request. No copy of it is sent after ctx has ended.
+func mostAge(ctx context.Context) int64 {
+	began, dated := rpc.Beginning(ctx)
+	if deadline, ends := ctx.Deadline(); dated && ends {
+		return deadline.Sub(began).Milliseconds() + 1
+	}
+	return 0
 }
 
 // MemoryToStore is about how much memory Store holds while it waits. That can be far more than the exemplars take, since
@@ -102,7 +111,7 @@ func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequ
 		return nil, err
 	}
 	entry.MaxBytes = min(s.limit(ctx, r, string(entry.Tenant), entry.MaxBytes), s.cfg.Room(string(entry.Tenant)))
-	return nil, r.ProposeExemplars(ctx, marshal(&entry))
+	return nil, r.AddExemplars(ctx, &entry, time.Duration(request.MostAge)*time.Millisecond)
 }
 
 // limit returns the bytes of exemplars that a tenant may keep, given what the sender took that to be. It evicts them for

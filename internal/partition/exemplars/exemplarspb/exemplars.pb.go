@@ -276,7 +276,10 @@ type StoreRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// An encoded Entry.
-	Entry         []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	Entry []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// When any copy of this is sent, the request that brought the exemplars has been at its intake for no longer than this,
+	// in milliseconds. It is 0 before cluster version 7.
+	MostAge       int64 `protobuf:"varint,3,opt,name=most_age,json=mostAge,proto3" json:"most_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -323,6 +326,13 @@ func (x *StoreRequest) GetEntry() []byte {
 		return x.Entry
 	}
 	return nil
+}
+
+func (x *StoreRequest) GetMostAge() int64 {
+	if x != nil {
+		return x.MostAge
+	}
+	return 0
 }
 
 // A LookupRequest asks a replica for a tenant's exemplars in a span of time. The response is an Entry.
@@ -423,10 +433,11 @@ const file_internal_partition_exemplars_exemplarspb_exemplars_proto_rawDesc = ""
 	"\bmin_time\x18\x02 \x01(\x03R\aminTime\x12\x19\n" +
 	"\bmax_time\x18\x03 \x01(\x03R\amaxTime\"?\n" +
 	"\bSnapshot\x123\n" +
-	"\aentries\x18\x01 \x03(\v2\x19.tidemark.exemplars.EntryR\aentries\"B\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.tidemark.exemplars.EntryR\aentries\"]\n" +
 	"\fStoreRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
-	"\x05entry\x18\x02 \x01(\fR\x05entry\"\x95\x01\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\x12\x19\n" +
+	"\bmost_age\x18\x03 \x01(\x03R\amostAge\"\x95\x01\n" +
 	"\rLookupRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\fR\x06tenant\x12\x18\n" +

@@ -1,0 +1,53 @@
+package forward
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/partition/batch"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// setAsideOvertaken returns the batches that no deletion can have overtaken. Each of the others goes on alone, since
+// matching it against the deletions may take long.
+func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) ([][]byte, []admittedBatch) {
+	kept := 0
+	for i, t := range accepted {
+		var overtakers partition.Overtakers
+		if t.dated {
+			overtakers = replica.Overtakers(t.holder.Tenant, t.minT, t.maxT, t.reachedAfter)
+		}
+		if len(overtakers) > 0 {
+			r.expect()
+			go h.proposeUnlessDeleted(ctx, replica, t, overtakers, r)
+			continue
+		}
+		batches[kept], accepted[kept] = batches[i], t
+		kept++
+	}
+	return batches[:kept], accepted[:kept]
+}
+
+// proposeUnlessDeleted proposes a batch, unless one of the deletions that may have overtaken it names a point of it.
+func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *partition.Replica, t admittedBatch, overtakers partition.Overtakers, r *reply) {
+	// The doubt may come only from not knowing when the message was sent. After a question that is known of the next.
+	rpc.Ask(ctx)
+	var p batch.Batch
+	var named bool
+	err := p.Decode(t.data)
+	if err == nil {
+		named, err = replica.WouldDelete(ctx, overtakers, p.Series)
+	}
+	ack := Ack{Outcome: Overtaken}
+	switch {
+	case err != nil:
+		ack = Ack{Outcome: Throttled, Detail: fmt.Sprintf("partition %d cannot check just now whether a deletion has overtaken the write: %v", replica.ID(), err)}
+	case !named:
+		t.reachedAfter = overtakers.CalledBy()
+		h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
+		return
+	}
+	h.release([]admittedBatch{t})
+	r.complete([]admittedBatch{t}, ack, nil)
+}

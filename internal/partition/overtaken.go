@@ -1,0 +1,160 @@
+package partition
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+// A write can be held up between its intake and the log while its client gives up, succeeds elsewhere, and deletes the
+// points. Behind a proxy the intake never learns that the client has gone. So a write that may have reached its intake before
+// a deletion was called has been overtaken by it, and must not follow it with a point that it names.
+//
+// All times here are this node's monotonic ones. Being unsure only ever refuses a write, which its sender repeats.
+
+const (
+	// deletionGrace is how long a leader lets pass before it begins a deletion. The writes that were under way get ahead of
+	// it meanwhile, and those that are sent after its answer come clearly later than its call. So on sound links neither are refused.
+	deletionGrace = 250 * time.Millisecond
+	// maxDatedBytes is the room for one tenant's dated deletions, which is enough for about 50 short ones.
+	maxDatedBytes, datedOverhead = 8 << 10, 100
+)
+
+// A datedDeletion is a deletion of series, with a time by which its client had called it.
+type datedDeletion struct {
+	id         uint64
+	calledBy   time.Time
+	minT, maxT int64
+	// encoded is nil if this stands for some that there was no room for, or that a snapshot has brought. It then names every series.
+	encoded []byte
+}
+
+// datedDeletions has each tenant's deletions in the order of their times. No list is changed in place.
+type datedDeletions struct {
+	mu      sync.RWMutex
+	tenants map[string][]datedDeletion
+}
+
+// note must be called at least deletionGrace after the client's call, as it is wherever the deletion is applied.
+func (ds *datedDeletions) note(d shard.Deletion) {
+	d.Serials = nil
+	ds.add(d.Tenant, datedDeletion{id: d.ID, minT: d.MinT, maxT: d.MaxT, encoded: d.Encode()})
+}
+
+func (ds *datedDeletions) add(tenant string, dated datedDeletion) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	all := ds.tenants[tenant]
+	if slices.ContainsFunc(all, func(known datedDeletion) bool { return known.id == dated.id }) {
+		return
+	}
+	dated.calledBy = time.Now().Add(-deletionGrace)
+	if len(all) > 0 && !dated.calledBy.After(all[len(all)-1].calledBy) {
+		dated.calledBy = all[len(all)-1].calledBy.Add(1)
+	}
+	if ds.tenants == nil {
+		ds.tenants = map[string][]datedDeletion{}
+	}
+	ds.tenants[tenant] = mergeOldest(append(slices.Clip(all), dated))
+}
+
+// mergeOldest replaces the deletions for which there is no room by one that names at least as much.
+func mergeOldest(all []datedDeletion) []datedDeletion {
+	first := len(all)
+	for room := maxDatedBytes; first > 0; first-- {
+		if room -= datedOverhead + len(all[first-1].encoded); room < 0 {
+			break
+		}
+	}
+	if first == 0 {
+		return all
+	}
+	merged := datedDeletion{id: all[first-1].id, calledBy: all[first-1].calledBy, minT: math.MaxInt64, maxT: math.MinInt64}
+	for _, d := range all[:first] {
+		merged.minT, merged.maxT = min(merged.minT, d.minT), max(merged.maxT, d.maxT)
+	}
+	return append([]datedDeletion{merged}, all[first:]...)
+}
+
+func (ds *datedDeletions) forget(tenant string) {
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	delete(ds.tenants, tenant)
+}
+
+func (r *Replica) snapshotDeleters() (names [][]byte) {
+	if r.set.clusterVersion() >= release.WriteAges {
+		for _, id := range slices.Sorted(maps.Keys(r.deleters)) {
+			names = append(names, []byte(id))
+		}
+	}
+	return names
+}
+
+// restoreDeleters takes those tenants to have deleted anything, since a snapshot must not keep selectors that have been purged.
+func (r *Replica) restoreDeleters(names [][]byte) {
+	for _, id := range names {
+		r.deleters[string(id)] = true
+		r.datedDeletions.add(string(id), datedDeletion{id: r.opening, minT: math.MinInt64, maxT: math.MaxInt64})
+	}
+}
+
+// announceDeletion waits for deletionGrace, and has the writes that are admitted from then on checked against a deletion.
+func (r *Replica) announceDeletion(ctx context.Context, d shard.Deletion) error {
+	if r.set.clusterVersion() < release.WriteAges {
+		return nil
+	}
+	if !clock.Sleep(ctx, deletionGrace) {
+		return ctx.Err()
+	}
+	// As a change of this node's own it counts from now. So each connection is asked again, and its next writes need no check.
+	return r.deletions.Change(context.Background(), func() { r.datedDeletions.note(d) })
+}
+
+// Overtakers are the deletions that may have overtaken a write.
+type Overtakers []datedDeletion
+
+// Overtakers returns those of a write with points from minT to maxT, whose request reached its intake after some time.
+// The answer holds until the next change of Deletions.
+func (r *Replica) Overtakers(tenant string, minT, maxT int64, reachedAfter time.Time) (found Overtakers) {
+	r.datedDeletions.mu.RLock()
+	all := r.datedDeletions.tenants[tenant]
+	r.datedDeletions.mu.RUnlock()
+	for _, d := range slices.Backward(all) {
+		if !d.calledBy.After(reachedAfter) {
+			break
+		}
+		if d.minT <= maxT && minT <= d.maxT {
+			found = append(found, d)
+		}
+	}
+	return found
+}
+
+// CalledBy returns a time by which all had been called. Replica.Overtakers returns only later ones for it.
+func (o Overtakers) CalledBy() time.Time { return o[0].calledBy }
+
+// WouldDelete reports whether any of some deletions names a point of a batch. It may take long.
+func (r *Replica) WouldDelete(ctx context.Context, o Overtakers, batch []model.Series) (bool, error) {
+	for _, dated := range o {
+		if dated.encoded == nil {
+			return true, nil
+		}
+		d, err := shard.DecodeDeletion(dated.encoded)
+		if err != nil {
+			return false, err
+		}
+		if named, err := r.shard.WouldDelete(ctx, d, batch); named || err != nil {
+			return named, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,80 @@
+package partition
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+func (s *solo) deleteMetric(t *testing.T, id uint64, metric string) {
+	require.NoError(t, s.DeleteSeries(t.Context(), shard.Deletion{
+		ID: id, Tenant: "team", MinT: 0, MaxT: math.MaxInt64,
+		Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}},
+	}))
+}
+
+// refuses reports whether a deletion has overtaken the write of a point, which reached its intake at some time.
+func (s *solo) refuses(t *testing.T, metric string, at int64, reached time.Time) bool {
+	series := model.Series{Labels: model.FromStrings("__name__", metric), Points: []model.Point{{T: at}}}
+	named, err := s.WouldDelete(t.Context(), s.Overtakers("team", at, at, reached), []model.Series{series})
+	require.NoError(t, err)
+	return named
+}
+
+func TestADeletionThatASnapshotBringsOvertakesEarlierWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const now = 1_800_000_000_000
+		s := empty(t)
+		s.tick(now)
+		require.Empty(t, s.write(t, point(8, "load", true, now)))
+		reached := time.Now()
+		time.Sleep(time.Second)
+		s.deleteMetric(t, 1, "load")
+		reopen := func(version release.Version) {
+			s.set.clusterVersion = func() release.Version { return version }
+			snapshot, err := s.Capture()()
+			require.NoError(t, err)
+			s.Close()
+			s, err = open(t, s.dir, snapshot)
+			require.NoError(t, err)
+		}
+		for range 2 {
+			reopen(release.WriteAges)
+			require.True(t, s.refuses(t, "load", now, reached))
+			require.False(t, s.refuses(t, "load", now, time.Now()))
+			require.Empty(t, s.Overtakers("neighbour", now, now, reached))
+		}
+		reopen(release.WriteAges - 1)
+		require.Empty(t, s.deleters, "an earlier release could not read that snapshot")
+	})
+}
+
+func TestDeletionsThatThereIsNoRoomToRememberOvertakeAllEarlierWrites(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		before := time.Now()
+		time.Sleep(time.Second)
+		s.deleteMetric(t, 1, "load")
+		require.False(t, s.refuses(t, "heat", 5, before))
+
+		var between time.Time
+		for id := range uint64(20) {
+			between = time.Now()
+			time.Sleep(time.Second)
+			s.deleteMetric(t, 2+id, strings.Repeat("x", maxDatedBytes/10))
+		}
+		require.LessOrEqual(t, len(s.datedDeletions.tenants["team"]), 10)
+		require.True(t, s.refuses(t, "load", 5, before))
+		require.False(t, s.refuses(t, "load", -5, before), "no deletion has had that time")
+		require.False(t, s.refuses(t, "load", 5, between))
+	})
+}
