@@ -12,18 +12,20 @@ The fix of [Z11](bug-z11-old-exemplar-limit.md) takes the larger of the intake's
 
 A change of `exemplar_bytes` is bound to the tenant's partitions before it gets 200, as one of the lateness is since [Z6](bug-z6-old-lateness.md).
 
-## The test
+One replica may still miss the change, and be elected. So a new leader takes no exemplars until it has [inherited](bug-z14-elected-with-old-settings.md) what was bound, as it takes no points.
 
-`TestALeaderWithAnOldLimitEvictsNoExemplars`, on real processes, is the first case. It fails without the fix.
+## The tests
+
+`TestALeaderWithAnOldLimitEvictsNoExemplars`, on real processes, is the first case. It fails without the fix. `TestANewLeaderThatMissedALargerLimitEvictsNoExemplars` in `internal/intake` stands in for the election, and loses acknowledged exemplars if the leader does not wait.
 
 ## What it cost
 
-Such a change gets 503 while a leader is split from the catalog. By reading, a replica that missed the change can still evict in the round trip after its election, before it has [inherited](bug-z14-elected-with-old-settings.md) it.
+Such a change gets 503 while a leader is split from the catalog. Exemplars that reach a leader in the round trip after its election are sent again 200 ms later.
 
 ## What failed first
 
-Nothing.
+The first fix left out the new leader, which could evict by the old limit for one round trip. We found that by reading.
 
 ## How it was attacked
 
-A second reader read the fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test.
+A second reader read the first fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test. The wait of a new leader has not been attacked, or played with real processes.

@@ -50,15 +50,16 @@ const (
 // A cluster is the real write path of three nodes, on a log and a catalog that the test steers.
 // Only the first node is an intake.
 type cluster struct {
-	t       *testing.T
-	nodes   []*node
-	intake  *intake.Intake
-	write   func(w http.ResponseWriter, r *http.Request, tenant string)
-	used    atomic.Int64
-	version atomic.Uint64 // of the catalog
-	unbound atomic.Bool   // no retention can be bound
-	clock   steppedClock
-	machine watchedMachine
+	t           *testing.T
+	nodes       []*node
+	intake      *intake.Intake
+	write       func(w http.ResponseWriter, r *http.Request, tenant string)
+	used        atomic.Int64
+	version     atomic.Uint64 // of the catalog
+	unbound     atomic.Bool   // no retention can be bound
+	uninherited atomic.Bool   // the leaders may have missed a change of exemplar_bytes
+	clock       steppedClock
+	machine     watchedMachine
 
 	exemplars  discardExemplars
 	slowPoints atomic.Int64 // how much longer than commitTime an entry of points takes
@@ -415,7 +416,8 @@ func (c *cluster) keepExemplars() {
 				Get:     func(p model.Partition) (exemplars.Replica, bool) { return n.set.Get(p) },
 				CatchUp: func(context.Context, model.Partition) error { return nil },
 			},
-			Room: func(string) int64 { return memory },
+			Room:      func(string) int64 { return memory },
+			Inherited: func(model.Partition, multiraft.Status) bool { return !c.uninherited.Load() },
 		})
 	}
 }

@@ -133,3 +133,29 @@ func TestTheMessagesOfExemplarsKeepNoRequestOutOfAFullNode(t *testing.T) {
 		require.EqualValues(t, neighbours, writes.Used())
 	})
 }
+
+// The intake and the new leader both have the old limit, which has room for four, until the leader hears from its voters.
+func TestANewLeaderThatMissedALargerLimitEvictsNoExemplars(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.keepExemplars()
+		send := func(from, to int) response {
+			series := hosts("traced", from, to, time.Now(), 1)
+			for i := range series {
+				series[i].Exemplars = []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+			}
+			return c.post("team", series)
+		}
+		c.configure("team", func(s *tenant.Settings) { s.ExemplarBytes = 1000 })
+		send(0, 4).is(t, 204, "")
+
+		c.uninherited.Store(true)
+		time.AfterFunc(500*time.Millisecond, func() {
+			c.configure("team", func(s *tenant.Settings) { s.ExemplarBytes = 1 << 20 })
+			c.uninherited.Store(false)
+		})
+		send(4, 8).is(t, 204, "")
+		team, _ := c.Tenant("team")
+		found, _ := c.exemplars.service.Lookup(t.Context(), team, nil, 0, time.Now().UnixMilli())
+		require.Len(t, found, 8)
+	})
+}

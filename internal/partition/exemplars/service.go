@@ -2,6 +2,7 @@ package exemplars
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/exemplars/exemplarspb"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -26,9 +28,12 @@ const (
 	lookupTimeout = 2 * time.Second
 )
 
+var errNotInherited = errors.New("the partition's new leader has yet to learn whether it has missed a change of exemplar_bytes; try again")
+
 // Replica is a partition on this node.
 type Replica interface {
 	Exemplars() *Store
+	Status() multiraft.Status
 	// AddExemplars proposes an entry, and waits until it is applied. mostAge is as in a StoreRequest.
 	AddExemplars(ctx context.Context, entry *exemplarspb.Entry, mostAge time.Duration) error
 }
@@ -39,6 +44,8 @@ type Config struct {
 	Local  remote.Local[Replica]
 	// Room is how much of this node's memory a tenant's exemplars may take.
 	Room func(tenant string) int64
+	// Inherited is catalog.Catalog.Inherited. A partition takes no exemplars until it holds.
+	Inherited func(model.Partition, multiraft.Status) bool
 }
 
 // A Service stores and looks up exemplars on behalf of one node, by calling the replicas that hold them.
@@ -105,6 +112,11 @@ func (s *Service) serveStore(ctx context.Context, request *exemplarspb.StoreRequ
 	r, err := s.cfg.Local.Replica(model.Partition(request.Partition))
 	if err != nil {
 		return nil, err
+	}
+	if status := r.Status(); !status.Leading {
+		return nil, &multiraft.NotLeader{Leader: status.Leader}
+	} else if !s.cfg.Inherited(model.Partition(request.Partition), status) {
+		return nil, errNotInherited
 	}
 	var entry exemplarspb.Entry
 	if err := proto.Unmarshal(request.Entry, &entry); err != nil {
