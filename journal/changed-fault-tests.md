@@ -1306,3 +1306,7 @@ Its times and assertions are the same, and it fails if the dispatcher does not a
 
 `TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bug-w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
 It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait. No second reader has checked these yet.
+
+## Exemplars in one entry
+
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bug-d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were. No second reader has checked this yet.

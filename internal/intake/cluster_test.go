@@ -61,8 +61,9 @@ type cluster struct {
 	clock       steppedClock
 	machine     watchedMachine
 
-	exemplars  discardExemplars
-	slowPoints atomic.Int64 // how much longer than commitTime an entry of points takes
+	exemplars   discardExemplars
+	slowCommits atomic.Int64 // how much longer than commitTime any entry takes
+	slowPoints  atomic.Int64 // how much longer than commitTime an entry of points takes
 
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
@@ -184,7 +185,7 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 		done(nil, &multiraft.NotLeader{Leader: status.Leader})
 		return
 	}
-	takes := commitTime
+	takes := commitTime + time.Duration(c.slowCommits.Load())
 	if entry[1] == kindWrite {
 		takes += time.Duration(c.slowPoints.Load())
 	}
@@ -394,14 +395,14 @@ type discardExemplars struct {
 	service         *exemplars.Service
 }
 
-func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (int, error) {
+func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar, memory int) (int, error) {
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
 	if !clock.Sleep(ctx, d.takes) {
 		return 0, ctx.Err()
 	}
 	if d.service != nil {
-		return d.service.Store(ctx, t, all)
+		return d.service.Store(ctx, t, all, memory)
 	}
 	d.stored.Add(int64(len(all)))
 	return len(all), nil

@@ -2,6 +2,7 @@ package exemplars
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,8 +12,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -65,7 +66,7 @@ func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 				defer cancel()
 				team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Settings{ExemplarBytes: 1 << 20}}
-				_, err := s.Store(ctx, team, []model.Exemplar{{T: 1}})
+				_, err := s.Store(ctx, team, []model.Exemplar{{T: 1}}, 0)
 				require.ErrorIs(t, err, c.want)
 				synctest.Wait()
 				require.Zero(t, replicas.pending.Load(), "calls that could still follow a deletion")
@@ -76,9 +77,6 @@ func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
 
 // There is time for one commit of 5 s in a request, and not for two in a row.
 func TestManyExemplarsAreStoredWhereCommitsAreSlow(t *testing.T) {
-	if knownbug.Open(t, "D37", "exemplars for two entries") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		replicas := &slowReplicas{began: time.Now(), takes: func(rpc.NodeID, time.Duration) time.Duration { return 5 * time.Second }}
 		s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
@@ -86,10 +84,38 @@ func TestManyExemplarsAreStoredWhereCommitsAreSlow(t *testing.T) {
 		store := func(bytes int) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 			defer cancel()
-			_, err := s.Store(ctx, team, make([]model.Exemplar, bytes/overhead))
+			all := make([]model.Exemplar, bytes/overhead)
+			_, err := s.Store(ctx, team, all, MemoryToStore(team, all))
 			return err
 		}
 		require.NoError(t, store(fullEntryBytes))
 		require.NoError(t, store(2*fullEntryBytes), "exemplars for two entries")
+	})
+}
+
+// sizedCalls notes the size of each call, and answers it at once.
+type sizedCalls struct {
+	slowReplicas
+	sizes []int
+}
+
+func (c *sizedCalls) Call(_ context.Context, _ rpc.NodeID, _ rpc.Class, _ rpc.Method, body []byte) ([]byte, error) {
+	c.sizes = append(c.sizes, len(body))
+	return nil, nil
+}
+
+func TestAnEntryIsNoLargerThanTheLogTakesOrThereIsMemoryFor(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const largestSetting = 32 << 20
+		team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Settings{ExemplarBytes: largestSetting}}
+		all := slices.Repeat([]model.Exemplar{{Series: make([]byte, 64<<10-overhead), T: -1, V: 1}}, 600)
+		for memory, calls := range map[int]int{0: 32, copies * 8 << 20: 4, MemoryToStore(team, all): 1} {
+			replicas := &sizedCalls{}
+			s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
+			_, err := s.Store(t.Context(), team, all, memory)
+			require.NoError(t, err)
+			require.Len(t, replicas.sizes, calls)
+			require.Less(t, slices.Max(replicas.sizes), multiraft.MaxEntry/calls)
+		}
 	})
 }
