@@ -26,4 +26,7 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader watched the metric on three real nodes that sealed every ten seconds, through deletions, a resharding, queries that hung up and a restart. With a folder for a bucket, none of over 7,000 reads counted as a failure.
+With a real S3 server about one in eight did, for another cause, which was [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md).
+
+They then moved the bucket away for 40 s, to see whether the fix hides a bucket that is gone. It does not. With S3, reads, writes and listings counted. A folder that is gone answers that it has no such object, and lists nothing, but its writes and the reads of its blocks counted.

@@ -1,6 +1,9 @@
 package blockstore
 
 import (
+	"context"
+	"errors"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -36,10 +39,11 @@ func newMetrics(reg prometheus.Registerer, s *Store) *metrics {
 	}
 }
 
-// request counts a request to the bucket, and returns its error.
-func (m *metrics) request(operation string, err error) error {
+// request counts a request to the bucket, and returns its error. One that its caller has called off is no failure,
+// but one that has run out of time is. The context tells which, since the error may be any cause that the caller gave.
+func (m *metrics) request(ctx context.Context, operation string, err error) error {
 	m.requests.WithLabelValues(operation).Inc()
-	if err != nil {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		m.failures.WithLabelValues(operation).Inc()
 	}
 	return err

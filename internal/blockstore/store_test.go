@@ -2,6 +2,7 @@ package blockstore_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
@@ -28,13 +30,15 @@ type fixture struct {
 	bucket    *buckettest.Faulty
 	store     *blockstore.Store
 	partition *blockstore.Partition
+	metrics   *prometheus.Registry
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, disk: &vfs.Counted{FS: vfstest.NewMemory()}, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}}
+	f.metrics = prometheus.NewRegistry()
 	var err error
 	f.store, err = blockstore.New(blockstore.Config{
-		FS: vfs.Sub(f.disk, "cache"), Bucket: f.bucket, CacheBytes: blockstore.MinCacheBytes, MaxOpenFiles: 8,
+		FS: vfs.Sub(f.disk, "cache"), Bucket: f.bucket, CacheBytes: blockstore.MinCacheBytes, MaxOpenFiles: 8, Metrics: f.metrics,
 	})
 	require.NoError(t, err)
 	t.Cleanup(f.store.Close)
@@ -78,6 +82,19 @@ func (f *fixture) cached() int {
 	names, err := f.disk.List("cache")
 	require.NoError(f, err)
 	return len(names)
+}
+
+func (f *fixture) failures() (count int) {
+	families, err := f.metrics.Gather()
+	require.NoError(f, err)
+	for _, family := range families {
+		if family.GetName() == "tidemark_bucket_failures_total" {
+			for _, m := range family.Metric {
+				count += int(m.Counter.GetValue())
+			}
+		}
+	}
+	return count
 }
 
 func TestABlockLargerThanTheCacheIsReadWithinTheBounds(t *testing.T) {
@@ -182,4 +199,31 @@ func TestSmallBlocksTakeOnlyTheirOwnSizeOfTheCache(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.EqualValues(t, len(blocks), f.bucket.Gets.Load()-before)
+}
+
+// A leader asks all replicas whether they see a block, and hangs up on the rest once one has answered.
+func TestARequestThatIsCalledOffIsNoFailureOfTheBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := newFixture(t)
+		b, _ := f.create("a", 10)
+		requests := map[string]func(context.Context) error{
+			"reading a block":  b.ConfirmUpload,
+			"storing a block":  b.Upload,
+			"listing":          func(ctx context.Context) error { _, err := f.partition.Objects(ctx); return err },
+			"reading a record": func(ctx context.Context) error { _, err := f.partition.ReadRecord(ctx, "r"); return err },
+			"storing a record": func(ctx context.Context) error { return f.partition.WriteRecord(ctx, "r", nil) },
+			"deleting":         func(ctx context.Context) error { return f.partition.DeleteObject(ctx, "r") },
+		}
+		f.bucket.Set(buckettest.Fault{Delay: time.Hour})
+		for name, request := range requests {
+			before := f.failures()
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(time.Millisecond, cancel)
+			require.Error(t, request(ctx), name)
+			require.Equal(t, before, f.failures(), "%s was called off", name)
+
+			require.Error(t, request(t.Context()), name)
+			require.Equal(t, before+1, f.failures(), "%s ran out of time", name)
+		}
+	})
 }

@@ -57,7 +57,7 @@ func (b *Block) readBucket(ctx context.Context, offset, length int64) ([]byte, e
 		_, err = io.ReadFull(body, data)
 		_ = body.Close()
 	}
-	if s.metrics.request("get", err) != nil {
+	if s.metrics.request(ctx, "get", err) != nil {
 		return nil, err
 	}
 	s.metrics.transferredBytes.WithLabelValues("from_bucket").Add(float64(length))
@@ -220,7 +220,7 @@ func (b *Block) Upload(ctx context.Context) error {
 	putCtx, cancel := context.WithTimeout(ctx, requestTimeout+time.Duration(b.Size/slowestBytesPerSecond)*time.Second)
 	defer cancel()
 	err := s.cfg.Bucket.Put(putCtx, path.Join(b.partition.folder(), b.Name), io.NewSectionReader(b, 0, b.Size), b.Size)
-	if s.metrics.request("put", err) != nil {
+	if s.metrics.request(putCtx, "put", err) != nil {
 		return fmt.Errorf("uploading %s: %w", b.Name, err)
 	}
 	s.metrics.transferredBytes.WithLabelValues("to_bucket").Add(float64(b.Size))
@@ -353,7 +353,7 @@ func (p *Partition) Objects(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	names, err := p.store.cfg.Bucket.List(ctx, p.folder())
-	return names, p.store.metrics.request("list", err)
+	return names, p.store.metrics.request(ctx, "list", err)
 }
 
 // HasObject reports whether the bucket has a block, of which it reads the last byte. If the bucket does not say, that is an error.
@@ -373,7 +373,7 @@ func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) e
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return p.store.metrics.request("put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
+	return p.store.metrics.request(ctx, "put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
 // ReadRecord returns what WriteRecord has stored under a name. An answer that there is none is no failure of the bucket.
@@ -382,15 +382,15 @@ func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error)
 	defer cancel()
 	data, err := bucket.ReadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name))
 	if errors.Is(err, fs.ErrNotExist) {
-		_ = p.store.metrics.request("get", nil)
+		_ = p.store.metrics.request(ctx, "get", nil)
 		return nil, err
 	}
-	return data, p.store.metrics.request("get", err)
+	return data, p.store.metrics.request(ctx, "get", err)
 }
 
 // DeleteObject deletes one of the names that Objects has returned.
 func (p *Partition) DeleteObject(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return p.store.metrics.request("delete", p.store.cfg.Bucket.Delete(ctx, path.Join(p.folder(), name)))
+	return p.store.metrics.request(ctx, "delete", p.store.cfg.Bucket.Delete(ctx, path.Join(p.folder(), name)))
 }
