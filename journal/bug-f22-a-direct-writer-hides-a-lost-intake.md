@@ -42,7 +42,7 @@ Addresses tell nothing if the direct writer has the load balancer's, or if the c
 
 We tried it all the same, and took a single tenant that stops with a checker for a sign. The marked test then passed. But a stranger's checks gave between 2 and 8 signs in each of the eight clusters of `TestAStrangersHealthChecksDoNotMakeAnIntakeSeemDeserted`, where they give none now. Each sign holds every tenant for a horizon, and needs no token, so the trial was not kept.
 
-A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. Nor is any, if a supervisor goes on checking from the load balancer's own address, or beyond [the limits on addresses](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md#what-it-cost).
+A tenant that has not written to that node through the load balancer in the last hour is not held by the second step. Nor is any, if a supervisor goes on checking from the load balancer's own address, or beyond [the limits on addresses](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md#what-is-left).
 At a node that gets a write only every few seconds, each sign can come too late unless the checks come from the writes' address, at least every 3 s.
 
 ## What failed first

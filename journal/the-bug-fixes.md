@@ -103,7 +103,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger's checks through the load balancer | Ending the sign once writes return. Nothing shows that no request hung meanwhile |
 | [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |
-| [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer while thousands of other addresses check a node, or once its tenants have used up their places | Also remembering addresses that have only written, for the first case. The case was shown too late for that |
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | Pods that check a node and end delay their tenant by minutes | There is no idea. To the node, such a pod looks like a load balancer that has lost it |
 | [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Replicas that all turn slow at once | Waiting 4 s for every replica, which would slow every answer during a real cut |
@@ -112,6 +111,7 @@ These have neither a failed attempt nor a proof for all that is left.
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
+- **Late data.** A new load balancer is followed late, or not at all, if thousands of strangers check a node while each of its tenants writes there from thousands of other addresses ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
 - **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

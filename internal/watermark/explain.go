@@ -147,7 +147,8 @@ func (s *State) explainTrouble(p *trouble, mark int64) Cause {
 	c := Cause{Since: o.since, Sender: o.sender, Intake: o.intake, Ceiling: mark, Limit: p.limit(), NewSeries: p.newSeries}
 	if o.reason == ReasonLoadBalancer {
 		c.Reason = ReasonLoadBalancer
-		c.Detail = "the tenant's writes stopped together with some health checks, so the load balancer may be down"
+		c.Detail = "the tenant's writes stopped together with some health checks, so the load balancer may be down; " +
+			"or they come from more addresses that also check /-/ready than a node can follow"
 		return c
 	}
 	switch p.kind {

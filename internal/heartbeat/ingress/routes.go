@@ -3,15 +3,13 @@ package ingress
 import (
 	"maps"
 	"time"
-
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
 const (
-	// maxCheckers bounds the addresses that are known only for their checks, which need no token. The latest are kept.
-	maxCheckers = 4096
 	// maxRoutes bounds the routes that one tenant's writes can add, so that no tenant's hosts keep another's load balancer out.
 	maxRoutes = 256
+	// A tenant with a route beyond those is reported this often, which is well within the default lateness.
+	unfollowedEvery = 5 * time.Second
 	// routeMemory is how long a tenant counts as using a route after its last write there. A slow sender seldom meets one intake of many.
 	routeMemory = time.Hour
 	// frequentChecks is the longest gap between checks by which a route is judged before its writes are overdue. missedChecks must
@@ -26,10 +24,14 @@ const (
 // Any tenant can give that sign from an address of its own, so it holds only the tenants that have written from there. It is pure.
 type routes struct {
 	followed map[string]*route
-	// checkers are the addresses that become routes with their next write.
-	checkers *simplelru.LRU[string, struct{}]
+	// candidates are the addresses that may become routes with their next write.
+	candidates *candidates
 	// added counts the routes by the tenant whose write added them.
 	added map[uint64]int
+	// unfollowed says when each tenant last wrote by a route for which it had no place. Nothing
+	// would show the loss of such a route, so it is taken for lost for as long as it is in use.
+	unfollowed map[uint64]time.Duration
+	now        time.Duration
 }
 
 type route struct {
@@ -42,23 +44,20 @@ type route struct {
 }
 
 func newRoutes() *routes {
-	checkers, _ := simplelru.NewLRU[string, struct{}](maxCheckers, nil) // It fails only for a size that is not positive.
-	return &routes{followed: map[string]*route{}, checkers: checkers, added: map[uint64]int{}}
+	return &routes{followed: map[string]*route{}, candidates: newCandidates(), added: map[uint64]int{}, unfollowed: map[uint64]time.Duration{}, now: interval}
 }
 
 func (rs *routes) checked(address string) {
 	if r := rs.followed[address]; r != nil {
 		r.seen.checkers.note(0, r.seen.now)
 	} else {
-		rs.checkers.Add(address, struct{}{})
+		rs.candidates.checked(address, rs.now)
 	}
 }
 
 func (rs *routes) written(address string, tenant uint64) {
-	if rs.added[tenant] < maxRoutes && rs.checkers.Remove(address) {
-		rs.added[tenant]++
-		rs.followed[address] = &route{addedBy: tenant, seen: newEvidence(Memory{}), wrote: map[uint64]time.Duration{}}
-		rs.checked(address)
+	if rs.followed[address] == nil {
+		rs.consider(address, tenant)
 	}
 	if r := rs.followed[address]; r != nil {
 		r.seen.tenants.note(0, r.seen.now)
@@ -66,9 +65,31 @@ func (rs *routes) written(address string, tenant uint64) {
 	}
 }
 
+// consider begins to follow an address from which a tenant has written, if that has checked too.
+func (rs *routes) consider(address string, tenant uint64) {
+	switch checks := rs.candidates.written(address, tenant, rs.now); {
+	case checks.last == 0:
+	case rs.added[tenant] < maxRoutes:
+		rs.candidates.remove(address)
+		rs.added[tenant]++
+		rs.followed[address] = &route{addedBy: tenant, seen: newEvidence(Memory{}), wrote: map[uint64]time.Duration{}}
+		rs.checked(address)
+	case checks.isRegular(rs.now):
+		rs.unfollowed[tenant] = rs.now
+	}
+}
+
 // advance ends an interval. It returns the tenants of the routes that have just been lost, and how long ago each route last checked.
 func (rs *routes) advance() (lost map[uint64]time.Duration) {
 	lost = map[uint64]time.Duration{}
+	if rs.now%unfollowedEvery == 0 {
+		maps.DeleteFunc(rs.unfollowed, func(_ uint64, last time.Duration) bool { return rs.now-last > longestBackoff })
+		for tenant := range rs.unfollowed {
+			lost[tenant] = unfollowedEvery
+		}
+	}
+	rs.now += interval
+	rs.candidates.advance(rs.now)
 	for address, r := range rs.followed {
 		now, was := r.seen.now, r.stopped
 		if now%time.Minute == 0 {
@@ -79,7 +100,9 @@ func (rs *routes) advance() (lost map[uint64]time.Duration) {
 				lost[tenant] = max(lost[tenant], now-r.seen.checkers[0].last)
 			}
 		}
-		if r.seen.advance(); len(r.seen.checkers) == 0 || len(r.wrote) == 0 {
+		// A route that has given its sign leaves its place early, if that is needed.
+		_, placeNeeded := rs.unfollowed[r.addedBy]
+		if r.seen.advance(); len(r.seen.checkers) == 0 || len(r.wrote) == 0 || (r.stopped && placeNeeded) {
 			delete(rs.followed, address)
 			if rs.added[r.addedBy]--; rs.added[r.addedBy] == 0 {
 				delete(rs.added, r.addedBy)

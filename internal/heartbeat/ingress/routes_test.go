@@ -100,9 +100,6 @@ func TestAddressesThatCameFirstKeepNoLoadBalancerOut(t *testing.T) {
 
 // For 30 s, a new load balancer checks and writes twice a second. Strangers check between each check and the next write.
 func TestThousandsOfStrangersKeepNoLoadBalancerOut(t *testing.T) {
-	if knownbug.Open(t, "F25", "its loss gave no sign") {
-		return
-	}
 	play := func(strangers int) int {
 		var now time.Duration
 		return lostRoutes(func(rs *routes, before bool) {
@@ -118,6 +115,65 @@ func TestThousandsOfStrangersKeepNoLoadBalancerOut(t *testing.T) {
 	}
 	require.Equal(t, 1, play(100), "beside a few strangers")
 	assert.Equal(t, 1, play(maxCheckers+1), "the load balancer was not followed, and its loss gave no sign")
+}
+
+// Another tenant writes from as many addresses as it likes, while strangers fill the list of checkers.
+func TestAnotherTenantsAddressesDoNotHelpStrangersToKeepALoadBalancerOut(t *testing.T) {
+	var now time.Duration
+	lost := lostRoutes(func(rs *routes, before bool) {
+		if now += interval; !before || now <= start-30*sec {
+			return
+		}
+		rs.checked("balancer")
+		for i := range maxCheckers + 1 {
+			rs.checked(strconv.Itoa(i))
+			rs.written(fmt.Sprint(now, i), 2)
+		}
+		rs.written("balancer", 1)
+		assert.LessOrEqual(t, len(rs.candidates.writers), maxWriters+1)
+	})
+	assert.Equal(t, map[uint64]int{1: 1}, lost)
+}
+
+// The first tenant's hosts have taken all its places when a load balancer comes, which is lost after two minutes.
+func TestATenantIsHeldWhileItUsesARouteThatCannotBeFollowed(t *testing.T) {
+	rs := newRoutes()
+	var signs []time.Duration
+	for now := interval; now < 4*time.Minute; now += interval {
+		for i := range maxRoutes {
+			rs.checked(strconv.Itoa(i))
+			rs.written(strconv.Itoa(i), 1)
+		}
+		rs.checked("direct")
+		rs.written("direct", 2)
+		if now < 2*time.Minute {
+			rs.checked("balancer")
+			rs.written("balancer", 1)
+		}
+		lost := rs.advance()
+		require.NotContains(t, lost, uint64(2))
+		if _, held := lost[1]; held {
+			signs = append(signs, now)
+		}
+	}
+	assert.Contains(t, signs, 2*time.Minute+5*sec, "its loss gave no sign")
+	assert.Empty(t, rs.unfollowed, "the tenant is held for good")
+}
+
+// Each host checks for a few seconds as it starts, and then only writes.
+func TestHostsThatOnlyWaitForANodeToBeReadyHoldNobody(t *testing.T) {
+	var now time.Duration
+	assert.Empty(t, lostRoutes(func(rs *routes, _ bool) {
+		if now += interval; now > 2*time.Minute {
+			return
+		}
+		for i := range 2 * maxRoutes {
+			if now < 5*sec {
+				rs.checked(strconv.Itoa(i))
+			}
+			rs.written(strconv.Itoa(i), 1)
+		}
+	}))
 }
 
 func TestRoutesThatHaveEndedLeaveTheirPlaces(t *testing.T) {

@@ -162,6 +162,33 @@ func TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode(t *testi
 	}
 }
 
+// The only tenant has 256 hosts that check the first node and write to it. After its restart they come before the load balancer does.
+// That delays the tenant, but a host that dies meanwhile still pages.
+func TestATenantsOwnHostsDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
+		team, lost := w.teams[0], w.nodes[0]
+		team.agents[0].direct, team.agents[0].every = true, sec
+		lost.bounce(5 * sec)
+		end := w.Now + 8*time.Minute
+		w.Every(sec/2, func() {
+			for i := 0; i < 256 && w.Now < end && lost.running(); i++ {
+				lost.life.monitor.Checked(fmt.Sprint("host ", i), "agent")
+				lost.life.monitor.Begin(fmt.Sprint("host ", i), team.id).End(false)
+			}
+		})
+		w.Pass(2 * time.Minute)
+		dead := team.agents[1]
+		dead.deadUntil = w.Now + time.Hour
+		w.Pass(2 * time.Minute)
+		lost.unreachedUntil = w.Now + 40*sec
+		w.Pass(end - w.Now)
+		w.Require(len(unpagedOf(w, map[string]alertOn{"down": {"Silent", dead.host}})) == 0, "no page: the host is down")
+		w.Pass(3 * time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
+
 func TestADirectWriterAtTheBalancersAddressDoesNotHideThatItHasLostANode(t *testing.T) {
 	t.Parallel()
 	if knownbug.Open(t, "F22", "early watermark") {
