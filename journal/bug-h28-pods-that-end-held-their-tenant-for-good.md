@@ -20,12 +20,28 @@ The hold now says that the hanging points are at most a lateness older than the 
 ## What it cost
 
 While such pods keep ending, their tenant's alerts about missing data are still a few minutes late. Let only load balancers and supervisors check `/-/ready`.
-This is still open. `TestPodsThatCheckANodeAndEndDelayNoAlerts` shows the delay in the simulation, and is marked as expected to fail.
+This is still open, and [no fix is possible](#why-no-fix-is-possible-for-the-delay). `TestPodsThatCheckANodeAndEndDelayNoAlerts` shows the delay in the simulation, and is marked as expected to fail.
 A sender whose every try hangs on the way to another lost node, for over 3 minutes, is no longer awaited by this sign. The same limit applies to any run of failures.
+
+## Why no fix is possible for the delay
+
+Take two histories in which an address checks a node and writes to it for one tenant, ends, and is followed by another. In one, each is an agent's pod. In the other, each is the pod of a proxy, and a new host behind it meets the end of one at every try.
+The nodes get the same checks and writes in both, and the same connections are closed in the same way. Nothing of the new host has been seen. Its points are on their way in the second history alone, so the tenant's aggregates and absences must wait there, and must not in the first.
+
+That the next pod has come, or that `--external-url` answers, tells them apart no better, since a sender that has failed waits for up to a horizon before it tries again. Nor can each end be given only its own horizon, since that try may meet the next end.
+Alerts whose own series have arrived do not wait in either history. A page may be late but never false, so the hold stays.
+
+`TestAHostBehindProxiesThatKeepEndingIsAwaited` plays the second history with the marked test's pods, and a host that gets nothing through for 160 s. It passes in 20 seeds.
 
 ## What failed first
 
-Nothing.
+Nothing, for the fix. For the delay we tried two changes, against the marked test and that one:
+
+| Change | The pods' tenant | The host behind the proxies |
+|---|---|---|
+| None | 115 s late | Awaited |
+| A lost route's hold inherits nothing from earlier ones | 75 s late | Given up in 13 of 13 seeds |
+| A lost route holds nothing | On time | Given up in 13 of 13 seeds |
 
 ## How it was attacked
 

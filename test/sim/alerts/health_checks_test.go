@@ -239,6 +239,51 @@ func TestPodsThatCheckANodeAndEndDelayNoAlerts(t *testing.T) {
 	})
 }
 
+// The node sees the same pods, but each is a proxy through which a host sends. That host meets the end of one at each of its next tries.
+func TestAHostBehindProxiesThatKeepEndingIsAwaited(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 2, byProbe, false, likePrometheus, func(w *world) {
+		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
+		team, end := w.teams[0], w.Now+4*time.Minute
+		w.Every(sec, func() {
+			if monitor, pod := w.nodes[0].life.monitor, fmt.Sprint("pod ", int(w.Now/(40*sec))); w.Now < end {
+				monitor.Checked(pod, "agent")
+				monitor.Begin(pod, team.id).End(false)
+			}
+		})
+		w.Pass(time.Minute) // The first pod that has had its whole time ends now.
+		behind := team.agents[1]
+		behind.restUntil = w.Now + 160*sec
+		w.After(160*sec, behind.send)
+		w.Pass(end - w.Now)
+	})
+}
+
+// The load balancer checks twice a second, and loses a node for only 5 s. One host's request hangs meanwhile, until
+// its timeout of 30 s. To that node it looks like a stranger who checks through the load balancer, and rests.
+func TestRequestsThatHangInAShortLossOfAQuietRouteAreAwaited(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 2, byChecks, false, likePrometheus, func(w *world) {
+		lost := w.nodes[0]
+		for _, a := range w.teams[0].agents {
+			a.every = 15 * sec
+		}
+		w.teams[1].agents[0].direct, w.teams[1].agents[0].every = true, sec/2
+		w.Every(sec/2, func() {
+			if w.Now >= lost.unreachedUntil {
+				lost.life.monitor.Checked(balancerAddress, "")
+			}
+		})
+		for range 3 {
+			w.Pass(2*time.Minute + 3*sec)
+			lost.unreachedUntil = w.Now + 5*sec
+			hanging := w.teams[0].agents[1]
+			hanging.restUntil = w.Now + 30*sec
+			w.After(30*sec, hanging.send)
+		}
+	})
+}
+
 // The load balancer loses one node after another, so a request can hang at each try. Each node has a direct writer.
 func TestRequestsThatHangOnTheirWayToOneNodeAfterAnotherPageNobody(t *testing.T) {
 	t.Parallel()
