@@ -1272,6 +1272,17 @@ A second reader agrees. It no longer demands `up` at the moment of readiness, wh
 The count cannot fall short by chance, unless `/metrics` itself fails. A leader counts a promotion as it proposes it, only the two nodes that are asked can lead until then, and neither restarts. A promotion that is proposed twice could make the count too high, and the write still guards that case.
 It passed four more times of four, all at once on three crowded cores.
 
+## Replicas that fall silent together
+
+Three tests demanded a marked answer within a second of the moment at which two or three replicas fell silent. Promise Q2 allows four then, and Q1 demands a complete answer if the second returns in that time. Until one returns the two look the same, so the marked test of [C5](bug-c5-slow-replicas-taken-for-a-cut.md) could not pass beside them.
+Each has the same faults as before. It now demands that the first answer is marked once the four seconds are over, and the following ones within a second:
+
+- `TestACutIsStillMarkedWithinASecond` in `query/probe` became `TestOnlyTheFirstSecondsOfACutDelayAnAnswer`.
+- `TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond` in `query` became `TestAMajorityLostInTheMiddleOfAReadIsWaitedForOnlyOnce`.
+- `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond` asks once more after each pause, and is unchanged for nodes that are killed.
+
+`TestAWideProbeAsksMajoritiesFirst` waits longer before it counts the calls, since an unanswered probe now lasts longer. No second reader has checked these yet.
+
 ## The marks of a recovery
 
 The second checker has a new story, [`recover-marks`](promise-check-at-version-6.md#a-new-story). No other story has changed, and nor has the judge.
