@@ -549,7 +549,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [N3](bug-n3-error-that-is-not-text.md): a receiver's odd URL crashed the node that survived an outage.
 - [N7](bug-n7-window-shuts-after-a-start.md): forty seconds after a start, a backlog shut the window for writes.
 - [N8](bug-n8-paced-for-time-never-had.md): after a start, the largest tenant's queries were paced for time that they never had.
-- [N9](bug-n9-returning-tenant-paced.md) **(open)**: a large tenant that returned at its old rate was refused for minutes.
+- [N9](bug-n9-returning-tenant-paced.md): a large tenant that returned at its old rate was refused for minutes.
 - [Q2](bug-q2-planning-at-every-level.md): one query for each core stopped every tenant's rules for 45 minutes.
 - [Q11](bug-q11-sorting-cannot-pause.md): reading a series that was written out of order stopped all of a node's queries.
 - [S1](bug-s1-long-labels-in-blocks.md): one tenant's long labels ran every leader out of memory.

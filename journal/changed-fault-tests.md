@@ -1272,6 +1272,10 @@ A second reader agrees. It no longer demands `up` at the moment of readiness, wh
 The count cannot fall short by chance, unless `/metrics` itself fails. A leader counts a promotion as it proposes it, only the two nodes that are asked can lead until then, and neither restarts. A promotion that is proposed twice could make the count too high, and the write still guards that case.
 It passed four more times of four, all at once on three crowded cores.
 
+## A node that is told the tenants' shares
+
+`TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` lost its mark with the fix of [N9](bug-n9-returning-tenant-paced.md). Its node still holds none of the tenant's series, and is now told the cluster's shares, as a real one is. Its load and what it demands are the same. No second reader has checked it yet.
+
 ## Replicas that fall silent together
 
 Three tests demanded a marked answer within a second of the moment at which two or three replicas fell silent. Promise Q2 allows four then, and Q1 demands a complete answer if the second returns in that time. Until one returns the two look the same, so the marked test of [C5](bug-c5-slow-replicas-taken-for-a-cut.md) could not pass beside them.

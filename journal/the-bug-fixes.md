@@ -104,7 +104,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A silence that is slow to arrive after a step, or whose client's clock is not the machine's | Beginning every silence that the machine takes to have begun. One wrong clock would start tomorrow's silences today |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
 | [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |
-| [N9](bug-n9-returning-tenant-paced.md) | A large tenant's late return after a start, at a node that holds none of its series | Going by the tenant's series in the whole cluster, which the scheduler is not told. The case was shown too late for that |
 
 ### Remainders that no test shows
 

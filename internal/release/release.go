@@ -161,6 +161,8 @@ const (
 	ExemptRestores Version = 4
 	// PatientLosses has a partition wait a whole horizon after any loss of a node, and then for every series that stopped with it.
 	PatientLosses Version = 4
+	// ToldShares has the catalog's leader tell every node how large the large tenants are, so that none is taken for a flood after a start.
+	ToldShares Version = 7
 	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.
 	DroppedGaps Version = 5
 	// GapHistories has a recording rule keep its earlier gaps too, each with its interval and with when it was last fed.

@@ -71,7 +71,7 @@ func New(c clock.Clock, m Machine, memoryForWrites func() int64) *Scheduler {
 	return s
 }
 
-// SetShareOfSeries, before the first write, says how to find the fraction of the node's series that are a tenant's.
+// SetShareOfSeries, before the first write, says how to find the fraction of the series that are a tenant's, on the node or in the cluster.
 func (s *Scheduler) SetShareOfSeries(of func(tenant string) float64) {
 	s.writes.cfg.pacing.shareOfSeries = of
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
@@ -83,16 +83,15 @@ func TestATenantThatComesLateAfterAStartCanWrite(t *testing.T) {
 	})
 }
 
-// The same, at a node that takes the large tenant's writes and holds none of its series.
+// The same, at a node that takes the large tenant's writes and holds none of its series. A poll has told it of those on other nodes.
 func TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite(t *testing.T) {
-	if knownbug.Open(t, "N9", "the tenant was paced") {
-		return
-	}
 	grind(t, 25*megabyte, func(m *mill) {
 		m.noise = 20
 		small := load{tenant: "small", requests: 1, bytes: megabyte}
 		large := load{tenant: "large", requests: 4, bytes: megabyte}
-		m.SetShareOfSeries(func(tenant string) float64 { return map[string]float64{"small": 1}[tenant] })
+		var told statuspoll.ToldShares
+		m.SetShareOfSeries(told.Or(func(tenant string) float64 { return map[string]float64{"small": 1}[tenant] }))
+		told.Note(statuspoll.Request{Shares: statuspoll.Shares{"small": 0.2, "large": 0.8}})
 		m.run(300, small)
 		m.run(300, small, large)
 		m.run(300, small, large)

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/pager"
@@ -62,6 +63,7 @@ type node struct {
 	metrics   *prometheus.Registry
 	host      *multiraft.Host
 	scheduler *scheduler.Scheduler
+	shares    statuspoll.ToldShares
 	budget    *budget.Budget
 	replicas  *partition.Set
 	meter     *usage.Meter

@@ -14,6 +14,7 @@ import (
 
 // report answers a status poll.
 func (n *node) report(q statuspoll.Request) statuspoll.Report {
+	n.shares.Note(q)
 	report := statuspoll.Report{Ready: n.ready() == nil, Release: release.Name(), PlacementVersion: n.placementVersion.Load()}
 	report.Detours = n.detours()
 	report.Awaits = n.host.DiskCheck().Awaited
@@ -31,7 +32,7 @@ func (n *node) report(q statuspoll.Request) statuspoll.Report {
 		}
 		if replica, ok := n.replicas.Get(model.Partition(g)); ok {
 			r.Watermark = replica.Mark(typical)
-			if s.Leading && q != (statuspoll.Request{}) {
+			if s.Leading && (q.AllTenants || q.Tenant != "") {
 				r.Usage, r.DeletedAt = tenantsIn(replica, q)
 			}
 		}

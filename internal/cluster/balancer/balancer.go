@@ -1,6 +1,6 @@
 // Package balancer is the control loop that keeps a cluster healthy without an operator. It marks silent nodes as
 // dead, moves replicas and leaders, and raises the shard size of large tenants (resharding). It also notes which
-// tenants have reached max_stored_bytes.
+// tenants have reached max_stored_bytes, and tells the nodes which are large.
 //
 // It runs on every node, but acts only on the one that leads the catalog's Raft group. There it polls all nodes for
 // their status, compares the result with what the catalog asks for, and proposes changes to the catalog. The nodes
@@ -25,6 +25,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -64,6 +65,9 @@ type Balancer struct {
 	lastReconcile, lastLoadUpdate time.Duration
 	// convergedVersion is the catalog's TopologyVersion at the last reconciliation that left nothing in progress.
 	convergedVersion uint64
+	// wholeShares says that every partition had a leader in the poll that gave the shares.
+	shares      statuspoll.Shares
+	wholeShares bool
 }
 
 // New returns a Balancer, which does nothing until Run.
@@ -77,6 +81,7 @@ func (b *Balancer) Run(ctx context.Context) error {
 		switch now := b.cfg.Clock.Mono(); {
 		case !b.cfg.Leading():
 			b.policy = nil
+			b.shares, b.wholeShares = nil, false
 			b.health.last.Store(nil)
 		case b.policy == nil:
 			b.policy = newPolicy(b.cfg.DeadAfter)
@@ -103,8 +108,7 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	updateLoad := now-b.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
 	limited := slices.DeleteFunc(c.Tenants(), func(t *tenant.Tenant) bool { return t.Settings.MaxStoredBytes == 0 })
-	v.reports = statuspoll.Poll(ctx, b.cfg.Network, v.members, statuspoll.Request{AllTenants: updateLoad || len(limited) > 0})
-	v.groups = v.reports.Groups()
+	v.reports, v.groups = b.poll(ctx, v, updateLoad || len(limited) > 0, c.Versions().Current)
 	b.health.last.Store(v.countStates())
 
 	// The elapsed time is capped, so that a pause of this node is not counted as the silence of others.
@@ -150,6 +154,25 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 		b.convergedVersion = version
 	}
 	return errors.Join(errs...)
+}
+
+// poll asks the nodes for their status, and tells them the tenants' shares of the series. Just after a start those
+// are needed most, and partitions lack leaders. So it asks for all usage at every poll until each has had one.
+func (b *Balancer) poll(ctx context.Context, v view, allTenants bool, version release.Version) (statuspoll.Result, statuspoll.Groups) {
+	q := statuspoll.Request{AllTenants: allTenants || !b.wholeShares}
+	if version >= release.ToldShares {
+		q.Shares = b.shares
+	}
+	reports := statuspoll.Poll(ctx, b.cfg.Network, v.members, q)
+	groups := reports.Groups()
+	whole := true
+	for p := range multiraft.Group(v.cluster.Partitions) {
+		whole = whole && groups[p].Leader != 0
+	}
+	if q.AllTenants && (whole || !b.wholeShares) {
+		b.shares, b.wholeShares = groups.Shares(), whole
+	}
+	return reports, groups
 }
 
 // reshard fences a tenant's partitions, and records the resulting span in the catalog. A fenced partition rejects

@@ -30,6 +30,8 @@ type Request struct {
 	AllTenants bool   `json:"all_tenants,omitempty"`
 	First      string `json:"first,omitempty"`
 	Last       string `json:"last,omitempty"`
+	// Shares asks for nothing. It passes on what an earlier poll has found, from release.ToldShares on.
+	Shares Shares `json:"shares,omitzero"`
 }
 
 // Wants reports whether the request asks for a tenant's usage.
