@@ -15,12 +15,14 @@ It was acknowledged and listed as `pending`, and its alerts paged. The senders o
 ## The fix
 
 While a node's machine is over 5 s ahead of the node's time, a silence that begins within 5 s of what the machine shows begins at once. The client has made the same step, so it means the present. The silence ends when it says.
+The machine's clock is taken as it was when the request's headers arrived, so it does not matter how long the request waits for its body, or for its turn at the node. And the UI no longer names a start, just as `tidemark silence` names none.
 
 Beginning every silence at once that the machine takes to have begun would let one wrong clock start tomorrow's maintenance window today.
 
 ## The tests
 
 `TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce` in `test/cluster` fails without the fix. It also demands that silences for other times do not begin. The run above had no false page with the fix.
+`TestASilenceThatWaitsAtItsNodeAfterAStepOfAllClocksBeginsAtOnce`, beside it, sends the body 8 s after the headers, and fails if the start is compared with the clock only then. The UI's form is tested in a browser, but not across a step.
 
 That run still had 600 of `stray-item`, which were the checker's own. It ended alerts by the stepped clock, and judged them by the run's time. [It now dates its items by the run's time too](changed-fault-tests.md#items-go-by-the-runs-time).
 
@@ -38,9 +40,20 @@ K28 guessed that the silences had ended early. They last two days.
 
 A second reader took the fix out, and its test failed because the silenced alert paged. With the fix it passed under the race detector. The run with a stepped `time.Now` was not repeated, and the rest is by reading.
 
-The UI dates a silence as it is sent, by the node's `Date` header to within 2.5 s, so a form that has been open for long is covered. `tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
+`tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
 Two narrow cases remain. A request that is over 5 s on its way is `pending` as before. And if one machine alone is an hour ahead, a silence that it is sent for an hour from now, to within 5 s, mutes at once.
 
 ## What is left
 
-`TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` in `internal/heartbeat` is marked as expected to fail. It shows that the node no longer takes a start for the present if the request was 6 s on its way. It posts no silence, and no test shows the case of one machine that is ahead. Nothing has been built for this.
+`TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` in `internal/heartbeat` is marked as expected to fail. It shows that the node no longer takes a start for the present if the request was 6 s on its way. It posts no silence, and no test shows the other two cases.
+
+No fix is possible for a client that names a start, as amtool does. The request has only that time, and says neither what the client's clock showed nor when it was sent. In each of these pairs, every node sees the same clocks and the same request:
+
+| The nodes see | It must mute at once, or there is a false page | It must not mute yet, or a page is lost |
+|---|---|---|
+| Machines that are an hour ahead, and a start 6 s before what they show | The client shares the step, and its request took 6 s | The client's clock is right, and it plans a silence for 59 min 54 s from now |
+| No step, and a start in an hour | The client's clock has stepped before the machines' | The client plans a silence for then |
+| One machine that is an hour ahead, and a start at what it shows | The client has stepped with it, before the other machines | That machine is wrong, and the client plans a silence for then |
+
+So the 5 s only choose which of the two is served. A longer bound would pass the marked test, and start more planned silences early by the whole step.
+Holding the pages back until the nodes follow the step, or give it up, would not do either. A machine can stay wrong for good, and the alerts would then be held for the whole step, which is what muting them does.

@@ -3,7 +3,9 @@
 package cluster
 
 import (
+	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -175,6 +177,37 @@ func TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce(t *testing.T) {
 		require.Subset(t, hook.distinct("firing"), []string{"firing Later", "firing Between"}, "a silence that is to begin at another time mutes already")
 	})
 	assert.Empty(t, hook.distinct("firing Muted"), "the silenced alert paged")
+}
+
+// The request's headers arrive at once, and its body eight seconds later.
+func TestASilenceThatWaitsAtItsNodeAfterAStepOfAllClocksBeginsAtOnce(t *testing.T) {
+	t.Parallel()
+	const step = time.Hour
+	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2})
+	m := team{t, c.Nodes[0].URL, "a"}
+	m.configure(startWebhook(t).URL, true)
+	m.silence("Other") // It waits until the node has compared its clock.
+	stepClock(t, c.Nodes[0], step, time.Hour)
+	var made struct{ SilenceID string }
+	eventually(t, func(t *assert.CollectT) {
+		body, sender := io.Pipe()
+		begins := time.Now().Add(step)
+		go func() {
+			fmt.Fprintf(sender, `{"matchers": [{"name": "alertname", "value": "Muted"}], "startsAt": %q, `, begins.Format(time.RFC3339Nano))
+			time.Sleep(8 * time.Second)
+			fmt.Fprintf(sender, `"endsAt": %q}`, begins.Add(time.Hour).Format(time.RFC3339))
+			sender.Close()
+		}()
+		request, err := http.NewRequest("POST", m.url+"/alertmanager/api/v2/silences", body)
+		require.NoError(t, err)
+		request.Header.Set("X-Scope-OrgID", m.id)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.NoError(t, json.NewDecoder(response.Body).Decode(&made))
+	})
+	assert.Contains(t, m.must("GET", "/alertmanager/api/v2/silence/"+made.SilenceID, "").body, `"active"`, "the silence is left pending")
 }
 
 // The step is the fault clock-behind of tidemark-lab. The node believes it, because its sender is catching up with a backlog.

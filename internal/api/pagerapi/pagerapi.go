@@ -109,6 +109,8 @@ type request struct {
 	tenant string
 	memory *budget.Pool
 	held   int64
+	// arrived is when the node began to serve it, before any wait.
+	arrived time.Time
 }
 
 // A refusal is an error with the status that reports it.
@@ -127,7 +129,7 @@ func (a api) serve(h func(*request) error) func(http.ResponseWriter, *http.Reque
 	return func(w http.ResponseWriter, r *http.Request, tenant string) {
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
-		call := &request{Request: r, w: w, ctx: ctx, tenant: tenant, memory: a.Memory}
+		call := &request{Request: r, w: w, ctx: ctx, tenant: tenant, memory: a.Memory, arrived: time.Now()}
 		defer func() { a.Memory.Give(call.holder(), call.held) }()
 		permit, err := a.requests.Acquire(ctx, scheduler.Claim{Flow: scheduler.Flow{Tenant: tenant}, Limit: requestsPerTenant, MaxWait: requestTimeout})
 		if err != nil {

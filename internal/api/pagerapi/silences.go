@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/proto"
@@ -159,8 +160,9 @@ func (a api) postSilence(r *request) error {
 	if err != nil {
 		return err
 	}
-	// The UI and amtool begin a silence at once by naming their own time. After a step forwards that is ahead of now.
-	if a.SteppedTo(s.StartsAt) {
+	// amtool begins a silence at once by naming its own time. After a step forwards that is ahead of now. It is
+	// compared with what the machine showed when the request arrived, since that may have waited for its turn or its body.
+	if a.SteppedTo(s.StartsAt + time.Since(r.arrived).Milliseconds()) {
 		s.StartsAt = now
 	}
 	var old *pagerstate.Silence

@@ -110,8 +110,9 @@ function Form({ done }: { done: () => void }) {
       async () => {
         if (!matchers || !seconds(length) || !createdBy || !comment)
           throw new Failure(400, "a silence needs matchers, a length like 2h, your name and a reason");
-        const [startsAt, endsAt] = [now(), now() + seconds(length)].map((t) => new Date(t * 1000));
-        const body = JSON.stringify({ matchers, startsAt, endsAt, createdBy, comment });
+        // Without a start it begins at once, whatever the clocks show and however slow the request is.
+        const endsAt = new Date((now() + seconds(length)) * 1000);
+        const body = JSON.stringify({ matchers, endsAt, createdBy, comment });
         await request(`${api}/silences`, { method: "POST", headers: { "Content-Type": "application/json" }, body });
         localStorage.setItem("author", createdBy);
       },
