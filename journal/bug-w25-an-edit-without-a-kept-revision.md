@@ -5,7 +5,7 @@
 ## How it shows
 
 As [W19](bug-w19-an-edit-reaches-back-into-a-hold.md) did: a threshold is raised in an outage, and an earlier breach never pages. A recorder that is renamed leaves [a hole](bug-w3-a-new-recorder-leaves-a-hole.md).
-It took more edits in one hold than fit in the tenant's share of the catalog. It can still happen before an upgrade is finalized, or to a deleted group's newest alerts if the catalog is recovered in the same hold.
+It took more edits in one hold than fit in the tenant's share of the catalog. It also happened if the catalog was recovered in the same hold, and it can still happen before an upgrade is finalized.
 
 ## The cause
 
@@ -19,13 +19,21 @@ A tenant that has no superseded revision may go over its share by one, or a full
 A recovered catalog now keeps the superseded revisions of the groups that it has, under their old numbers, so a partition goes on with the one that it had reached.
 A group that has no state starts with its newest, since it may have been deleted in a change that was lost. No format changed.
 
+A partition forgets a deleted group that has finished, so since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog dates such a group's revisions to the deletion. An alert that a later one added then judged no window.
+The leader now takes the end of the revision before for its beginning. A group that has evaluated nothing still goes by the deletion, so that no page is repeated.
+
+Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits.
+No other node knows of it. So it does so only for a group that records nothing and is in no circle of groups, and only if the edit has changed neither what the group reads nor which alerts it has. A new threshold is such an edit.
+
 ## What is left
 
-Before an upgrade is finalized, the catalog must stay readable by the last release. An edit could be refused while its group is behind, but that could not cover the lateness, by which every group always is. It was not built, since finalizing ends the fault.
-Nor could any fix be whole then: a node of release 0.1.0 may take the edit and lead the group, and it goes by the newest definition at once.
-A partition forgets a group that has finished, so one without a state may have all its windows left or none, and to evaluate them again would repeat old pages.
-So since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog dates a deleted group's revisions to the deletion. One that still has a state goes on. But by the code, an alert that a revision adds which it had not yet begun judges no window.
-`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept`, in `internal/ruler`, is still marked as expected to fail.
+Until the upgrade is finalized: any other edit, a deletion, and an edit after which the group gets another leader. No fix can be whole there.
+Take two histories in which a series was at 9 in a hold. The threshold was 5 in one and 20 in the other, and both are edited to 10. The edit goes to a node of release 0.1.0, which takes it, and the catalog overwrites the definition, as every replica must while one of them is of that release.
+The group's partition is led by such a node too. It now has the same catalog, rule state and points in both histories, and owes a page in only the first. Nothing in this release runs on that path.
+While all nodes are new, they could refuse edits in a hold, or keep the revisions in a file that 0.1.0 ignores. We built neither: the operator can then finalize, which ends the fault.
+`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail.
+
+By the code, a group also judges none of its windows if it is made and deleted, and the catalog recovered, all before its partition has had a leader. It then looks like one that has finished. No test shows that.
 
 ## The tests
 
@@ -33,11 +41,14 @@ So since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog d
 The ruler's tests of W19 show what a kept revision is good for.
 `TestARecoveredCatalogKeepsItsRevisions` fails without the second fix. In the ruler, `TestAnEditDuringAHoldLosesNoPageThoughTheCatalogIsRecovered` shows the page that this saves, with a simulated catalog,
 and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group without a state starts with its oldest revision.
+`TestAnAlertThatADeletedGroupGotInAHoldPagesThoughTheCatalogIsRevived` fails without the third fix, and `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` without the leader's memory.
+`TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept` fails if that is used in a circle, where both groups then wait for good.
 
 ## What it cost
 
 A new field in the catalog's entries, at cluster version 4. A tenant near its share edits one group in each lateness, and in a hold only one until that ends. Taking one rule out of a group is an edit, and is refused too.
 Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
+Before the upgrade is finalized, a new threshold now waits for the old windows, as it does afterwards. The readers of that group's `ALERTS` wait with it, which is for one lateness if nothing is held.
 
 ## What failed first
 
@@ -49,3 +60,5 @@ A second reader saw both tests fail when `keep_all` is ignored. `TestEditsThatFi
 The earlier breach pages, with its true start and end. They also found that a large `tidemark rules apply` now stopped halfway with no fault at all, which is [W34](bug-w34-a-large-apply-stops-halfway.md).
 
 A second reader checked the recovery by reading, for a partition that is before, at or beyond the revisions of the recovered copy, and for a second recovery, and found no fault. It was not run on real nodes.
+
+Nobody has attacked the last two fixes yet.

@@ -1325,3 +1325,8 @@ It has two larger cases, and demands that a metric without a hole is spared whil
 ## Exemplars in one entry
 
 `TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bug-d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were. No second reader has checked this yet.
+
+## An edit of which no revision is kept
+
+`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` lost its mark with a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), and shares its steps with the marked test of what is left. Its times and its demand are the same.
+It has a second host, which stays below both of its thresholds. No second reader has checked it yet.

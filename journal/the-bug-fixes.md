@@ -53,6 +53,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that arrives after its timeout | |
+| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Two earlier thresholds, once a node of 0.1.0 or a new leader has only the edited group | Kept, not dropped: the leader's memory of the old definition, which narrows it |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
@@ -99,7 +100,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [L12](bug-l12-a-node-that-began-alone.md) | A restored process that is killed at once. For a node on a new machine, no fix is possible | Reading the peers file before each acknowledgement. The like of it failed for L19 |
-| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Edits before an upgrade is finalized, and a deleted group's newest alerts after a recovery | Refusing edits in a hold. No fix can be whole while a node of 0.1.0 may lead. There is no idea for the second part |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |

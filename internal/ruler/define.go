@@ -13,7 +13,7 @@ import (
 func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	g := s.work.group
 	op := rulestate.Define{
-		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.definedAt(),
+		Group: s.id, Tenant: s.tenantID, Catalog: s.rulesVersion, Revision: s.source.Revision, At: s.beganAt(),
 		Next: s.nextWindow(state), Delay: max(g.Ahead, g.QueryOffset).Milliseconds(), Rules: g.Keys(),
 		KeepGaps: s.gapsToKeep(state), FormerGaps: s.cfg.allows(release.FormerGaps),
 	}
@@ -35,12 +35,26 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 // definedAt is when the step's revision was made. The node that took it may have had a clock that was ahead.
 func (s *step) definedAt() int64 { return min(s.source.UpdatedAt, s.Now()) }
 
+// beganAt is definedAt, but for the later revisions of a deleted group, which a revived catalog dates to the deletion. Each began as the one before it ended.
+func (s *step) beganAt() int64 {
+	for _, earlier := range s.listed {
+		if earlier.EndedBy == s.source.Revision {
+			return min(earlier.EndedAt, s.definedAt())
+		}
+	}
+	return s.definedAt()
+}
+
 // nextWindow returns the first window of the step's revision. The state is that from before it, and nil for a new group.
 func (s *step) nextWindow(state *rulestate.Group) int64 {
 	if state == nil {
 		return s.work.group.WindowFrom(s.id, s.definedAt())
 	}
-	return s.work.group.WindowFrom(s.id, max(state.Last+2, min(state.Next, s.definedAt())))
+	from := s.beganAt()
+	if state.Last == 0 {
+		from = s.definedAt() // The partition may have finished and forgotten a deleted group, and must not evaluate its windows again.
+	}
+	return s.work.group.WindowFrom(s.id, max(state.Last+2, min(state.Next, from)))
 }
 
 // rulesInForce returns the rules for the group's next window. They are its own, unless an older revision has recorded ahead.

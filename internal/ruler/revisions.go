@@ -15,7 +15,7 @@ import (
 
 // An edit or a deletion takes effect at the time when it was made, however far behind its group is. The catalog keeps the
 // superseded revision, which evaluates the windows before that time and then gives way. So a hold changes nothing in which
-// definition judges which window. If the catalog has kept no such revision, the newest one takes over at once.
+// definition judges which window. If the catalog has kept no such revision, the newest one takes over at once, but see unkept.go.
 
 const (
 	// never is the next window of a deleted group that has finished. It keeps no reader waiting.
@@ -74,7 +74,7 @@ func (s *step) load() error {
 		if err != nil {
 			g = &rules.Group{Interval: rules.DefaultInterval} // It has nothing to evaluate until the revision that mends it.
 		}
-		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn}
+		*s.work = work{group: g, revision: s.source.Revision, withdrawn: s.work.withdrawn, seen: s.work.seen}
 		s.streak = streak{}
 		s.owner.parsed.Store(s.id, g)
 	}

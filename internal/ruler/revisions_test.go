@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -222,23 +223,90 @@ func TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain(t *testing.T) {
 	})
 }
 
-// The upgrade has not been finalized. Host b breaches from 100 s to 160 s, in an outage.
-func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
-	if knownbug.Open(t, "W25", "a missed page") {
-		return
-	}
+// pagesOfAnUnkeptRevision has host b breach from 100 s to 160 s, in an outage, and host c only by a later threshold. The upgrade has not been finalized.
+func pagesOfAnUnkeptRevision(t *testing.T, meanwhile func(*world)) (pages string) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.fail("revisions", true)
-		w.send(`load{host="b"} 0-100=1 100-160=9 160-400=1`)
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-400=1` + "\n" + `load{host="c"} 0-100=1 100-160=4 160-300=1 300-400=4`)
 		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
 		w.runTo(60)
 		w.fail("agents", true)
 		w.runTo(200)
 		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 10}]}`, 0)
+		w.runTo(205)
+		meanwhile(w)
 		w.runTo(210)
 		w.fail("agents", false)
-		assert.Contains(t, w.runTo(400), "fires", "a missed page")
+		pages = w.runTo(400)
+	})
+	return pages
+}
+
+func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
+	assert.Contains(t, pagesOfAnUnkeptRevision(t, func(*world) {}), "fires", "a missed page")
+}
+
+func TestManyEditsInAHoldNeitherLoseNorAddAPageEvenIfNoRevisionIsKept(t *testing.T) {
+	pages := pagesOfAnUnkeptRevision(t, func(w *world) {
+		w.load(`{name: reader, interval: 10s, rules: [{alert: Any, expr: 'count(ALERTS{alertname="High"})'}]}`, 1)
+		for threshold := 9; threshold >= 3; threshold-- {
+			w.load(fmt.Sprintf(`{name: g, interval: 10s, rules: [{alert: High, expr: load > %d}]}`, threshold), 0)
+			time.Sleep(2 * tick)
+		}
+	})
+	assert.Contains(t, pages, `High{host="b"} fires from 100s`, "a missed page")
+	assert.Contains(t, pages, `High{host="c"} fires from 300s`, "the newest threshold never takes over")
+	assert.Contains(t, pages, `Any{} fires from 300s`, "the reader waits for good")
+	assert.NotContains(t, pages, `High{host="c"} fires from 100s`, "a false page")
+}
+
+func TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const group = `{name: %s, interval: 10s, rules: [{alert: %[1]s, expr: 'load > %d unless on () ALERTS{alertname="%s", host="none"}'}]}`
+		w := newWorld(t, "http://a")
+		w.fail("revisions", true)
+		w.send(`load{host="b"} 0-300=1 300-400=20`)
+		w.load(fmt.Sprintf(group, "g", 5, "h"), 0)
+		w.load(fmt.Sprintf(group, "h", 5, "g"), 1)
+		w.runTo(60)
+		w.fail("agents", true)
+		w.runTo(200)
+		w.load(fmt.Sprintf(group, "g", 10, "h"), 0)
+		w.runTo(210)
+		w.fail("agents", false)
+		assert.Contains(t, w.runTo(400), `g{host="b"} fires`, "a missed page")
+	})
+}
+
+func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts(t *testing.T) {
+	if knownbug.Open(t, "W25", "a missed page") {
+		return
+	}
+	assert.Contains(t, pagesOfAnUnkeptRevision(t, func(w *world) { w.restart(0) }), "fires", "a missed page")
+}
+
+// An edit in the hold adds an alert and changes the interval. Host b breaches before that and after it, and the group is then deleted.
+func TestAnAlertThatADeletedGroupGotInAHoldPagesThoughTheCatalogIsRevived(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-100=1 100-130=9 130-180=1 180-210=9 210-900=1`)
+		w.load(`{name: g, interval: 2m, rules: [{alert: Never, expr: load > 50}]}`, 0)
+		w.runTo(150)
+		w.fail("agents", true)
+		w.runTo(160)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(300)
+		w.delete("g")
+		saved := w.copyOfCatalog()
+		w.reviveCatalog(saved)
+		w.runTo(310)
+		w.fail("agents", false)
+		assert.Regexp(t, `^a: High{host="b"} fires from 18\ds\n.*resolved.*\n$`, w.runTo(600), "a missed page")
+		require.Nil(t, w.nodes[0].replicas[0].state.Group(1))
+		saved.Version = w.RulesVersion() // The nodes must see that this is another catalog.
+		w.reviveCatalog(saved)
+		assert.Empty(t, w.runTo(900), "a page is repeated")
 	})
 }
 

@@ -54,6 +54,8 @@ type work struct {
 	succession succession
 	// withdrawn is the latest change of the group for which withdraw has run.
 	withdrawn uint64
+	// seen are the revisions that withRecalled may need.
+	seen revisions
 
 	took time.Duration
 }
@@ -105,7 +107,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if state != nil && state.Next == never && state.Revision > s.listed.newest().Revision {
 		return never, nil
 	}
-	s.revisions = s.listed.from(state)
+	s.revisions = s.withRecalled(state)
 	if err := s.load(); err != nil {
 		return 0, err
 	}
