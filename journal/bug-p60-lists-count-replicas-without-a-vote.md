@@ -41,6 +41,6 @@ A second reader ran the tests of `ruler` and `rulesapi`, which pass, and the two
 - **A joint membership** names no voters, since all but the founder are unannounced until it ends.
 - **A deposed leader** needs a majority of its voters. That shares a node with every majority of the same voters, and of those one change later. An only voter cannot be deposed.
 - **Stale voters leave a narrow case, which is new with this fix.** A leader is paused while the others make two changes of membership, and the catalog still names it as a holder. It wakes, and answers before it steps down, as does one of its former voters that lags.
-  If those two answer first, they confirm a list that is as old as the follower's state. Before, a third holder had to answer. That is the open bug [P62](bug-p62-former-voters-confirm-a-list.md).
+  If those two answer first, they confirm a list that is as old as the follower's state. Before, a third holder had to answer. That was [P62](bug-p62-former-voters-confirm-a-list.md), since whose fix every replica names its voters, and no leader is needed.
 
 The older count among all holders was still enough by itself, which was [P61](bug-p61-newcomers-confirm-a-list.md).

@@ -23,7 +23,7 @@ It also lets two of three voters confirm a list while a fourth replica is being 
 
 The evaluation of rules and the watchdog do not ask for the rules' alerts. No replica tells them that it has no vote, so they count as before.
 
-The rule does not close [P62](bug-p62-former-voters-confirm-a-list.md), since a former voter that lags believes that it votes.
+The rule did not close [P62](bug-p62-former-voters-confirm-a-list.md), since a former voter that lags believes that it votes. That has its own fix.
 
 ## The tests
 

@@ -1,22 +1,33 @@
-# P62: a deposed leader and a former voter can confirm a list of alerts
+# P62: a deposed leader and a former voter could confirm a list of alerts
 
-**This bug is open.** It came with the fix of [P60](bug-p60-lists-count-replicas-without-a-vote.md), and breaks promise R13. Pages do not depend on the lists.
+It came with the fix of [P60](bug-p60-lists-count-replicas-without-a-vote.md), and broke promise R13. Pages do not depend on the lists.
 
 ## How it showed
 
 A second reader found it by reading, and it has not been seen on real nodes. A leader is paused while the others make two changes of membership, and the catalog still names it as a holder.
-It wakes, and answers a list before it steps down, as does one of its former voters that lags. If those two answer first, the list is as old as their state, and has no warning.
+It wakes, and answers a list before it steps down, as does one of its former voters that lags. If those two answered first, the list was as old as their state, and had no warning.
 
 ## The cause
 
-A majority of the voters that a leader names confirms a list. After two changes of membership, that majority need not share a node with a majority of the present voters.
+A majority of the voters that a leader named confirmed a list. After two changes of membership, that majority need not share a node with a majority of the present voters.
+The count of [P61](bug-p61-newcomers-confirm-a-list.md) had the same hole, since it took each replica's word that it votes.
 
 ## The fix
 
-None has been built. The rule of [P61](bug-p61-newcomers-confirm-a-list.md) does not help, since both replicas believe that they vote.
-Their answers are the same as those of a true leader and its follower while the third voter and two newcomers are down, and that list must not be marked.
-The leader could have the log confirm that it leads before it names its voters. That would cost a round trip or a commit for each partition of every list.
+Lists now count as queries do. The log begins no change of membership before a majority knows that the last one is committed, so a majority of outdated voters always includes one that knows better. Nobody had asked it.
+Now every replica names the voters that it knows, with the place in the log where they changed, and both counts go by the newest.
+A restart can make a replica forget that a change was committed. So while the catalog names more holders than there are voters, one that has not caught up since it started does not count.
 
 ## The tests
 
-`TestADeposedLeaderAndAFormerVoterConfirmNoList` in `ruler` is marked as expected to fail.
+`TestADeposedLeaderAndAFormerVoterConfirmNoList` in `ruler` has five cases, and each fails without the fix. It [replaces](changed-fault-tests.md#former-voters-and-a-list) the marked test of that name, whose state the log cannot reach.
+`TestADeposedLeaderMarksNoListThatThePresentVotersAnswer`, `TestARestartMarksNoList` and the tests of P60 and P61 guard promise Q1. All of these have fake replicas.
+
+## What it cost
+
+One more field for each group in the answer, which earlier builds ignore. Their own answers count as before, so the fix is whole once all nodes run this release. No round trip was added, and the cases of P60 no longer need a leader.
+During a move, a list that needs a replica which is starting or stalled waits up to 4 s for it, and is then marked, as a query is.
+
+## What failed first
+
+Nothing was built. We had meant to have the log confirm the leader before it names its voters. That would have cost a round trip for each partition of every list, and left the hole in the other count.

@@ -1330,3 +1330,9 @@ It has two larger cases, and demands that a metric without a hole is spared whil
 
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` lost its mark with a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), and shares its steps with the marked test of what is left. Its times and its demand are the same.
 It has a second host, which stays below both of its thresholds. No second reader has checked it yet.
+
+## Former voters and a list
+
+The marked test of [P62](bug-p62-former-voters-confirm-a-list.md) had two of three voters miss every change of membership, with no restart. The log cannot reach that state, since it begins no change before a majority knows of the last, and queries rest on the same rule.
+`TestADeposedLeaderAndAFormerVoterConfirmNoList` keeps its holders, its deposed leader and its demand. The follower now either knows of the first change, or has forgotten it in a restart. Two more cases add a present voter. All five fail without the fix.
+Its fake replicas, which the tests of P60 and P61 share, now say that they have caught up. This has yet to have a second reader.

@@ -103,7 +103,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
 | [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy on the same bucket removes the original's records of deletions | Removing only the records of known members. A copy can have the same addresses, as in [L80](bug-l80-a-copy-at-the-same-addresses.md) |
-| [P62](bug-p62-former-voters-confirm-a-list.md) | A list of alerts that a deposed leader and a former voter confirm | Having the log confirm the leader before it names its voters. That costs a round trip or a commit for each partition of every list, and was not built |
 
 ### Remainders that no test shows
 

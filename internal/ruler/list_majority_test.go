@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,6 +36,10 @@ func (bareReplica) Rules() *rulestate.State    { return rulestate.New() }
 // A split is a partition of which only some holders answer. Node 1 takes itself for the leader.
 type split struct {
 	holders, voters, unannounced, answering []rpc.NodeID
+	// later has the voters that some replicas know from a later change of membership. The higher the node, the later that is.
+	later map[rpc.NodeID][]rpc.NodeID
+	// starting are the replicas that have not caught up since they started.
+	starting []rpc.NodeID
 }
 
 func (c split) confirmsAList(t *testing.T) (confirmed bool) {
@@ -43,9 +48,11 @@ func (c split) confirmsAList(t *testing.T) (confirmed bool) {
 		asker := NewScheduler(Config{Catalog: placedOn{holders: c.holders}, Network: networks[4], Clock: clock.System()})
 		for _, id := range c.answering {
 			s := NewScheduler(Config{Network: networks[id-1], Clock: clock.System()})
-			s.replicas.Store(&map[model.Partition]Replica{
-				0: bareReplica{status: multiraft.Status{Leading: id == 1, Voters: c.voters, Unannounced: c.unannounced}},
-			})
+			status := multiraft.Status{Leading: id == 1, Serving: !slices.Contains(c.starting, id), Voters: c.voters, Unannounced: c.unannounced}
+			if voters, ok := c.later[id]; ok {
+				status.Voters, status.ConfigIndex = voters, uint64(id)
+			}
+			s.replicas.Store(&map[model.Partition]Replica{0: bareReplica{status: status}})
 		}
 		confirmed = asker.gather(t.Context(), []*catalog.RuleGroup{{Created: 1}}, true)[1].confirmed
 	})

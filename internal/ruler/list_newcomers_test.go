@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -29,12 +28,34 @@ func TestNewcomersWithoutAVoteMarkNoList(t *testing.T) {
 	}
 }
 
-// This is promise R13. Nodes 3, 4 and 5 have become the voters, which nodes 1 and 2 have both missed.
+// This is promise R13. Nodes 3, 4 and 5 have become the voters, and node 1 has missed it all. The log makes no second change before
+// a majority knows of the first, so node 2 has heard of that one, though a restart can make it forget.
 func TestADeposedLeaderAndAFormerVoterConfirmNoList(t *testing.T) {
-	if knownbug.Open(t, "P62", "a list from two former voters is not marked") {
-		return
-	}
 	type ids = []rpc.NodeID
-	stale := split{holders: ids{1, 2, 3, 4, 5}, voters: ids{1, 2, 3}, answering: ids{1, 2}}
-	assert.False(t, stale.confirmsAList(t), "a list from two former voters is not marked")
+	type known = map[rpc.NodeID]ids
+	for name, c := range map[string]split{
+		"node 2 knows of a promotion":      {answering: ids{1, 2}, later: known{2: {1, 2, 3, 4}}},
+		"node 2 knows of a demotion":       {answering: ids{1, 2}, later: known{2: {2, 3}}},
+		"node 2 has restarted":             {answering: ids{1, 2}, starting: ids{2}},
+		"both have restarted":              {answering: ids{1, 2, 3}, starting: ids{1, 2}},
+		"one present voter is beside them": {answering: ids{1, 2, 3}, later: known{2: {1, 2, 3, 4, 5}, 3: {3, 4, 5}}},
+	} {
+		c.holders, c.voters = ids{1, 2, 3, 4, 5}, ids{1, 2, 3}
+		assert.False(t, c.confirmsAList(t), "a list from two former voters is not marked: %s", name)
+	}
+}
+
+// This is promise Q1.
+func TestADeposedLeaderMarksNoListThatThePresentVotersAnswer(t *testing.T) {
+	type ids = []rpc.NodeID
+	moved := split{holders: ids{1, 2, 3, 4, 5}, voters: ids{1, 2, 3}, answering: ids{1, 4, 5}, later: map[rpc.NodeID]ids{4: {3, 4, 5}, 5: {3, 4, 5}}}
+	assert.True(t, moved.confirmsAList(t))
+	moved.answering = ids{4, 5}
+	assert.True(t, moved.confirmsAList(t), "they need no leader")
+}
+
+// This is promise Q1. Without a move there is no change of membership that a replica could have forgotten.
+func TestARestartMarksNoList(t *testing.T) {
+	type ids = []rpc.NodeID
+	assert.True(t, split{holders: ids{1, 2, 3}, voters: ids{1, 2, 3}, answering: ids{2, 3}, starting: ids{2}}.confirmsAList(t))
 }

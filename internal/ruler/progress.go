@@ -8,6 +8,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
@@ -39,7 +40,9 @@ type progress struct {
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
-	// Voters come with the Rules from a leader, unless some have only just become voters.
+	// Membership comes with the Rules, except from earlier builds.
+	Membership *membership `json:"membership,omitempty"`
+	// Voters come with the Rules from a leader, unless some have only just become voters. Earlier builds know no more than this.
 	Voters []rpc.NodeID `json:"voters,omitempty"`
 	// NoVote comes with the Rules from a replica that is no voter, as far as it knows.
 	NoVote bool `json:"no_vote,omitempty"`
@@ -48,6 +51,17 @@ type progress struct {
 	from rpc.NodeID
 	// confirmed is set by gather if a majority of the replicas answered. For a list, those without a vote are left out.
 	confirmed bool
+}
+
+// A membership is what a replica knows of its partition's voters.
+type membership struct {
+	// Index is where they last changed in the log.
+	Index  uint64       `json:"index"`
+	Voters []rpc.NodeID `json:"voters"`
+	// Starting says that the replica has not caught up since it started, and so may have forgotten a change.
+	Starting bool `json:"starting,omitempty"`
+	// Unannounced says that some have only just become voters.
+	Unannounced bool `json:"unannounced,omitempty"`
 }
 
 type ruleProgress struct {
@@ -116,11 +130,10 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			if leading {
 				p.Leader = s.leaderStatusOf(id)
 			}
-			p.NoVote = request.Rules && !slices.Contains(status.Voters, s.cfg.Network.Self())
-			if !request.Rules {
+			if request.Rules {
+				p.addVoters(status, s.cfg.Network.Self())
+			} else {
 				p.Leader.Early = nil
-			} else if leading && len(status.Unannounced) == 0 {
-				p.Voters = status.Voters
 			}
 			answer = append(answer, p)
 			groups = append(groups, g)
@@ -135,51 +148,83 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 	return answer, nil
 }
 
+// addVoters adds what a list needs to count a majority.
+func (p *progress) addVoters(status multiraft.Status, self rpc.NodeID) {
+	announced := len(status.Unannounced) == 0
+	p.Membership = &membership{Index: status.ConfigIndex, Voters: status.Voters, Starting: !status.Serving, Unannounced: !announced}
+	p.NoVote = !slices.Contains(status.Voters, self)
+	if status.Leading && announced {
+		p.Voters = status.Voters
+	}
+}
+
 // A poll is the replicas' answers about one group.
 type poll struct {
 	source   *catalog.RuleGroup
 	replicas []rpc.NodeID
 	best     progress
-	answers  int
-	votes    int // the answers without NoVote
-	answered []rpc.NodeID
-	voters   []rpc.NodeID // as the leader has named them
+	answers  []progress
+	newest   *membership // of those that the answers have
+	named    bool        // whether a leader has named its Voters
 	led      bool
 }
 
 func (p *poll) add(answer progress) {
-	p.answers++
-	if p.answers == 1 || answer.after(p.best) {
+	confirmed := p.best.confirmed
+	if len(p.answers) == 0 || answer.after(p.best) {
 		p.best = answer
 	}
+	p.answers = append(p.answers, answer)
 	p.led = p.led || answer.Leading
-	p.answered = append(p.answered, answer.from)
-	if answer.Voters != nil {
-		p.voters = answer.Voters
+	p.named = p.named || answer.Voters != nil
+	switch m := answer.Membership; {
+	case m != nil && (p.newest == nil || m.Index >= p.newest.Index):
+		p.newest = m
+	case p.newest == nil && answer.Voters != nil:
+		p.newest = &membership{Voters: answer.Voters}
 	}
-	if !answer.NoVote {
-		p.votes++
-	}
-	// If the voters that have answered outnumber the silent replicas, those cannot have committed anything by themselves.
-	silent := len(p.replicas) - p.answers
-	p.best.confirmed = p.votes > silent || p.mostVotersAnswered()
+	p.best.confirmed = confirmed || p.votersOutnumberSilent() || p.mostVotersAnswered()
 }
 
-// mostVotersAnswered reports whether a majority of the leader's voters have answered. During a move and after a recovery,
-// the catalog also names replicas that have no vote.
-func (p *poll) mostVotersAnswered() bool {
-	answered := 0
-	for _, id := range p.voters {
-		if slices.Contains(p.answered, id) {
-			answered++
+// votersOutnumberSilent reports whether the replicas that have not answered are too few to have committed anything by themselves.
+// A former voter may not know that it is one, so only the newest voters count, and during a move only those that have caught up.
+func (p *poll) votersOutnumberSilent() bool {
+	votes := 0
+	for _, a := range p.answers {
+		switch {
+		case a.NoVote:
+		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
+		case a.Membership != nil && a.Membership.Starting && len(p.replicas) > len(p.newest.Voters):
+		default:
+			votes++
 		}
 	}
-	return answered > len(p.voters)/2
+	return votes > len(p.replicas)-len(p.answers)
+}
+
+// mostVotersAnswered reports whether a majority of the newest voters have answered. During a move and after a recovery,
+// the catalog also names replicas that have no vote. If those voters were outdated, one of such a majority would
+// have said so, as package quorum explains. The answer of an earlier build cannot, and counts only on a leader's word.
+func (p *poll) mostVotersAnswered() bool {
+	if p.newest == nil {
+		return false
+	}
+	votes := 0
+	for _, a := range p.answers {
+		sure := p.named
+		if a.Membership != nil {
+			sure = !a.Membership.Starting && !a.Membership.Unannounced
+		}
+		if sure && slices.Contains(p.newest.Voters, a.from) {
+			votes++
+		}
+	}
+	return votes > len(p.newest.Voters)/2
 }
 
 // quality needs a majority beside the leader, who may be deposed without knowing it.
 func (p *poll) quality() scatter.Quality {
-	return scatter.QualityOf(p.answers > 0, p.led && p.best.confirmed)
+	return scatter.QualityOf(len(p.answers) > 0, p.led && p.best.confirmed)
 }
 
 // gather asks every replica of the groups' owner partitions, and keeps the furthest answer
