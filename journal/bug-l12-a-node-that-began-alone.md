@@ -1,6 +1,6 @@
 # L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket, and for a restored process that is killed at once.
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
 
 ## How it showed
 
@@ -39,6 +39,12 @@ Applying the first rule on loopback too was rejected, since a single node could 
 `TestAFirstNodeOnANewMachineGivesNoShortAnswer` takes the peers file away too, and is expected to fail. A container that has nowhere to write but its volume is in the same position.
 
 Take a first `tidemark serve` on a new machine, and the return of a grown node on a new machine while its peers are down. Both have the same flags and no file, and get no message. So they do the same. The first must serve complete answers within seconds, and so the second does.
+We looked again at whether a lesser promise could give way, since a right answer ranks above all of them.
+
+- **To refuse growth without a `--join` on loopback too** would cover only a node that never had one. The story `alone` takes the flags away after the growth, when the members that could object are down.
+- **To found a cluster only on `--expect 1`** would cover that story. But `tidemark serve` with no flags must be a whole Tidemark, and a former member can be started so too. To demand the flag only beside other flags would stop every single node that is given a port or a folder.
+- **To mark a new node's answers for a while** only moves the short answer, since its peers can be down for longer.
+
 Likewise, if all the folders of a cluster on one machine are missing at once because a mount is late, that looks the same as their deletion.
 
 ## How it was attacked
@@ -60,7 +66,20 @@ If the peers file names members that the disk has forgotten, the machine was not
 **What it does not cover.** A machine that is restored whole from before version 6.
 
 **How it was attacked.** A second reader confirmed on real processes that the writes were still lost if the memory and the data folder were restored while the folder for state was not, as with a checkpoint of one process or a home folder on a file server. After a restart, that looks just like an old disk on the same machine.
-Only the restored process can tell, since it runs alone while its peers file names members that it has never known. So a node that is alone and has taken writes now reads that file five times a second, and once more as it stops. If it finds such a member it makes a new note, which its cluster lacks, and so keeps its disk. `TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites` covers this, again with no real memory.
+Only the restored process can tell, since it runs alone while its peers file names members that it has never known. So a node that is alone and has taken writes reads that file five times a second, and once more as it stops. If it finds such a member it makes a new note, which its cluster lacks, and so keeps its disk. `TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites` covers this, again with no real memory.
 Another reader found that this read could [keep a node from stopping](bug-l95-a-lone-node-did-not-stop.md). On real processes, a lone node was then killed, stopped, grown to three, killed with them, and emptied, twice over at the same addresses and beside another lone node with the same folder for state. It was done again with a folder for state that cannot be made. Every write was taken, and no node took itself for restored or waited for the operator.
 
-**What is left.** The process may acknowledge a write and be killed before it has read the file. `TestARestoredProcessThatIsKilledBeforeItReadsItsPeersFileKeepsItsWrites` is expected to fail. Its disks then differ from an old copy's only in where the log ends. We know two ways to close that, and built neither. One is to read the file before each acknowledgement, but a folder for state that hangs then stops all writes, as [the attempt at L19](bug-l19-volume-saved-as-a-node-left.md#what-failed-first) showed. The other is to keep every copy of a running node's disk for the operator, which promise G18 forbids.
+## A restored process that is killed at once
+
+Such a process could still acknowledge a write, and be killed before it had read the file. Its disks then differed from an old copy's only in where the log ended, and the write was discarded.
+
+**The fix.** A node that is alone now reads the file before each write. A like wait [failed for L19](bug-l19-volume-saved-as-a-node-left.md#what-failed-first), since a folder for state that hung stopped all writes. But here a read that hangs has a safe answer, which is to assume the worst.
+If the read fails or takes over 2 s, the node gives its disk a note that no catalog gets, and takes writes without reading. Once a read shows no forgotten member, it makes yet another note for the catalog. So a process that was saved during the doubt keeps its disk too.
+
+**The tests.** In `internal/server`, `TestARestoredProcessHasANewNoteBeforeItTakesAWrite` and `TestAPeersFileThatHangsStopsNoWriteAndLosesNone` fail without the read. `TestANodeThatHasNeverHadPeersKeepsItsNote` rejects keeping too many disks.
+`TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has real processes, and [replaces](changed-fault-tests.md#a-restored-process-that-is-killed-at-once) the marked test. None restores real memory.
+
+**What it cost.** Each request that changes data on a single node waits for one try to open a file, and those that come together share it. A node with peers reads nothing. When the folder begins to hang, the writes under way wait 2 s.
+A copy of the disk from a time of doubt waits for the operator, where it could have been discarded.
+
+**What it does not cover.** A peers file that is missing or forbidden at the time of the write, and back at the next start. At that write the process sees just what a node sees that has never had peers.

@@ -1336,3 +1336,10 @@ It has a second host, which stays below both of its thresholds. No second reader
 The marked test of [P62](bug-p62-former-voters-confirm-a-list.md) had two of three voters miss every change of membership, with no restart. The log cannot reach that state, since it begins no change before a majority knows of the last, and queries rest on the same rule.
 `TestADeposedLeaderAndAFormerVoterConfirmNoList` keeps its holders, its deposed leader and its demand. The follower now either knows of the first change, or has forgotten it in a restart. Two more cases add a present voter. All five fail without the fix.
 Its fake replicas, which the tests of P60 and P61 share, now say that they have caught up. This has yet to have a second reader.
+
+## A restored process that is killed at once
+
+The marked test of [L12](bug-l12-a-node-that-began-alone.md) kept the peers file hidden until the node had been killed, and put the old note back after the only write. That stood for a process that had not yet read the file, but it also undid whatever a node could do before a write.
+`TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has the same steps and the same demand. It shows the file, as a restored process has it from its first moment, and then writes once more and kills the node at once.
+Without the fix it fails unless the periodic read falls between those steps, so a test in `internal/server` has the same case without that read. A file that is hidden during every write is no longer tested, and L12's page says that it is not covered.
+`TestALoneNodeStopsThoughItsPeersFileHangs` only shares its pipe with a new test. This has yet to have a second reader.

@@ -24,14 +24,15 @@ const (
 	remindEvery = time.Minute
 	// noteTimeout is how long a node's first write waits for a catalog that does not work.
 	noteTimeout = 2 * time.Second
-	// lastReadTimeout is how long a node that is stopping waits for a read of its peers file.
-	lastReadTimeout = 500 * time.Millisecond
 )
 
 // loneWrites remembers whether this node has taken writes while it was its cluster's only member.
 type loneWrites struct {
 	mu    sync.Mutex
 	taken atomic.Bool
+	// doubted says that the disk has a note which no catalog gets, since this process may have been restored.
+	doubted atomic.Bool
+	peers   peersReader
 	// end is the note of how the last earlier run with such writes ended, or 0.
 	end int64
 	// sameMachine says that the peers file names members which the disk has forgotten, so only the disk has been put back.
@@ -61,15 +62,26 @@ func (n *node) recordLoneWrites() {
 }
 
 func (n *node) recordLoneWrite() error {
-	if n.lone.taken.Load() || !n.alone() {
+	if !n.alone() {
 		return nil
+	}
+	if n.lone.taken.Load() {
+		return n.checkForRestoredMemory()
 	}
 	n.lone.mu.Lock()
 	defer n.lone.mu.Unlock()
 	if n.lone.taken.Load() {
 		return nil
 	}
-	note := time.Now().UnixMilli()
+	return n.noteLoneWrites()
+}
+
+// newNote returns a note of lone writes. It is a time, but only its identity counts.
+func newNote() int64 { return time.Now().UnixMilli() }
+
+// noteLoneWrites makes a new note. The caller holds n.lone.mu.
+func (n *node) noteLoneWrites() error {
+	note := newNote()
 	if err := n.dir.SaveWroteAlone(note); err != nil {
 		return err
 	}
@@ -101,59 +113,6 @@ func (n *node) noteEndOfLoneWrites(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// watchForRestoredMemory makes a new note of lone writes if the peers file names members that this process has never known.
-// The process has then been restored with its memory and its disk, and its folder for state has not. After a restart, that
-// would look as if only the disk had been put back. Writes do not wait for this, since that folder may hang.
-func (n *node) watchForRestoredMemory(ctx context.Context) error {
-	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
-	for running := err == nil; running; {
-		running = clock.Sleep(ctx, diskCheckEvery)
-		if n.lone.taken.Load() && n.alone() && n.hasForgottenPeers(ctx, state) && n.dir.SaveWroteAlone(time.Now().UnixMilli()) == nil {
-			n.cfg.Logger.Warn("this process seems to have been restored from before its cluster grew, and will keep its disk for the operator; "+
-				"restart it, so that it waits for the other members", "file", state.PeersFile())
-			break
-		}
-	}
-	return nil
-}
-
-// hasForgottenPeers reports whether the peers file has a member of this cluster that the catalog lacks.
-func (n *node) hasForgottenPeers(ctx context.Context, state datadir.State) bool {
-	was := readPeers(ctx, state)
-	if was.Cluster.ID != n.catalog.Cluster().ID {
-		return false
-	}
-	for id := range was.Members {
-		if _, known := n.catalog.Member(id); !known {
-			return true
-		}
-	}
-	return false
-}
-
-// readPeers returns the peers file, or the zero value if it cannot be read. A read that hangs is left behind soon after ctx has ended.
-func readPeers(ctx context.Context, state datadir.State) datadir.Peers {
-	read := make(chan datadir.Peers, 1)
-	go func() {
-		was, err := state.Peers()
-		if err != nil {
-			was = datadir.Peers{}
-		}
-		read <- was
-	}()
-	select {
-	case was := <-read:
-		return was
-	case <-ctx.Done():
-	}
-	select {
-	case was := <-read:
-		return was
-	case <-time.After(lastReadTimeout):
-		return datadir.Peers{}
-	}
 }
 
 // mayHaveStrayWrites reports whether the real cluster of a displaced node may lack writes that the node has acknowledged.

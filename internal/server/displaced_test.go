@@ -3,26 +3,39 @@ package server
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// A named pipe without a writer hangs whoever opens it, as a file server that has gone away does.
-func TestALoneNodeStopsThoughItsPeersFileHangs(t *testing.T) {
-	n := emptiedFounder(t)
-	n.lone.taken.Store(true)
-	file := leavePeersFile(t, n.cfg.Data, 1, 1, 2).PeersFile()
+// hang puts a named pipe in a file's place. Without a writer that hangs whoever opens it, as a file server that has gone away does.
+// The function that it returns lets the reader go, and removes the pipe.
+func hang(t *testing.T, file string) (end func()) {
 	require.NoError(t, os.Remove(file))
 	require.NoError(t, syscall.Mkfifo(file, 0o600))
-	t.Cleanup(func() {
-		writer, err := os.OpenFile(file, os.O_RDWR, 0) // This lets the reader go.
+	end = sync.OnceFunc(func() {
+		writer, err := os.OpenFile(file, os.O_RDWR, 0)
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(file))
 		require.NoError(t, writer.Close())
 	})
+	t.Cleanup(end)
+	return end
+}
+
+func TestALoneNodeStopsThoughItsPeersFileHangs(t *testing.T) {
+	n := emptiedFounder(t)
+	n.lone.taken.Store(true)
+	hang(t, leavePeersFile(t, n.cfg.Data, 1, 1, 2).PeersFile())
 
 	ctx, stop := context.WithCancel(t.Context())
 	stop()
@@ -34,4 +47,66 @@ func TestALoneNodeStopsThoughItsPeersFileHangs(t *testing.T) {
 	case <-time.After(time.Minute):
 		require.Fail(t, "the node does not stop")
 	}
+}
+
+// knownNote is the note of lone writes that the cluster of writingAlone knows.
+const knownNote = 5
+
+// writingAlone returns node 1 as it runs alone and has taken writes. Its catalog has no log, so it is of a version that takes no notes.
+func writingAlone(t *testing.T) *node {
+	n := emptiedFounder(t)
+	s := n.catalog.Snapshot()
+	s.Versions.Current = release.FirstFormats
+	var err error
+	n.catalog, err = catalog.New(catalog.Config{}, s)
+	require.NoError(t, err)
+	n.dir = datadir.Dir{FS: vfs.OS(n.cfg.Data)}
+	require.NoError(t, n.dir.FS.MkdirAll("node"))
+	require.NoError(t, n.dir.SaveWroteAlone(knownNote))
+	n.lone.taken.Store(true)
+	return n
+}
+
+// noteAtAWrite returns the note that the disk has once a write may go ahead.
+func noteAtAWrite(t *testing.T, n *node) int64 {
+	require.NoError(t, n.recordLoneWrite())
+	note, err := n.dir.WroteAlone()
+	require.NoError(t, err)
+	return note
+}
+
+func TestARestoredProcessHasANewNoteBeforeItTakesAWrite(t *testing.T) {
+	n := writingAlone(t)
+	leavePeersFile(t, n.cfg.Data, 1, 1, 2)
+	require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+}
+
+func TestAPeersFileThatHangsStopsNoWriteAndLosesNone(t *testing.T) {
+	n := writingAlone(t)
+	end := hang(t, leavePeersFile(t, n.cfg.Data, 1, 1, 2).PeersFile())
+	doubt := noteAtAWrite(t, n)
+	require.NotEqualValues(t, knownNote, doubt, "the disk would be discarded with this write")
+	require.Equal(t, doubt, noteAtAWrite(t, n))
+
+	end()
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	watcher.Go(func() { _ = n.watchForRestoredMemory(ctx) })
+	require.Eventually(t, func() bool {
+		note, err := n.dir.WroteAlone()
+		return err == nil && note != doubt && !n.lone.doubted.Load()
+	}, time.Minute, 10*time.Millisecond, "a copy of this disk would wait for the operator")
+}
+
+// With another note, a copy of the disk would wait for the operator.
+func TestANodeThatHasNeverHadPeersKeepsItsNote(t *testing.T) {
+	n := writingAlone(t)
+	require.EqualValues(t, knownNote, noteAtAWrite(t, n))
+
+	file := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	t.Setenv("XDG_STATE_HOME", file)
+	require.EqualValues(t, knownNote, noteAtAWrite(t, n), "its folder for state cannot be made")
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -298,14 +297,12 @@ func TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites(t *testin
 	})
 }
 
-func TestARestoredProcessThatIsKilledBeforeItReadsItsPeersFileKeepsItsWrites(t *testing.T) {
+func TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
-		return
-	}
 	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
-		n.Kill()
 		showState()
+		(&feed{tenant: "a"}).write(t, n.URL)
+		n.Kill()
 	})
 }
 
