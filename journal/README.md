@@ -227,7 +227,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L62](bug-l62-the-bucket-forgets-deletions.md): a recovery brought back deleted data, though the cluster had a bucket that could have remembered.
 - [L63](bug-l63-an-only-replica-ignores-the-signs.md): with one replica, a copied folder or a volume that was rolled back was served as complete.
 - [L64](bug-l64-nobody-knows-an-only-replica.md): with one replica, nobody could find a node's disk old unless it held the catalog.
-- [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) **(open)**: a recovery repeated the deletions that a copy of the cluster had left in its bucket. Such a copy still removes the original's records of deletions.
+- [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) **(open)**: a recovery repeated the deletions that a copy of the cluster had left in its bucket. A copy in the very same place still removes the original's records of deletions.
 - [L71](bug-l71-a-bucket-that-hangs-stops-deletions.md): a bucket that hung stopped deletions.
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L95](bug-l95-a-lone-node-did-not-stop.md): a node that was alone did not stop while its folder for state hung.

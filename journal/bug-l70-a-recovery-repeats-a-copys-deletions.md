@@ -1,5 +1,7 @@
 # L70: a recovery repeated the deletions of a copy of the cluster
 
+**This bug is open** for a copy that has the original's addresses and paths, and runs while the original is stopped.
+
 ## How it showed
 
 We attacked the fix of [L62](bug-l62-the-bucket-forgets-deletions.md). A copy of a cluster ran on the original's bucket, as for a rehearsal, and deleted one tenant's series and another whole tenant. The original was then recovered from one node. Both tenants had 0 of their 100 acknowledged points, though nobody had deleted them there.
@@ -23,11 +25,24 @@ The marker alone would not do, since the operator is told to delete it after a r
 - A deletion that only the bucket knows of is not repeated if its node has joined or moved since the survivors last heard, or while the marker of any move is there. The operator is told to make it again.
 - The object has a new field, within cluster version 5.
 
-## What is left
+## A copy removed the original's records
 
-This was found by reading. Each of two clusters on one bucket removes the other's objects, so a recovery may miss a deletion as it did before L62.
-`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` in `internal/deletion` shows the removal, and is marked as expected to fail. No fix has been tried.
+This was found by reading. The leader of a catalog removed each deletion from the bucket that its catalog lacked. So each of two clusters on one bucket removed the other's, and a recovery could miss a deletion as it did before L62.
+
+Blocks were already safe from that, by [each node's claim](../docs/storage.md#a-copy-of-a-cluster). The leader now removes these records only while its claim lets it delete.
+`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` in `internal/deletion` fails without that. It [now has real claims](changed-fault-tests.md#a-copy-and-the-records-of-deletions), and no real processes.
+
+It costs this. The records, with their selectors, stay for the first 40 s of the leader's process, and for as long as the bucket has the marker of a copy or a move. The leader lists them every five seconds meanwhile.
+A recovery in that time offers them to the operator, but repeats none that its replica has already.
+
+## What is left, and why
+
+`TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket` is marked as expected to fail. Take a cluster that is stopped while one node lacks a deletion, and a copy of all its disks that starts at the same addresses and paths.
+The copy's node catches up, and the copy removes the record, which the original still needs. If the original had been started instead, it would have had the same disks, sent the same messages and seen the same bucket. It must remove the record, since what a tenant has deleted is not to stay in the bucket.
+
+That argument does not cover a deletion that the original made after the copy was taken. A catalog that remembered which deletions it has forgotten could leave such a record alone.
+We did not build that. It is a new format, and a cluster that has really gone back to old disks would keep those records for good, and offer them at each recovery.
 
 ## How it was attacked
 
-This fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. A third reader undid this fix by itself, at its own commit, by having `recover` believe every writer. Its test failed, with 0 of 100 points for both tenants.
+The first fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. A third reader undid this fix by itself, at its own commit, by having `recover` believe every writer. Its test failed, with 0 of 100 points for both tenants.

@@ -1343,3 +1343,8 @@ The marked test of [L12](bug-l12-a-node-that-began-alone.md) kept the peers file
 `TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has the same steps and the same demand. It shows the file, as a restored process has it from its first moment, and then writes once more and kills the node at once.
 Without the fix it fails unless the periodic read falls between those steps, so a test in `internal/server` has the same case without that read. A file that is hidden during every write is no longer tested, and L12's page says that it is not covered.
 `TestALoneNodeStopsThoughItsPeersFileHangs` only shares its pipe with a new test. This has yet to have a second reader.
+
+## A copy and the records of deletions
+
+`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.
+The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it may delete. This has yet to have a second reader.

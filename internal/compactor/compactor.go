@@ -151,7 +151,8 @@ func (c *Compactor) renewClaim(ctx context.Context) {
 	}
 }
 
-func (c *Compactor) mayDelete() bool { return int64(c.cfg.Clock.Mono()) < c.mayDeleteUntil.Load() }
+// MayDelete reports whether the node's claim lets it delete from the bucket.
+func (c *Compactor) MayDelete() bool { return int64(c.cfg.Clock.Mono()) < c.mayDeleteUntil.Load() }
 
 // track returns the states of the replicas that are open now, in random order so that none is starved.
 func (c *Compactor) track(replicas map[*partition.Replica]*replica) []*replica {
@@ -185,7 +186,7 @@ func (c *Compactor) nextJob(r *replica) *job {
 	now := c.cfg.Clock.Mono()
 	status := r.Status()
 	version := r.Shard().ServedVersion()
-	collectDue := (len(r.garbage) > 0 && c.mayDelete()) || (len(r.garbage) == 0 && r.listed != version)
+	collectDue := (len(r.garbage) > 0 && c.MayDelete()) || (len(r.garbage) == 0 && r.listed != version)
 	switch {
 	case !status.Serving:
 		// A replica that is replaying its log would fetch blocks that have since been replaced.
@@ -261,7 +262,7 @@ func (c *Compactor) save(ctx context.Context, r *replica) error {
 // collect deletes the garbage that it found last time, and looks for more.
 func (c *Compactor) collect(ctx context.Context, r *replica) error {
 	for len(r.garbage) > 0 {
-		if !c.mayDelete() {
+		if !c.MayDelete() {
 			return nil
 		}
 		if err := r.Shard().DeleteGarbage(ctx, r.garbage[0]); err != nil {

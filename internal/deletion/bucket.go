@@ -163,7 +163,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 		}
 		turn, cancel := context.WithTimeout(ctx, mirrorTimeout)
 		// The bucket's failures are counted and logged by those who seal into it.
-		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, s.cfg.Self, current); empty && err == nil {
+		if empty, err := mirror(turn, s.cfg.Bucket, c.Cluster().ID, s.cfg.Self, s.cfg.MayDelete, current); empty && err == nil {
 			emptyAt = version
 		}
 		cancel()
@@ -172,7 +172,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 }
 
 // mirror makes one turn of MirrorRecent, and reports whether there was nothing on either side.
-func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer,
+func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, mayDelete func() bool,
 	current func(context.Context) ([]catalog.RecentDeletion, error),
 ) (empty bool, _ error) {
 	// The bucket is read first. A deletion reaches the catalog before it, so one that the catalog then lacks has been forgotten.
@@ -197,6 +197,10 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer,
 		delete(surplus, d.ID)
 	}
 	for id := range surplus {
+		// A copy of the cluster has the same folder, and its catalog lacks what the other has deleted since.
+		if !mayDelete() {
+			break
+		}
 		if err := b.Delete(ctx, objectOf(cluster, id)); err != nil {
 			return false, err
 		}

@@ -12,12 +12,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 func deletionNumbered(id uint64) catalog.RecentDeletion {
@@ -29,7 +32,7 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
 	leader, other := Writer{1, "one:9401"}, Writer{2, "two:9401"}
 	turn := func(current func() ([]catalog.RecentDeletion, error)) []Object {
-		_, _ = mirror(ctx, b, cluster, leader, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
+		_, _ = mirror(ctx, b, cluster, leader, func() bool { return true }, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
 		all, err := Remembered(ctx, b, cluster)
 		require.NoError(t, err)
 		return all
@@ -47,23 +50,43 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	require.Empty(t, turn(func() ([]catalog.RecentDeletion, error) { return nil, nil }))
 }
 
+// leadFor runs a new process of a cluster's leader for two minutes, and returns the deletions that the bucket then has.
+func leadFor(t *testing.T, b bucket.Bucket, leader Writer, recent ...catalog.RecentDeletion) []Object {
+	const cluster = 7
+	store, err := blockstore.New(blockstore.Config{FS: vfstest.NewMemory(), Bucket: b, Cluster: cluster, Clock: clock.System()})
+	require.NoError(t, err)
+	claim := store.NewClaim(leader.Node, leader.Peer)
+	for range 2 * time.Minute / blockstore.ClaimInterval {
+		exclusive, _ := claim.Renew(t.Context())
+		_, err := mirror(t.Context(), b, cluster, leader, func() bool { return exclusive },
+			func(context.Context) ([]catalog.RecentDeletion, error) { return recent, nil })
+		require.NoError(t, err)
+		time.Sleep(blockstore.ClaimInterval)
+	}
+	all, err := Remembered(t.Context(), b, cluster)
+	require.NoError(t, err)
+	return all
+}
+
 // A copy of a cluster has the original's ID, and so its folder, but its catalog lacks the deletions that the original has made since.
 func TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
+		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
+		require.Contains(t, leadFor(t, b, Writer{1, "copy:9401"}), made, "what a recovery of the original finds")
+	})
+}
+
+// The original is stopped, and a node of it still lacks the deletion. In the copy every replica has it, so its catalog has forgotten it.
+func TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
 	if knownbug.Open(t, "L70", "what a recovery of the original finds") {
 		return
 	}
-	const cluster = 7
-	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
-	turn := func(leader Writer, recent ...catalog.RecentDeletion) []Object {
-		_, err := mirror(ctx, b, cluster, leader, func(context.Context) ([]catalog.RecentDeletion, error) { return recent, nil })
-		require.NoError(t, err)
-		all, err := Remembered(ctx, b, cluster)
-		require.NoError(t, err)
-		return all
-	}
-	made := Object{deletionNumbered(1), Writer{1, "original:9401"}}
-	require.Equal(t, []Object{made}, turn(made.By, made.RecentDeletion))
-	require.Contains(t, turn(Writer{1, "copy:9401"}), made, "what a recovery of the original finds")
+	bubble.Test(t, func(t *testing.T) {
+		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
+		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
+		require.Contains(t, leadFor(t, b, made.By), made, "what a recovery of the original finds")
+	})
 }
 
 // A hungFolder is one whose mount hangs until it is released.

@@ -54,6 +54,8 @@ type Config struct {
 	Replicas *partition.Set
 	// Bucket is nil if the node has none.
 	Bucket bucket.Bucket
+	// MayDelete reports whether there is evidence that no copy of the cluster shares the bucket. See blockstore.Claim.
+	MayDelete func() bool
 	// Leading reports whether this node leads the catalog.
 	Leading func() bool
 	// Resolve tells a tenant's Alertmanagers that some pages have ended.

@@ -19,6 +19,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
+	"github.com/harborlight/tidemark/internal/compactor"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/pager"
@@ -71,6 +72,7 @@ type node struct {
 	proposer  *heartbeat.Proposer
 	sender    *heartbeat.Sender               // nil without the intake role
 	checked   func(address, userAgent string) // likewise
+	compactor *compactor.Compactor
 	notifier  *notify.Client
 	pagers    *pager.Service
 	// tasks run concurrently. An error from any of them stops the node.
