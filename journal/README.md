@@ -240,7 +240,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L75](bug-l75-a-backup-drops-the-mark.md): a backup dropped the mark of a recovery.
 - [P3](bug-p3-old-disk-forks-the-log.md): after an old disk, replicas differed for good.
 - [P5](bug-p5-growth-through-two-voters.md): one lost disk while a single node grew left partitions down.
-- [P18](bug-p18-two-drains-and-a-false-conflict.md) **(open)**: two drains at once left too few nodes, and a dashboard that was saved got 412. The 412 is left just after a snapshot.
+- [P18](bug-p18-two-drains-and-a-false-conflict.md): two drains at once left too few nodes, and a dashboard that was saved got 412.
 - [P19](bug-p19-a-storage-node-that-is-cut-off-is-ready.md): a storage node that was cut off from all others said that it was ready.
 - [S6](bug-s6-a-recovery-from-before-a-merge.md): with a bucket, a recovery from a replica that missed a merge left its older points unreadable.
 - [V1](bug-v1-replacement-needed-every-voter.md): a partition that was listed with three replicas stopped when one failed.

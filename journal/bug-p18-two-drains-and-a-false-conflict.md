@@ -10,26 +10,24 @@ The count of the remaining nodes was made before the change, outside the catalog
 
 ## The fix
 
-From cluster version 3 the change says how many nodes must be left, and the catalog checks that as it applies it. Each replica remembers its last 64 conditional saves, and answers a repeat of one as done. Answering 503 to every conflict after an unanswered attempt would have hidden real conflicts for as long as one replica was silent.
+From cluster version 3 the change says how many nodes must be left, and the catalog checks that as it applies it. Each replica remembers its last 64 conditional saves and deletions, also in its snapshots, and answers a repeat of one as done. Answering 503 to every conflict after an unanswered attempt would have hidden real conflicts for as long as one replica was silent.
 
 ## The tests
 
 `TestTwoDrainsAtOnceDoNotLeaveTooFewNodes` in `test/cluster` repeats the first case, and `TestASaveThatIsRepeatedAfterAnothersIsNoConflict` in `partition/dashboard` has the entries of the second. Both were seen to fail without the fix. The random run that first showed the second was not repeated.
+`TestASaveThatIsRepeatedAfterASnapshotIsNoConflict` was marked as expected to fail, and passes unchanged. Three tests beside it have a repeated deletion, a deleted tenant, and the way in which an earlier release reads such a snapshot.
 
 ## What it cost
 
-A new field in a change of the catalog. A replica that has just been opened from a snapshot remembers no saves, and can still answer 412 to a repeat.
+A new field in a change of the catalog. A snapshot has up to 64 more small entries. They need no cluster version, since an earlier release takes each for the removal of a dashboard that it does not have yet.
+A snapshot that such a release wrote has none, so the fix is whole once all nodes run this one.
 
 ## What failed first
 
-Nothing.
+At first the saves were only in memory, so a replica that had just been opened from a snapshot still answered 412. And a deletion had nothing by which to know its repeat.
 
 ## How it was attacked
 
 A later request with the same content must still be a conflict, and is.
 
 A second reader drained all of five nodes at once, each through itself, ten times. Exactly two calls succeeded each time. The part about dashboards was only read.
-
-## What is still open
-
-`TestASaveThatIsRepeatedAfterASnapshotIsNoConflict` in `partition/dashboard` shows the 412 from a replica that has been opened from a snapshot. The test is marked as expected to fail. No fix has been tried for this part.

@@ -102,7 +102,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
-| [P18](bug-p18-two-drains-and-a-false-conflict.md) | A repeated save that meets a replica just opened from a snapshot | Keeping the recent saves in the snapshot, which is a new format |
 
 ### Remainders that no test shows
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -104,7 +106,12 @@ func (s *Service) Delete(ctx context.Context, tenantID, id string, ifMatch *stri
 	if t == nil {
 		return err
 	}
-	return s.change(ctx, t, &Dashboard{Id: id}, ifMatch)
+	return s.change(ctx, t, removal(id), ifMatch)
+}
+
+// removal returns what a change has in place of a dashboard that it deletes. It has a random number for a time, to tell a repeat from another request.
+func removal(id string) *Dashboard {
+	return &Dashboard{Id: id, SavedAt: 1 + rand.Int64N(math.MaxInt64)}
 }
 
 func (s *Service) change(ctx context.Context, t *tenant.Tenant, d *Dashboard, ifMatch *string) error {

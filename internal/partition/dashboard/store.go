@@ -121,6 +121,7 @@ func (s *Store) DeleteTenant(tenant string) {
 	defer s.mu.Unlock()
 	s.total -= s.bytes(tenant)
 	delete(s.tenants, tenant)
+	s.recent = slices.DeleteFunc(s.recent, func(made save) bool { return made.tenant == tenant })
 }
 
 // Tenants returns the tenants that have a dashboard, in no order.
@@ -157,6 +158,12 @@ func (s *Store) Capture() (encode func() ([]byte, error)) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	snapshot := new(dashboardpb.Snapshot)
+	// These come first. To an earlier release each is the removal of a dashboard that it does not have yet.
+	for _, made := range s.recent {
+		snapshot.Dashboards = append(snapshot.Dashboards, &dashboardpb.Change{
+			Tenant: made.tenant, Dashboard: &Dashboard{Id: made.id, Etag: made.etag, SavedAt: made.at}, IfMatch: &made.ifMatch,
+		})
+	}
 	for _, tenant := range slices.Sorted(maps.Keys(s.tenants)) {
 		for _, d := range s.sorted(tenant) {
 			snapshot.Dashboards = append(snapshot.Dashboards, &dashboardpb.Change{Tenant: tenant, Dashboard: d})
@@ -174,7 +181,11 @@ func (s *Store) Restore(data []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, c := range snapshot.Dashboards {
-		s.set(c.Tenant, c.Dashboard)
+		if c.IfMatch != nil {
+			s.recent = append(s.recent, saveOf(c))
+		} else {
+			s.set(c.Tenant, c.Dashboard)
+		}
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/partition/dashboard/dashboardpb"
 )
 
@@ -59,9 +58,6 @@ func TestASaveThatIsRepeatedAfterAnothersIsNoConflict(t *testing.T) {
 }
 
 func TestASaveThatIsRepeatedAfterASnapshotIsNoConflict(t *testing.T) {
-	if knownbug.Open(t, "P18", "the repeat of a save that was made got OUTCOME_CONFLICT") {
-		return
-	}
 	var s, restored Store
 	mine := &change{Tenant: "a", Dashboard: titled(t, "d", "mine"), IfMatch: new("")}
 	require.Equal(t, done, apply(t, &s, mine))
@@ -72,6 +68,45 @@ func TestASaveThatIsRepeatedAfterASnapshotIsNoConflict(t *testing.T) {
 	outcome := apply(t, &restored, mine)
 	require.Equal(t, "theirs", restored.All("a")[0].Title)
 	require.Equal(t, done, outcome, "the repeat of a save that was made got %v", outcome)
+}
+
+// An earlier release stores each of a snapshot's changes in turn, whatever its if_match.
+func TestAnEarlierReleaseReadsASnapshotWithRecentSaves(t *testing.T) {
+	var s, earlier Store
+	apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "d", "kept"), IfMatch: new("")})
+	gone := titled(t, "d", "gone")
+	apply(t, &s, &change{Tenant: "b", Dashboard: gone, IfMatch: new("")})
+	apply(t, &s, &change{Tenant: "b", Dashboard: &Dashboard{Id: "d"}, IfMatch: &gone.Etag})
+	data, err := s.Capture()()
+	require.NoError(t, err)
+	var snapshot dashboardpb.Snapshot
+	require.NoError(t, proto.Unmarshal(data, &snapshot))
+	for _, c := range snapshot.Dashboards {
+		earlier.set(c.Tenant, c.Dashboard)
+	}
+	require.Equal(t, []string{"a"}, earlier.Tenants())
+	require.Equal(t, "kept", earlier.All("a")[0].Title)
+	require.Equal(t, s.total, earlier.total)
+}
+
+func TestASnapshotHasNothingOfADeletedTenant(t *testing.T) {
+	var s Store
+	apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "d", "mine"), IfMatch: new("")})
+	s.DeleteTenant("a")
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	require.Empty(t, snapshot)
+}
+
+func TestADeletionThatIsRepeatedAfterAnothersSaveIsNoConflict(t *testing.T) {
+	var s Store
+	base := titled(t, "d", "base")
+	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: base}))
+	mine := &change{Tenant: "a", Dashboard: removal("d"), IfMatch: &base.Etag}
+	require.Equal(t, done, apply(t, &s, mine))
+	require.Equal(t, done, apply(t, &s, &change{Tenant: "a", Dashboard: titled(t, "d", "theirs"), IfMatch: new("")}))
+	require.Equal(t, done, apply(t, &s, mine), "it was deleted, though its answer was lost")
+	require.Equal(t, "theirs", s.All("a")[0].Title)
 }
 
 func TestATenantOverItsLimitCanStillShrink(t *testing.T) {

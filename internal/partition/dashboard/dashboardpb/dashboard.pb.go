@@ -238,6 +238,7 @@ func (x *Change) GetMaxBytes() int64 {
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each dashboard, sorted by tenant and then by id. Only tenant and dashboard are set.
+	// Before those come the latest conditional changes that were made, the oldest first. They have an if_match, and no title or document.
 	Dashboards    []*Change `protobuf:"bytes,1,rep,name=dashboards,proto3" json:"dashboards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
