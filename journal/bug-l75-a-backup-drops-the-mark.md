@@ -39,5 +39,13 @@ The restored tenant's history is marked, and its remote reads fail, until somebo
 A second reader gave a query a catalog that had missed the restore, and found [L85](bug-l85-an-old-acceptance-hides-a-restored-loss.md). With the restore's setting of the mark taken out, the test of one tenant waited in vain for it.
 That reader also ran all eight tests that both recover and restore, which pass. Neither `test/e2e` nor `tidemark-lab verify` runs `recover`, so their restores have no mark to bring.
 
-The rest was judged by reading. An interrupted restore leaves no mark, but fails, and lacks other points too. A bucket that is lost within ten seconds of a recovery, and a backup of one tenant from a cluster of version 5, bring no mark and do not say so.
-The guide has those limits. A cluster that is restored in either way answers as it did before the fix.
+The rest was judged by reading. An interrupted restore leaves no mark, but fails, and lacks other points too. A backup of one tenant from a cluster of version 5 brings no mark and does not say so. The guide has that limit.
+
+## A cluster that is lost just after its recovery
+
+The documents are saved every ten seconds, but a list of blocks is saved at once. So a cluster that was lost in between could leave points with the recovery's holes in its bucket, and no mark.
+From cluster version 7 each saved list has the time too, and a restore takes the latest that it finds. The points and their mark are then one object. It costs one field.
+
+`TestPointsThatWereSealedAfterALossBringItsMark`, a slow test in `test/cluster`, puts the earlier documents back beside such a list. Without the fix its restore calls 5 of 15 points complete.
+
+If the cluster is lost before it has saved either, the bucket has of that partition just what it had before the recovery. A restore then gives every point that was sealed, as it would have then, and the recovery has taken nothing from it.

@@ -108,6 +108,5 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Late data.** A new load balancer is followed late, or not at all, if thousands of strangers check a node while each of its tenants writes there from thousands of other addresses ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
-- **Marks.** A restore brings no mark from a bucket that was lost within ten seconds of a recovery ([L75](bug-l75-a-backup-drops-the-mark.md)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

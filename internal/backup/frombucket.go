@@ -274,6 +274,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 		return err
 	}
 	for i, list := range lists {
+		r.noteRecovery(users, list.RecoveredAt) // The documents may be from before it.
 		replica, err := r.downloadReplica(ctx, folder, p, list, lists)
 		if err == nil {
 			err = r.replayReplica(ctx, replica, r.owners(users, list, i == 0, p), time.UnixMilli(list.Clock))

@@ -251,7 +251,7 @@ func (c *Compactor) save(ctx context.Context, r *replica) error {
 	if err != nil {
 		return err
 	}
-	if err := r.Shard().SaveList(ctx, generations); err != nil {
+	if err := r.SaveList(ctx, generations); err != nil {
 		return err
 	}
 	r.saved = version

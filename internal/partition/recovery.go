@@ -1,8 +1,11 @@
 package partition
 
 import (
+	"context"
+
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // RecoveryEntry returns the entry by which a log records that it goes on from one replica, or from nothing, and so
@@ -13,6 +16,14 @@ func RecoveryEntry(at int64) ([]byte, error) {
 
 // RecoveredAt returns the time of the latest recovery, or 0 if there was none.
 func (r *Replica) RecoveredAt() int64 { return r.recoveredAt.Load() }
+
+// SaveList is shard.Shard.SaveList. Points that are sealed after a recovery may have holes, so they reach the bucket together with its time.
+func (r *Replica) SaveList(ctx context.Context, generations map[string]uint64) error {
+	if r.set.clusterVersion() < release.RecoveredLists {
+		return r.shard.SaveList(ctx, generations)
+	}
+	return r.shard.SaveRecoveredList(ctx, generations, r.RecoveredAt())
+}
 
 func (r *Replica) applyRecovery(body []byte) error {
 	var e partitionpb.RecoveryEntry

@@ -188,6 +188,8 @@ const (
 	// RestoredLosses has a tenant's settings say that it was restored from a cluster which a recovery had left short.
 	// A backup of one tenant, and the documents in the bucket, say when each partition was recovered.
 	RestoredLosses Version = 6
+	// RecoveredLists has each list of blocks in the bucket say so too.
+	RecoveredLists Version = 7
 	// WholeRescues has a replica that saves a lost block's points say whether it had all that the block was made of.
 	WholeRescues Version = 6
 	// BlockPeriods has a list say which periods each block was made of, so that rescued blocks can be put in the order of the log.

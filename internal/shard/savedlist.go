@@ -30,6 +30,11 @@ func (sh *Shard) HasBlocksInBucket() bool {
 // A list may outlive a tenant, since one from before a reset is never replaced. So unless generations is nil, the list
 // records each tenant's from it. The shard must have applied the deletions that those stand for.
 func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) error {
+	return sh.SaveRecoveredList(ctx, generations, 0)
+}
+
+// SaveRecoveredList is SaveList with the time of the partition's latest recovery. Unless that is 0, it needs release.RecoveredLists.
+func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]uint64, recoveredAt int64) error {
 	sh.mu.RLock()
 	served := sh.served
 	h := &shardpb.Header{Clock: sh.clock.Load(), Serial: sh.serial, OpenPeriod: &shardpb.Period{Number: sh.period.number}}
@@ -45,7 +50,7 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 	if !served.InBucket {
 		return nil
 	}
-	h.ServedBlocks = served.Encode()
+	h.ServedBlocks, h.RecoveredAt = served.Encode(), recoveredAt
 	h.Tombstones = stones.toProto()
 	state := appendHeader(nil, h)
 	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
@@ -70,6 +75,8 @@ type SavedList struct {
 	Tenants []string
 	// Clock is the partition's at that time.
 	Clock int64
+	// RecoveredAt is the time of the partition's latest recovery, or 0 if the list records none.
+	RecoveredAt int64
 	// Generations has those that were recorded, by tenant.
 	Generations map[string]uint64
 }
@@ -80,7 +87,7 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 	if err != nil {
 		return SavedList{}, err
 	}
-	list := SavedList{State: state, Clock: h.Clock, Generations: map[string]uint64{}}
+	list := SavedList{State: state, Clock: h.Clock, RecoveredAt: h.RecoveredAt, Generations: map[string]uint64{}}
 	list.Blocks, err = block.DecodeList(h.ServedBlocks)
 	if err != nil {
 		return SavedList{}, err

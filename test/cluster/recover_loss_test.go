@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -177,4 +179,26 @@ func TestTheBucketKeepsTheMarkOfALossThatNobodyHasAccepted(t *testing.T) {
 	awaitObject(t, root+"/*/documents/0000", "recovered_at")
 	awaitObject(t, root+"/catalogs/*", `"a":`)
 	restoreMarked(t, start(t, 1).Nodes[0], "--from-bucket file://"+root)
+}
+
+// The documents are saved every ten seconds, so the cluster may be lost with only those from before the reset in the bucket.
+func TestPointsThatWereSealedAfterALossBringItsMark(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	n := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 1, Args: func(int) []string { return []string{"--bucket", "file://" + root} }}).Nodes[0]
+	writeHosts(t, n, "a", "m", 10, time.Now().Add(-time.Minute))
+	awaitObject(t, root+"/catalogs/*", `"a":`)
+	documents := awaitObject(t, root+"/*/documents/0000", "format")
+	n.Stop()
+	shell{node: n}.run(t, "recover --accept-loss --reset 0 --data "+n.Data, 0, "Done")
+	n.Command = append(n.Command, "--block-duration", "2s")
+	require.NoError(t, n.Restart(patiently(t)))
+	writeHosts(t, n, "a", "m", 5, time.Now())
+	awaitObject(t, root+"/*/0000/*saved.list", ".block")
+	n.Kill()
+
+	names, _ := filepath.Glob(root + "/*/documents/0000")
+	require.NoError(t, os.WriteFile(names[0], []byte(documents), 0o600))
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(names[0]), "../versions/documents")))
+	require.Equal(t, 5, restoreMarked(t, start(t, 1).Nodes[0], "--from-bucket file://"+root))
 }

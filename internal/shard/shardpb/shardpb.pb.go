@@ -40,7 +40,9 @@ type Header struct {
 	// The latest list in the log, if the replica has yet to adopt it.
 	LoggedBlocks []byte `protobuf:"bytes,9,opt,name=logged_blocks,json=loggedBlocks,proto3" json:"logged_blocks,omitempty"`
 	// Oldest first.
-	Tombstones    []*Tombstone `protobuf:"bytes,14,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	Tombstones []*Tombstone `protobuf:"bytes,14,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
+	// The time of the partition's latest recovery. Only a list that is saved in the bucket has it, from cluster version 7.
+	RecoveredAt   int64 `protobuf:"zigzag64,15,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +145,13 @@ func (x *Header) GetTombstones() []*Tombstone {
 		return x.Tombstones
 	}
 	return nil
+}
+
+func (x *Header) GetRecoveredAt() int64 {
+	if x != nil {
+		return x.RecoveredAt
+	}
+	return 0
 }
 
 // Period is the stretch of the log since the last cut.
@@ -639,7 +648,7 @@ var File_internal_shard_shardpb_shardpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
-	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xcb\x03\n" +
+	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xee\x03\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x12R\x05clock\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x127\n" +
@@ -656,7 +665,8 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\rlogged_blocks\x18\t \x01(\fR\floggedBlocks\x129\n" +
 	"\n" +
 	"tombstones\x18\x0e \x03(\v2\x19.tidemark.shard.TombstoneR\n" +
-	"tombstones\"\xc6\x01\n" +
+	"tombstones\x12!\n" +
+	"\frecovered_at\x18\x0f \x01(\x12R\vrecoveredAt\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +
