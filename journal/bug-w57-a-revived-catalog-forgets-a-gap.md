@@ -20,20 +20,28 @@ Those of a deleted group are now kept too. A partition that has finished and for
 The lost catalog may also have taken the gap after the copy was made, and the partition may have dropped it since, because the group was deleted or edited again. From cluster version 7 the partition remembers such a gap, by its group and rule, even once the group is gone.
 A revived catalog that has the rule, in any revision, names it. The group's next Define takes it back, readers find it meanwhile, and it is handed over again if its revision is finished again.
 
+A copy that is older than the rule cannot name its gap, so the gap carries its metric too. Each second, a partition's leader hands the catalog the former gaps that it lacks and that no group is about to take back.
+What the rule read is not known then, so readers take all that it recorded in the gap for doubtful.
+
 ## What is left
 
-A copy that is older than the rule cannot name its gap. The node that ran the rule had a newer copy, so this needs that node to be lost too. A partition also remembers only its last 2,048 former gaps.
-`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` is marked as expected to fail.
+Readers do not wait for that last handover. One that the revived catalog has, although it lacks the recorder, can page before it. That takes the loss of every node whose copy had the recorder.
+`TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot` is marked as expected to fail.
+Nothing tells such a reader that its metric was ever recorded, or where. So every rule would have to wait for every partition after a revival, and one without a leader would stop the pages of all tenants. That was not built.
+If the partition's state is lost too, no fix is possible: the survivors then have just what they would if a sender had written the metric and really missed those points, for which the page is owed.
+
+A partition also remembers only its last 2,048 former gaps, and names no metric of over 512 bytes.
 
 ## The tests
 
 `TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` has four cases. Three fail if the revisions are dropped, and the fourth without the former gaps.
 `TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt` takes the copy before or after the move, edits or deletes the group, and restarts from snapshots. Three of its four cases fail without the former gaps.
+`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` fails without the last handover.
 `TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. All revive a copy by the code that `recover` uses, and run no real processes.
 
 ## What it cost
 
-The rule state's `former_gaps`, from cluster version 7. The revisions take their room in the catalog until they are finished, as they would have without the loss.
+The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, from cluster version 7. The revisions take their room in the catalog until they are finished, as they would have without the loss.
 
 ## What failed first
 

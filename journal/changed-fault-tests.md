@@ -1348,3 +1348,7 @@ Without the fix it fails unless the periodic read falls between those steps, so 
 
 `TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.
 The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it may delete. This has yet to have a second reader.
+
+## A recorder that a revived catalog never had
+
+`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. It fails without the fix. No second reader has checked it yet.

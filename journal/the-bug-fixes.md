@@ -101,7 +101,7 @@ These have neither a failed attempt nor a proof for all that is left.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
-| [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | The gap of a rule that the revived catalog never had | Naming the metric in the rule state, and handing such gaps over again |
+| [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 
 ### Remainders that no test shows
 

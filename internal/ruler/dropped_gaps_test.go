@@ -185,6 +185,31 @@ func TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt(t *testing.T) {
 
 // The copy is from before the recorder was made. Its tenant posts the rules again after the recovery.
 func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.T) {
+	for name, deleted := range map[string]bool{"it was running": false, "it had been deleted": true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-2600=1`)
+			w.send(`costly{host="a"} 0-2600=1`)
+			saved := w.copyOfCatalog()
+			w.loadSlowly("g", holeRecorders)
+			w.makeHole(300)
+			if deleted {
+				w.delete("g")
+			}
+			w.runTo(1600)
+			w.restart(0)
+			w.reviveCatalog(saved)
+			w.runTo(1700)
+			w.loadSlowly("g", holeRecorders)
+			w.loadSlowly("reader", falseAlert)
+			assert.NotContains(t, w.runTo(2500), "False", "a false page when "+name)
+			assert.Len(t, w.DroppedGaps(""), 1)
+		})
+	}
+}
+
+// The copy has the reader, but is from before the recorder was made. The recorder's partition has no leader for a while after the recovery.
+func TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot(t *testing.T) {
 	if knownbug.Open(t, "W57", "a false page") {
 		return
 	}
@@ -192,14 +217,14 @@ func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-2200=1`)
 		w.send(`costly{host="a"} 0-2200=1`)
+		w.loadSlowly("reader", falseAlert)
 		saved := w.copyOfCatalog()
 		w.loadSlowly("g", holeRecorders)
 		w.makeHole(300)
+		require.Empty(t, w.runTo(1300))
+		w.elect(0, 9, false)
 		w.reviveCatalog(saved)
-		w.runTo(1300)
-		w.loadSlowly("g", holeRecorders)
-		w.loadSlowly("reader", falseAlert)
-		assert.NotContains(t, w.runTo(2100), "False", "a false page")
+		assert.NotContains(t, w.runTo(1600), "False", "a false page")
 	})
 }
 
@@ -366,6 +391,9 @@ func TestNoFormerGapIsKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
 		w.send(`costly{host="a"} 0-2000=1`)
 		w.loadSlowly("g", holeRecorders)
 		w.makeHole(300)
+		for _, gap := range w.nodes[0].replicas[0].state.Group(1).Gaps() {
+			assert.Empty(t, gap.Metric, "a node of the last release cannot decode that")
+		}
 		w.delete("g")
 		w.runTo(1600)
 		require.NotEmpty(t, w.DroppedGaps(""))

@@ -200,3 +200,15 @@ func TestNoGapIsMergedBeforeTheUpgradeIsFinalized(t *testing.T) {
 	s.handOver(t, "t0", holesAt(2, 700))
 	require.Empty(t, s.Tenants["t0"].MergedGaps, "a node of the last release cannot decode that")
 }
+
+func TestALostGapIsKeptOnceAndNotForALaterTenantOfTheName(t *testing.T) {
+	s := stateWithGroups(t, release.FormerGaps, 1)
+	lost := Change{FinishRevisions: &FinishRevisions{Tenant: "t0", LostBy: s.RuleGroups["t0"][0].Created, Gaps: holesAt(1, 1)}}
+	s.proposeKeeping(t, lost, lost)
+	require.Equal(t, holesAt(1, 1), s.Tenants["t0"].DroppedGaps)
+
+	s.proposeKeeping(t, Change{DeleteTenant: "t0"})
+	s.proposeKeeping(t, Change{FinishDeletion: &FinishDeletion{Tenant: "t0", Version: s.Version}}, configure("t0", `{}`), lost)
+	require.Contains(t, s.Tenants, "t0")
+	require.Empty(t, s.Tenants["t0"].DroppedGaps)
+}

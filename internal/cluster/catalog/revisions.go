@@ -26,6 +26,8 @@ type FinishRevisions struct {
 	Through map[uint64]uint64 `json:"through"`
 	// Gaps are those of the recording rules that go with them. They need release.DroppedGaps.
 	Gaps []DroppedGap `json:"gaps,omitempty"`
+	// LostBy, from release.FormerGaps on, has the Gaps kept though nothing is finished. It is the Created of a group that had one of them.
+	LostBy uint64 `json:"lost_by,omitempty"`
 	// Merge has the gaps for which there is no room merged, and Merged are those that did not fit into the change.
 	// FinishRuleRevisions sets both from release.MergedGaps on.
 	Merge  bool         `json:"merge,omitempty"`
@@ -119,7 +121,7 @@ func (s Snapshot) supersededAfterRestart() map[string][]*RuleGroup {
 func (s *state) finishRevisions(c FinishRevisions) {
 	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
 	// A change that finishes nothing is a repetition, or was meant for a deleted tenant of the name.
-	if slices.ContainsFunc(s.Superseded[c.Tenant], finished) {
+	if slices.ContainsFunc(s.Superseded[c.Tenant], finished) || (c.LostBy != 0 && c.LostBy >= s.Tenants[c.Tenant].Generation) {
 		s.keepGaps(c)
 	}
 	s.setSuperseded(c.Tenant, slices.DeleteFunc(slices.Clone(s.Superseded[c.Tenant]), finished))

@@ -160,13 +160,14 @@ func (g Gap) toProto() *rulestatepb.Gap {
 	}
 	return &rulestatepb.Gap{
 		From: g.From, To: g.To, Cause: g.Cause, Interval: g.Interval, Revision: g.Revision, Fed: g.Fed, Failed: g.Failed,
-		Earlier: codec.Convert(g.Earlier, Gap.toProto),
+		Metric: []byte(g.Metric), Earlier: codec.Convert(g.Earlier, Gap.toProto),
 	}
 }
 
 func gapFromProto(m *rulestatepb.Gap) Gap {
 	g := Gap{
 		From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause(), Interval: m.GetInterval(), Revision: m.GetRevision(), Fed: m.GetFed(), Failed: m.GetFailed(),
+		Metric: string(m.GetMetric()),
 	}
 	for _, earlier := range m.GetEarlier() {
 		g.Earlier = append(g.Earlier, gapFromProto(earlier))

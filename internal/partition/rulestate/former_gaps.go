@@ -15,12 +15,20 @@ import (
 // maxFormerGaps bounds those of a partition. It decides what applying an entry does, so it must not change.
 const maxFormerGaps = 2048
 
-type formerGap struct {
-	rule   RuleID
-	tenant string
-	gap    Gap
-	// catalog is the catalog version on whose word the gap left its group.
-	catalog uint64
+// A FormerGap has left its group.
+type FormerGap struct {
+	Rule   RuleID
+	Tenant string
+	Gap    Gap
+	// Catalog is the catalog version on whose word it left.
+	Catalog uint64
+}
+
+// AllFormerGaps returns them in the order in which they left their groups.
+func (s *State) AllFormerGaps() []FormerGap {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.allFormerGaps()
 }
 
 // FormerGaps returns the last gap that has left a group with each rule. Some may have been forgotten, of those that left on the word
@@ -32,7 +40,7 @@ func (s *State) FormerGaps(group uint64) (gaps map[RuleKey]Gap, forgottenAt uint
 		if gaps == nil {
 			gaps = map[RuleKey]Gap{}
 		}
-		gaps[key] = f.gap
+		gaps[key] = f.Gap
 	}
 	return gaps, s.gapsForgottenAt
 }
@@ -42,7 +50,7 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 	count := 0
 	for _, r := range before.Rules {
 		if !r.Gap.IsZero() && after.Rule(r.Key).Gap.IsZero() {
-			s.putFormerGap(formerGap{rule: RuleID{before.ID, r.Key}, tenant: before.Tenant, gap: r.Gap, catalog: catalog})
+			s.putFormerGap(FormerGap{Rule: RuleID{before.ID, r.Key}, Tenant: before.Tenant, Gap: r.Gap, Catalog: catalog})
 			count++
 		}
 	}
@@ -51,8 +59,8 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 	}
 	all := s.allFormerGaps()
 	for _, f := range all[:max(0, len(all)-maxFormerGaps)] {
-		s.forgetFormerGap(f.rule)
-		s.gapsForgottenAt = max(s.gapsForgottenAt, f.catalog)
+		s.forgetFormerGap(f.Rule)
+		s.gapsForgottenAt = max(s.gapsForgottenAt, f.Catalog)
 	}
 }
 
@@ -62,18 +70,18 @@ func (s *State) takeBackGaps(g *Group, keys []RuleKey) {
 		f, known := s.formerGaps[g.ID][key]
 		switch i, exists := g.find(key); {
 		case known && !exists:
-			g.Rules = slices.Insert(g.Rules, i, Rule{Key: key, Retired: true, Gap: f.gap})
+			g.Rules = slices.Insert(g.Rules, i, Rule{Key: key, Retired: true, Gap: f.Gap})
 		case known && g.Rules[i].Gap.IsZero():
-			g.Rules[i].Gap = f.gap
+			g.Rules[i].Gap = f.Gap
 		}
 	}
 }
 
-func (s *State) putFormerGap(f formerGap) {
-	if s.formerGaps[f.rule.Group] == nil {
-		s.formerGaps[f.rule.Group] = map[RuleKey]formerGap{}
+func (s *State) putFormerGap(f FormerGap) {
+	if s.formerGaps[f.Rule.Group] == nil {
+		s.formerGaps[f.Rule.Group] = map[RuleKey]FormerGap{}
 	}
-	s.formerGaps[f.rule.Group][f.rule.Key] = f
+	s.formerGaps[f.Rule.Group][f.Rule.Key] = f
 }
 
 func (s *State) forgetFormerGap(rule RuleID) {
@@ -82,23 +90,22 @@ func (s *State) forgetFormerGap(rule RuleID) {
 	}
 }
 
-// allFormerGaps returns them in the order in which they left their groups.
-func (s *State) allFormerGaps() (all []formerGap) {
+func (s *State) allFormerGaps() (all []FormerGap) {
 	for _, gaps := range s.formerGaps {
 		all = slices.AppendSeq(all, maps.Values(gaps))
 	}
-	slices.SortFunc(all, func(a, b formerGap) int {
-		return cmp.Or(cmp.Compare(a.catalog, b.catalog), cmp.Compare(a.rule.Group, b.rule.Group), cmp.Compare(a.rule.Key, b.rule.Key))
+	slices.SortFunc(all, func(a, b FormerGap) int {
+		return cmp.Or(cmp.Compare(a.Catalog, b.Catalog), cmp.Compare(a.Rule.Group, b.Rule.Group), cmp.Compare(a.Rule.Key, b.Rule.Key))
 	})
 	return all
 }
 
 func (s *State) formerGapsToProto() []*rulestatepb.FormerGap {
-	return codec.Convert(s.allFormerGaps(), func(f formerGap) *rulestatepb.FormerGap {
-		return &rulestatepb.FormerGap{Group: f.rule.Group, Rule: uint64(f.rule.Key), Tenant: f.tenant, Gap: f.gap.toProto(), Catalog: f.catalog}
+	return codec.Convert(s.allFormerGaps(), func(f FormerGap) *rulestatepb.FormerGap {
+		return &rulestatepb.FormerGap{Group: f.Rule.Group, Rule: uint64(f.Rule.Key), Tenant: f.Tenant, Gap: f.Gap.toProto(), Catalog: f.Catalog}
 	})
 }
 
-func formerGapFromProto(m *rulestatepb.FormerGap) formerGap {
-	return formerGap{rule: RuleID{m.Group, RuleKey(m.Rule)}, tenant: m.Tenant, gap: gapFromProto(m.Gap), catalog: m.Catalog}
+func formerGapFromProto(m *rulestatepb.FormerGap) FormerGap {
+	return FormerGap{Rule: RuleID{m.Group, RuleKey(m.Rule)}, Tenant: m.Tenant, Gap: gapFromProto(m.Gap), Catalog: m.Catalog}
 }

@@ -109,6 +109,8 @@ type Gap struct {
 	// Failed, from release.FailedRecorders on, is the last of the windows straight after To in which the rule failed while a query could
 	// still see its last points. Those windows have no points, so unlike the gap's own they say nothing of which series are whole.
 	Failed int64 `json:",omitempty"`
+	// Metric, from release.FormerGaps on, names a recording rule for a catalog that has never had it. Earlier gaps go by that of the latest.
+	Metric string `json:"-"`
 	// Earlier are the rule's gaps before this one, oldest first. They have no Earlier of their own.
 	Earlier []Gap `json:",omitempty"`
 }
@@ -137,6 +139,7 @@ func (g Gap) endedBy(at int64) Gap {
 	}
 	for i, earlier := range slices.Backward(g.Earlier) {
 		if earlier.To <= at {
+			earlier.Metric = g.Metric
 			earlier.Earlier = append([]Gap(nil), g.Earlier[:i]...)
 			return earlier
 		}
@@ -198,14 +201,14 @@ type State struct {
 	// announcements are by tenant and labels.
 	announcements map[string]Announcement
 	// formerGaps are by group and rule. See former_gaps.go.
-	formerGaps      map[uint64]map[RuleKey]formerGap
+	formerGaps      map[uint64]map[RuleKey]FormerGap
 	gapsForgottenAt uint64
 }
 
 // New returns an empty rule state.
 func New() *State {
 	return &State{
-		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]formerGap{},
+		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
 	}
 }
@@ -251,8 +254,8 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
 	for _, f := range s.allFormerGaps() {
-		if f.tenant == tenant {
-			s.forgetFormerGap(f.rule)
+		if f.Tenant == tenant {
+			s.forgetFormerGap(f.Rule)
 		}
 	}
 	s.removedAt = max(s.removedAt, catalog)

@@ -25,6 +25,8 @@ const (
 	gapMemory = 24 * time.Hour
 	// maxEarlierGaps bounds those that a rule keeps beside its latest. With a day between each two, an offset of a week sees each apart.
 	maxEarlierGaps = 7
+	// maxGapName bounds the name that a gap carries, since a partition keeps thousands that no quota counts.
+	maxGapName = 512
 )
 
 // A ShortOutput is a rule that has a gap, as other rules need to know it.
@@ -145,6 +147,9 @@ func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
 // SetFailedRecorders does the same for release.FailedRecorders.
 func (w *Window) SetFailedRecorders(allowed bool) { w.failedRecorders = allowed }
 
+// SetNamedGaps does the same for the Metric of a gap.
+func (w *Window) SetNamedGaps(allowed bool) { w.namedGaps = allowed }
+
 // noteFailure says in a recording rule's gap that the rule has failed in this window too, if its last points are of that gap and can still be seen.
 func (w *Window) noteFailure(r *Rule) {
 	at := w.state.Next
@@ -171,6 +176,9 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	} else if ended {
 		gap = rulestate.Gap{From: at}
 	}
+	if r.Recording && w.namedGaps && len(r.Name) <= maxGapName {
+		gap.Metric = r.Name
+	}
 	gap.To, gap.Failed = at, 0
 	gap.Cause = max(gap.Cause, cause)
 	w.gaps[r] = gap
@@ -181,6 +189,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	if gap.IsZero() {
 		return nil
 	}
+	gap.Metric = ""
 	all := slices.Collect(gap.All)
 	if len(all) <= maxEarlierGaps {
 		return all

@@ -94,6 +94,7 @@ type Window struct {
 	dependencyGaps  []ShortOutput
 	gapHistories    bool
 	failedRecorders bool
+	namedGaps       bool
 	circles         *Circles
 	unrecorded      []string
 	succession      Succession

@@ -606,7 +606,8 @@ type Gap struct {
 	// These have no earlier ones of their own.
 	Earlier []*Gap `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// From cluster version 7.
-	Failed        int64 `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Failed        int64  `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Metric        []byte `protobuf:"bytes,9,opt,name=metric,proto3" json:"metric,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +696,13 @@ func (x *Gap) GetFailed() int64 {
 		return x.Failed
 	}
 	return 0
+}
+
+func (x *Gap) GetMetric() []byte {
+	if x != nil {
+		return x.Metric
+	}
+	return nil
 }
 
 type Alert struct {
@@ -2174,7 +2182,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04drop\x18\x04 \x03(\fR\x04drop\x12\x1a\n" +
 	"\bappeared\x18\x05 \x03(\fR\bappeared\x12\x1a\n" +
 	"\bvanished\x18\x06 \x03(\fR\bvanished\x12)\n" +
-	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xd4\x01\n" +
+	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xec\x01\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
@@ -2183,7 +2191,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\brevision\x18\x05 \x01(\x04R\brevision\x12\x10\n" +
 	"\x03fed\x18\x06 \x01(\x03R\x03fed\x121\n" +
 	"\aearlier\x18\a \x03(\v2\x17.tidemark.rulestate.GapR\aearlier\x12\x16\n" +
-	"\x06failed\x18\b \x01(\x03R\x06failed\"\xc2\x01\n" +
+	"\x06failed\x18\b \x01(\x03R\x06failed\x12\x16\n" +
+	"\x06metric\x18\t \x01(\fR\x06metric\"\xc2\x01\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12\x14\n" +
