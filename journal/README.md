@@ -591,7 +591,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
-- [Q7](bug-q7-pair-looks-like-a-reset.md) **(open)**: a rolling restart of a pair could look like a counter's reset.
+- [Q7](bug-q7-pair-looks-like-a-reset.md): a rolling restart of a pair could look like a counter's reset.
 - [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
 - [Q9](bug-q9-slow-pair-counts-twice.md) **(open)**: a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(open)**: one sender was taken for a pair if its own series had the replica label.

@@ -48,23 +48,36 @@ The table has the lowest and highest `rate` of the same counter, every half seco
 
 What remains with wrong clocks over three intervals or more is their difference, divided by the time between the window's first and last points.
 
+That left a window whose points are less than an interval apart, as a range of two intervals has for as long as the short gap is. We tried stretching those too, by taking the last condition out of `kernel.pairInterval`. With true clocks `[30s]` was then exactly 1. But the window's whole rise is between two points of different halves, so their clocks' difference is stretched over all of it. With 1.5 s the highest rate rose from 1.14 to 1.75, and with 7 s from 1.64 to 2.75. So we left the condition in.
+
+From cluster version 7, such a window [goes by one half's own points](bug-q40-a-pair-stretches-a-burst.md#the-fix), or takes in the scrape before it. The table has the lowest and highest rate in 60 random rolling restarts at an interval of 15 s.
+
+| The clocks differ by up to | | `[30s]` | `[45s]` | `[1m]` | `[3m]` |
+|---|---|---|---|---|---|
+| Nothing | Version 6 | 0.02 to 1 | 1 | 1 | 1 |
+| | Version 7 | 1 | 1 | 1 | 1 |
+| 1.5 s | Version 6 | 0.01 to 1.13 | 0.91 to 1.08 | 0.95 to 1.04 | 0.99 to 1.01 |
+| | Version 7 | 0.91 to 1.08 | 0.95 to 1.04 | 0.97 to 1.03 | 0.99 to 1.01 |
+| 7.5 s | Version 6 | 0.01 to 1.71 | 0.56 to 1.42 | 0.68 to 1.21 | 0.90 to 1.05 |
+| | Version 7 | 0.50 to 1.42 | 0.75 to 1.25 | 0.83 to 1.17 | 0.95 to 1.05 |
+
 ## The tests
 
-`TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver` in `internal/query` is the first case. It was marked as failing with 0.756, and now passes. `TestAPairsRateIsEvenAcrossEachChangeOfHalf` has both changes, histograms, the engine and reshardings. `TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs` requires the same bits from both, whatever the range, in random histories. Two more check a series that really ends, and cluster version 5.
+`TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver` in `internal/query` is the first case. It was marked as failing with 0.756, and now passes. `TestAPairsRateIsEvenAcrossEachChangeOfHalf` has both changes, histograms, the engine and reshardings. `TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs` requires the same bits from both, whatever the range, in random histories. Two more check a series that really ends, and cluster version 5. `TestAPairsRateOverTwoIntervalsDoesNotDip` was marked as failing until junctions came, and [Q40's page](bug-q40-a-pair-stretches-a-burst.md#the-tests) has their other tests.
 
 ## What it cost
 
 In a window with a takeover, the result is not what Prometheus computes from the same points, so a remote reader still sees the dip. A series that has a takeover in a query's range loses the kernel's fastest loop, and each takeover adds about 9 bytes to its points. We did not time either. With clocks 7 s apart, slightly more moments are over a tenth off than before, 1,517 and not 1,478 of 11,208 over a minute, since the dip had cancelled some that are too high.
 
-A burst in a window with a takeover is stretched further than before, which is [Q40](bug-q40-a-pair-stretches-a-burst.md).
+A burst in a window with a takeover was stretched further than before, and in one of over 31 minutes still is. That is [Q40](bug-q40-a-pair-stretches-a-burst.md).
 
 ## What is still open
 
-A window whose points are less than an interval apart still dips. A range of two intervals has such a window for as long as the short gap is, as `TestAPairsRateOverTwoIntervalsDoesNotDip` shows.
+A window whose first and last points are of different halves is off by the difference between their clocks. `TestAPairsRateIsEvenThoughItsClocksDiffer` is marked as failing, with 1.03 over a minute for 1.5 s.
 
-We built the fix for those too, by taking the last condition out of `kernel.pairInterval`. With true clocks `[30s]` was then exactly 1. But the window's whole rise is between two points of different halves, so their clocks' difference is stretched over all of it. With 1.5 s the highest rate rose from 1.14 to 1.75, and with 7 s from 1.64 to 2.75. That is a new false page for a rate that is too high, which is the more common alert, so we left the condition in. The two points cannot tell a wrong clock from a burst.
+Going by one half in every such window would mend that, and lose pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s is evaluated at 290, 305 and 320. At 290 it has the rise until 285, from the preferred half, and at 320 it can have only that from 304 on. Either server alone gives that rule every rise once. So at 305 it must be given all from 285 to 304, and only both halves have that. But the same points come from a counter that rises evenly and a wrong clock, and from true clocks and a counter that rose faster between 300 and 304. The first demands that the difference be left out, and the second that it be shown.
 
-At an interval of over ten minutes the merge does not know the interval from the points that it has read, and lists no takeovers.
+At an interval of over ten minutes the merge lists no takeovers, so a range of over 31 minutes still dips there. That is part of what is open of [Q40](bug-q40-a-pair-stretches-a-burst.md#what-is-still-open).
 
 ## How it was attacked
 

@@ -22,7 +22,7 @@ A third was rarer still. Two halves that both miss scrapes show a multiple of th
 
 ## What it cost
 
-Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-counts-extra.md). The most points that a history of 200 scrapes had went from 208 to 213. With clocks that differ, the gaps of [Q7](bug-q7-pair-looks-like-a-reset.md#what-is-still-open) remain. In one run of each test, the last part made a merge of many senders a third slower, and that of 200 at once twice as slow.
+Such a change of sender adds a point, as [any other does](bug-q17-flaky-half-counts-extra.md). The most points that a history of 200 scrapes had went from 208 to 213. With clocks that differ, the gaps of [Q7](bug-q7-pair-looks-like-a-reset.md#the-hole-that-this-left) remain. In one run of each test, the last part made a merge of many senders a third slower, and that of 200 at once twice as slow.
 
 ## What failed first
 

@@ -1,6 +1,6 @@
 # Q40: a pair's `rate` stretches a burst further than one server's when a half takes over
 
-**This bug is open.**
+**Part of this bug is [open](#what-is-still-open).**
 
 ## How it showed
 
@@ -22,14 +22,58 @@ PromQL stretches the rise between a window's first and last points over the whol
 
 The dip came at every takeover, in every counter that was rising. This needs a burst in the same window, and the stretch is right on average. We summed the rates over a minute of 1,000 counters that rise at random, once in 15 s on average, across a takeover. That was from 0.95 to 1.02 of the expected rate, as it was for one server. Before the fix it fell to 0.75.
 
-## What failed
+## The fix
+
+The merge now also notes each *junction*: a stored point at about which it changes halves, whether it shows that point or not. Each half's own points within 31 minutes of a junction [travel with the merged ones](../docs/formats/query.md#halves-of-pairs). In a window of up to that length that has a junction, `rate`, `increase` and `delta` take the first of these that applies:
+
+1. One half's own points, if it has missed none in the window, and they reach at least as far as the merged ones on both sides. The result is that server's.
+2. The merged points and the last stored one before the window, if they alone span less than one server's would, and the series is being scraped at both ends. That serves a rolling restart, in which neither half is whole.
+3. The merged points, with the halves' interval for their gap, as before.
+
+The choice is made in one function of `internal/query/kernel`, for the nodes and for Prometheus's engine, and for floats and native histograms. It begins at cluster version 7, around a resharding too. It also mends what was left of [Q7](bug-q7-pair-looks-like-a-reset.md), and most of what was left of P32.
+
+We do not take a whole half that reaches less far than the merged points. A rule [could then miss a rise](bug-p32-a-pairs-rate-dips.md#what-is-still-open) between the two halves' scrapes.
+
+The table is from 240 bursts, each near a change of half in one of 60 random rolling restarts at an interval of 15 s, with true clocks. It has the highest `increase` as a multiple of one server's highest.
+
+| | `[30s]` | `[45s]` | `[1m]` | `[3m]` |
+|---|---|---|---|---|
+| Cluster version 6 | 1.58 | 1.96 | 1.48 | 1.10 |
+| Cluster version 7 | 1.00 | 1.00 | 1.00 | 1.00 |
+
+## The tests
+
+`TestAPairStretchesABurstNoMoreThanOneServerDoes` in `internal/query` is the first case. It was marked as failing, with 176 where one server gets 133, and now passes.
+
+`pair_junction_test.go` has random rolling restarts, read by the nodes and by the engine, as floats and as histograms. It requires an even counter's rate at every step, a burst that is no larger than one server's and is shown for at least as long, and the same bits whatever the range and wherever a resharding falls. Other tests there have a rule that meets the change as the points come, and cluster version 6. We also ran the random ones once with 200 histories in place of 12, and the one of ranges with up to six senders, at intervals from 1 s to 15 minutes.
+
+## What it cost
+
+- A series that goes to the engine, to a remote read or across a resharding takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more.
+- Every read of a pair goes through its stored points once more. `BenchmarkPairs` took 21 to 28 ms for a graph where it had taken 16 to 21, and 10 to 12 for a rule where it had taken 9 to 11. That is three alternating runs on a busy machine.
+- The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and in these histories never for as long as the window. Version 6 showed it for up to 0.7 of an interval longer.
+- A remote reader gets only the merged points, and computes from those as before.
+
+## What failed first
 
 We built a fix for the nodes' kernels, and did not commit it. It filled the time by which the points fall short of one server's at the lowest slope among the window's gaps of half an interval or more. The marked test passed, and so did the first case of P32. But the lowest slope of a counter that rises at random is too low, so the sum of those 1,000 counters dipped again, to 0.86. And a burst still reached 295 over three intervals, and 197 over four if it fell between the halves' points.
 
 No formula of the window's points can be right in both cases. A counter that rises evenly, and one that rises only between the window's first and last points, have the same points there. For the first, one server gives the stretch over the whole window, and for the second it gives less.
 
-What is left to try is to take such a window's rate from the stored points of one half alone, where a half has missed none in it. A function is given only the merged points, so that needs both halves to travel with them.
+The second rule first took the point before the window's earliest from the same half. A burst was then shown for up to 12.5 intervals in a window of 12, which would have paged a rule whose `for` is as long as its range.
 
-## The test
+It then took the last point of either half. If each half has a counter of its own, as when it scrapes itself, that could be a leap which the merged points do not have. So the other half's point must lie between the two values of the half that is shown. If that half has only just begun, there must be a junction there. `TestAPairsRateDoesNotLeapBetweenCountersThatEachHalfKeeps` failed without that.
 
-`TestAPairStretchesABurstNoMoreThanOneServerDoes` in `internal/query` is marked as failing. With halves 4 s apart it gets 176, where one server gets 133. No second reader has checked this page.
+For `histogram_count` the engine strips the buckets from the merged points. After a stored point that has them, that looked like a reset. So such a window takes all its points from the stored halves.
+
+## What is still open
+
+A window of over 31 minutes is computed as in version 6. A burst in it can count for about one interval's share more than for one server, which is under 1% at 15 s, and a tenth for an hour at 5 minutes. `TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes` is marked as failing, with 117 where one server has 109. At intervals of over ten minutes, such a window also has the dip of P32 and the hole of Q7.
+
+We tried giving those slow windows the junction's interval, as takeovers do for faster pairs. At 15 minutes that ended the dip over three intervals, and raised the highest burst from 1.38 to 1.96 times one server's. So we left it out.
+
+What is left to try is to carry the halves' points from further off. It is not only a matter of memory. Beyond 31 minutes, a window's edge and its junction can lie on either side of a resharding, in parts of which neither knows of the other. So every pair would have to carry both halves near a resharding, or a resharding would change the answer.
+
+## How it was attacked
+
+We compared versions 6 and 7 on histories in which both halves miss scrapes at random: with real resets and wrong clocks, with uneven scrapes, with targets that stamp their points or that end, and with a counter for each half. That found the leaps above. With a counter for each half, 2 of 3,000 highest rates over four intervals are still over a tenth higher than in version 6, and 1,885 are lower. In those two, both halves had a gap at once. With real resets it was 1 of 2,000 over two intervals, and 125 were lower. The lowest rate was lower by over 0.1 in under 1% of the histories of either kind. No second reader has checked this yet.

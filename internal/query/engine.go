@@ -139,6 +139,7 @@ func New(cfg Config) *Engine {
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Guard: cfg.Guard, Self: cfg.Network.Self(),
 		UsesTakeovers: func() bool { return cfg.ClusterVersion() >= release.PairTakeovers },
+		UsesJunctions: func() bool { return cfg.ClusterVersion() >= release.PairJunctions },
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t

@@ -253,9 +253,6 @@ func TestAPairsCounterDoesNotResetInARollingRestart(t *testing.T) {
 
 // The history is that of the test above. One server would have a rate over two intervals at every moment.
 func TestAPairHasARateInARollingRestartThoughItsClocksDiffer(t *testing.T) {
-	if knownbug.Open(t, "Q7", "the moments without a rate") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 285), scrapeTimes(15, 360, 900)...)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, append(scrapeTimes(15, 14, 359), scrapeTimes(15, 479, 900)...)...)

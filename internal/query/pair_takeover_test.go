@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/release"
@@ -100,9 +99,6 @@ func TestTakeoversWaitForTheClusterVersion(t *testing.T) {
 }
 
 func TestAPairsRateOverTwoIntervalsDoesNotDip(t *testing.T) {
-	if knownbug.Open(t, "P32", "the lowest rate") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
@@ -111,9 +107,6 @@ func TestAPairsRateOverTwoIntervalsDoesNotDip(t *testing.T) {
 
 // One server's points span all of a window but one interval, so over four it stretches a burst by a third at most.
 func TestAPairStretchesABurstNoMoreThanOneServerDoes(t *testing.T) {
-	if knownbug.Open(t, "Q40", "the highest increase") {
-		return
-	}
 	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/290)) }
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)

@@ -183,6 +183,8 @@ const (
 	WriteAges Version = 7
 	// PairTakeovers has a scan's points say where one half of a pair has taken over from the other.
 	PairTakeovers Version = 6
+	// PairJunctions has a scan's points come with each half's own, around the times at which a pair changes halves.
+	PairJunctions Version = 7
 	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.
 	NamedScans Version = 5
 	// RestoredLosses has a tenant's settings say that it was restored from a cluster which a recovery had left short.

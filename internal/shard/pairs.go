@@ -240,6 +240,7 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 		case margin == pair.Reach && pr.merger.NeedsHistory(minT, set.f.sel.MaxT):
 			margin = pair.History
 		default:
+			into.Halves = pr.HalvesAround(into.Junctions, minT, set.f.sel.MaxT)
 			return nil
 		}
 		pr.Begin(pr.labels, sh.clock.Load())
@@ -260,7 +261,7 @@ func (pr *pairReader) readHalves(ctx context.Context, halves *Set, from, to int,
 		if err := cmp.Or(ctx.Err(), halves.read(ctx, readers[(n-from)%len(readers)], n, minT, &pr.half)); err != nil {
 			return err
 		}
-		held += pr.Add(&pr.half)
+		held += pr.Add(halves.ID(n).Rank(), &pr.half)
 		if held > chunk.LargeRead && room != nil {
 			if err := room(held); err != nil {
 				return err
@@ -288,6 +289,7 @@ type PairMerger struct {
 	markers []int64
 	halves  []pair.Series
 	ends    []int // of each half in values
+	ranks   []uint64
 	merger  pair.Merger
 }
 
@@ -298,13 +300,14 @@ func (m *PairMerger) Begin(l model.Labels, now int64) {
 	m.markers = m.markers[:0]
 	m.halves = m.halves[:0]
 	m.ends = m.ends[:0]
+	m.ranks = m.ranks[:0]
 	m.merger.Now = now
 	m.merger.Up = string(l.Get(model.MetricName)) == pair.UpMetric
 }
 
 // Add adds a half, which is less preferred than those before it. It returns about how much memory that takes until the
 // merge is done.
-func (m *PairMerger) Add(s *Samples) (bytes int) {
+func (m *PairMerger) Add(rank uint64, s *Samples) (bytes int) {
 	const bytesPerPoint = 128
 	points := len(m.points)
 	markers := len(m.markers)
@@ -332,6 +335,7 @@ func (m *PairMerger) Add(s *Samples) (bytes int) {
 	}
 	m.halves = append(m.halves, half)
 	m.ends = append(m.ends, m.values.Len())
+	m.ranks = append(m.ranks, rank)
 	return bytes + bytesPerPoint*(1+len(half.Points)+len(half.Markers))
 }
 
@@ -362,7 +366,34 @@ func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {
 	into.Disputed = m.merger.Disputed(minT, maxT)
 	if !onlyLatest {
 		into.Takeovers = m.appendTakeovers(into.Takeovers, merged.Points, minT, maxT)
+		into.Junctions = m.merger.Junctions(minT, maxT)
 	}
+}
+
+// HalvesAround returns the points of each half that a window between two times may need if it has one of some junctions.
+// Those are the points in any such window of up to pair.Reach, and the one before.
+func (m *PairMerger) HalvesAround(junctions []model.Junction, minT, maxT int64) (halves []model.Half) {
+	if len(junctions) == 0 {
+		return nil
+	}
+	longest := slices.MaxFunc(junctions, func(a, b model.Junction) int { return cmp.Compare(a.Interval, b.Interval) }).Interval
+	for n, stored := range m.halves {
+		half := model.Half{Rank: m.ranks[n]}
+		for _, p := range stored.Points {
+			next, _ := slices.BinarySearchFunc(junctions, p.T-pair.Reach, func(j model.Junction, t int64) int { return cmp.Compare(j.T, t) })
+			switch {
+			case next == len(junctions) || p.T > maxT || p.T+longest*3/2 < max(minT, junctions[next].T-pair.Reach):
+			case len(m.values.H) > 0 && m.values.H[p.Index] != nil:
+				half.Histograms = append(half.Histograms, model.Histogram{T: p.T, Data: m.values.H[p.Index]})
+			default:
+				half.Points = append(half.Points, model.Point{T: p.T, V: p.V})
+			}
+		}
+		if len(half.Points)+len(half.Histograms) > 0 {
+			halves = append(halves, half)
+		}
+	}
+	return halves
 }
 
 // appendTakeovers appends those of some merged points that lie between two times.

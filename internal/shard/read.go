@@ -24,6 +24,9 @@ type Samples struct {
 	Disputed bool
 	// Takeovers are in order. Only a series that is merged from halves has any.
 	Takeovers []model.Takeover
+	// Junctions are in order too. Halves has the stored points around them, the preferred half's first.
+	Junctions []model.Junction
+	Halves    []model.Half
 	// Room, if set, is told how many bytes a large series has come to take as it is read, and may forbid it.
 	Room func(bytes int) error
 }
@@ -139,15 +142,23 @@ func (s *Store) putReader(r *reader) {
 // Trim readies s for a pool.
 func (s *Samples) Trim() {
 	s.Room = nil
+	s.ForgetJunctions()
 	clear(s.Histograms[:cap(s.Histograms)])
 	if cap(s.T)+cap(s.Histograms) > maxPooledPoints {
 		*s = Samples{}
 	}
 }
 
+// ChangesHalves reports whether the series has takeovers or junctions.
+func (s *Samples) ChangesHalves() bool { return len(s.Takeovers)+len(s.Junctions) > 0 }
+
+// ForgetJunctions drops the junctions, and the halves' points that come with them.
+func (s *Samples) ForgetJunctions() { s.Junctions, s.Halves = nil, nil }
+
 func (s *Samples) take(p *chunk.Points) {
 	s.Disputed = false
 	s.Takeovers = s.Takeovers[:0]
+	s.ForgetJunctions()
 	s.T = p.T
 	s.V = p.V
 	s.Histograms = s.Histograms[:0]

@@ -51,8 +51,8 @@ func NewSplitter(w kernel.Window, g kernel.Grid, grow func(bytes int64) error) *
 }
 
 // Split applies the window to a series' points, which have their hints of counter resets. It calls yield with
-// each row of the result and with the two labels to add to it. Both last only until yield returns.
-func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, takeovers []model.Takeover, yield func(model.Labels, []float64) error) error {
+// each row of the result and with the two labels to add to it. Both last only until yield returns. The pair may be nil.
+func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, pair *kernel.Pair, yield func(model.Labels, []float64) error) error {
 	s.layouts = s.layouts[:0]
 	s.parts = s.parts[:0]
 	clear(s.numbers)
@@ -62,6 +62,11 @@ func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, takeovers 
 		helper.Ts = s.grid.At(step)
 		end := helper.Ts - s.window.Offset
 		matrix[0].Histograms = points[indexAfter(points, end-s.window.Range):indexAfter(points, end)]
+		var window kernel.HistogramWindow
+		if pair != nil {
+			window = pair.Histograms(s.window, end, matrix[0].Histograms)
+			matrix[0].Histograms, helper.Ts = window.Points, window.End+s.window.Offset
+		}
 		if stepEffort(matrix[0].Histograms) > maxStepEffort {
 			return kernel.ErrNeedsEngine
 		}
@@ -72,7 +77,7 @@ func (s *Splitter) Split(ctx context.Context, points []promql.HPoint, takeovers 
 		helper.Out = out[:0]
 		var err error
 		if len(out) > 0 {
-			kernel.StretchAcrossTakeover(out[0].H, s.window, end, matrix[0].Histograms, takeovers)
+			window.Correct(out[0].H)
 			err = s.add(step, out[0].H)
 		}
 		if err := cmp.Or(err, ctx.Err()); err != nil {

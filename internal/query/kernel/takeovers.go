@@ -15,13 +15,6 @@ import (
 // nearest point. When one half of a pair takes over from the other, one gap is short and lowers that average, so an
 // ordinary distance would pass for an end. In such a window the halves' own interval stands for the average.
 
-// EvaluatePair is Evaluate for a series that has takeovers.
-func (s *WindowEvaluator) EvaluatePair(t []int64, v []float64, takeovers []model.Takeover, row []float64) (effort int, err error) {
-	s.takeovers = takeovers
-	defer func() { s.takeovers = nil }()
-	return s.Evaluate(t, v, row)
-}
-
 // pairInterval is the interval of the first takeover between a window's first and last points, or 0 if there is none.
 // It is also 0 if those points are less than an interval apart. Stretching so little over the window would multiply
 // the difference between the halves' clocks.
@@ -36,14 +29,9 @@ func pairInterval(takeovers []model.Takeover, first, last int64) int64 {
 	return takeovers[i].Interval
 }
 
-// AcrossTakeover is what EvaluatePair gives for the points of one window that ends at some time, if a takeover makes a
-// difference to it. The window's function must be rate, increase or delta.
-func AcrossTakeover(w Window, end int64, points []promql.FPoint, takeovers []model.Takeover) (_ float64, ok bool) {
+// extrapolateWindow is rate, increase or delta for the points of one window that ends at some time. There must be two or more.
+func extrapolateWindow(w Window, end int64, points []promql.FPoint, leastGap int64) float64 {
 	first, last := points[0], points[len(points)-1]
-	interval := pairInterval(takeovers, first.T, last.T)
-	if interval == 0 {
-		return 0, false
-	}
 	counter := w.Func != "delta"
 	rise, toZero, per := last.F-first.F, math.Inf(1), 1.0
 	for i := 1; counter && i < len(points); i++ {
@@ -57,16 +45,12 @@ func AcrossTakeover(w Window, end int64, points []promql.FPoint, takeovers []mod
 	if w.Func == "rate" {
 		per = (time.Duration(w.Range) * time.Millisecond).Seconds()
 	}
-	return rise * (extrapolationFactor(first.T-(end-w.Range), last.T-first.T, end-last.T, len(points)-1, interval, toZero) / per), true
+	return rise * (extrapolationFactor(first.T-(end-w.Range), last.T-first.T, end-last.T, len(points)-1, leastGap, toZero) / per)
 }
 
-// StretchAcrossTakeover is AcrossTakeover for native histograms. It corrects the result that Prometheus has for them.
-func StretchAcrossTakeover(result *histogram.FloatHistogram, w Window, end int64, points []promql.HPoint, takeovers []model.Takeover) {
+// stretch corrects what Prometheus has made of some native histograms, for a gap that is no shorter than an interval.
+func stretch(result *histogram.FloatHistogram, w Window, end int64, points []promql.HPoint, interval int64) {
 	first, last := points[0], points[len(points)-1]
-	interval := pairInterval(takeovers, first.T, last.T)
-	if interval == 0 {
-		return
-	}
 	rise, toZero := last.H.Count-first.H.Count, math.Inf(1)
 	for i := 1; i < len(points); i++ {
 		if points[i].H.Count < points[i-1].H.Count {

@@ -160,9 +160,9 @@ func (w *Worker) AddDownsampled(ctx context.Context, t []int64, v []float64, ski
 	return w.addEvaluated(ctx, err, labels)
 }
 
-// AddPair is AddPoints for a series that has takeovers.
-func (w *Worker) AddPair(ctx context.Context, t []int64, v []float64, takeovers []model.Takeover, labels func() model.Labels) (effort int, err error) {
-	w.effort, err = w.window.EvaluatePair(t, v, takeovers, w.row)
+// AddPair is AddPoints for a series that changes halves.
+func (w *Worker) AddPair(ctx context.Context, t []int64, v []float64, pair *kernel.Pair, labels func() model.Labels) (effort int, err error) {
+	w.effort, err = w.window.EvaluatePair(t, v, pair, w.row)
 	return w.addEvaluated(ctx, err, labels)
 }
 

@@ -20,9 +20,16 @@ func AppendHalf(batch []byte, l model.Labels, rank uint64, s *shard.Samples) []b
 	return Append(batch, model.AppendLabel(l, []byte(model.HalfLabel), binary.BigEndian.AppendUint64(nil, rank)), s)
 }
 
-// MergeHalves makes a batch of the points that pairs have between two times, out of batches of their halves. It has
+// rankOf undoes AppendHalf.
+func rankOf(half model.Labels) uint64 {
+	var rank [8]byte
+	copy(rank[:], half.Get(model.HalfLabel))
+	return binary.BigEndian.Uint64(rank[:])
+}
+
+// MergeHalves makes a batch of the points that merge takes of each pair, out of batches of their halves. It has
 // every pair, even one without such points. grow is told of the memory that this takes.
-func MergeHalves(ctx context.Context, halves [][]byte, minT, maxT, now int64, grow func(bytes int64) error) (merged []byte, _ error) {
+func MergeHalves(ctx context.Context, halves [][]byte, now int64, grow func(bytes int64) error, merge func(*shard.PairMerger, *shard.Samples)) (merged []byte, _ error) {
 	pairs := map[xxh3.Uint128][]part{}
 	err := eachPart(ctx, halves, func(p part) error {
 		key := xxh3.Hash128(p.labels.WithoutHalf())
@@ -50,14 +57,14 @@ func MergeHalves(ctx context.Context, halves [][]byte, minT, maxT, now int64, gr
 			if err := d.decode(parts[:n]...); err != nil {
 				return nil, err
 			}
+			held += merger.Add(rankOf(parts[0].labels), &d.samples)
 			parts = parts[n:]
-			held += merger.Add(&d.samples)
 			if err := cmp.Or(grow(int64(max(0, held-paid))), ctx.Err()); err != nil {
 				return nil, err
 			}
 		}
 		var samples shard.Samples
-		merger.Merge(minT, maxT, &samples)
+		merge(&merger, &samples)
 		before := len(merged)
 		merged = Append(merged, l, &samples)
 		if err := grow(int64(len(merged) - before)); err != nil {
@@ -91,7 +98,7 @@ func Replace(ctx context.Context, batches, replacements [][]byte, minT, maxT int
 			if i < len(batches) && replaced[xxh3.Hash128(p.labels)] {
 				d.drop(minT, maxT)
 			}
-			if len(d.samples.T)+len(d.samples.Histograms) > 0 {
+			if len(d.samples.T)+len(d.samples.Histograms)+len(d.samples.Junctions) > 0 {
 				encoded = Append(encoded[:0], p.labels, &d.samples)
 				kept = append(kept, encoded...)
 			}
@@ -144,7 +151,9 @@ func (d *decoder) decode(parts ...part) error {
 			return err
 		}
 	}
-	d.samples.Takeovers = readTakeovers(d.samples.Takeovers[:0], parts)
+	if err := readChanges(&d.samples, parts); err != nil {
+		return err
+	}
 	d.floats.Normalize()
 	d.samples.T, d.samples.V = d.floats.T, d.floats.V
 	slices.SortFunc(d.samples.Histograms, func(a, b model.Histogram) int { return cmp.Compare(a.T, b.T) })
@@ -158,5 +167,6 @@ func (d *decoder) drop(minT, maxT int64) {
 	to, _ := slices.BinarySearch(s.T, maxT+1)
 	s.T, s.V = slices.Delete(s.T, from, to), slices.Delete(s.V, from, to)
 	s.Takeovers = slices.DeleteFunc(s.Takeovers, func(o model.Takeover) bool { return minT <= o.T && o.T <= maxT })
+	s.Junctions = slices.DeleteFunc(s.Junctions, func(j model.Junction) bool { return minT <= j.T && j.T <= maxT })
 	s.Histograms = slices.DeleteFunc(s.Histograms, func(h model.Histogram) bool { return minT <= h.T && h.T <= maxT })
 }

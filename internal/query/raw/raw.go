@@ -30,7 +30,7 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 	sizeAt := len(batch)
 	batch = append(batch, 0, 0, 0, 0)
 
-	batch = appendTakeovers(batch, s.Takeovers)
+	batch = appendChanges(batch, s)
 	batch = codec.AppendCount(slices.Grow(batch, (BytesPerPoint+1)*len(s.T)), len(s.T))
 	var last int64
 	for i, t := range s.T {
@@ -49,13 +49,13 @@ func Append(batch []byte, l model.Labels, s *shard.Samples) []byte {
 type stored struct {
 	labels labels.Labels
 	parts  []part
-	// takeovers is that of all the series that were joined with this one. It is nil if they have none.
-	takeovers takeoversByLabels
+	// pairs is that of all the series that were joined with this one. It is nil if none of them changes halves.
+	pairs *pairsByLabels
 }
 
 type part struct {
 	labels model.Labels
-	// body has its takeovers, if there are any, and then its points.
+	// body has its takeovers and junctions, if there are any, and then its points.
 	body []byte
 }
 
@@ -75,17 +75,17 @@ func Join(batches [][]byte) ([]storage.Series, error) {
 	}
 	slices.SortFunc(parts, func(a, b part) int { return a.labels.Compare(b.labels) })
 	joined := make([]storage.Series, 0, len(parts))
-	var takeovers takeoversByLabels
-	if slices.ContainsFunc(parts, part.hasTakeovers) {
-		takeovers = takeoversByLabels{}
+	var pairs *pairsByLabels
+	if slices.ContainsFunc(parts, part.changesHalves) {
+		pairs = &pairsByLabels{series: map[uint64][]*stored{}}
 	}
 	for len(parts) > 0 {
 		n := 1
 		for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {
 			n++
 		}
-		s := &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n], takeovers: takeovers}
-		takeovers.add(s)
+		s := &stored{labels: parts[0].labels.Prometheus(), parts: parts[:n], pairs: pairs}
+		pairs.add(s)
 		joined = append(joined, s)
 		parts = parts[n:]
 	}
@@ -155,7 +155,7 @@ func Measure(batches [][]byte, rows []kernel.Row) Size {
 		for r := codec.NewReader(batch); r.Len() > 0 && r.Err() == nil; {
 			p := readPart(r)
 			points := codec.NewReader(p.points())
-			size.LongestPart = max(size.LongestPart, points.Len())
+			size.LongestPart = max(size.LongestPart, len(p.body))
 			floats := points.Count(9)
 			add(p.labels, floats)
 			for range floats {

@@ -67,8 +67,8 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if len(samples.Histograms) > 0 {
 		return w.visitHistograms(ctx, samples, c.labels())
 	}
-	if len(samples.Takeovers) > 0 {
-		return w.AddPair(ctx, samples.T, samples.V, samples.Takeovers, c.labels)
+	if samples.ChangesHalves() {
+		return w.visitPair(ctx, samples, c.labels)
 	}
 	if len(samples.Skipped) > 0 {
 		w.x.downsampled.Store(true)
@@ -80,11 +80,27 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
 }
 
-// withholdTakeovers drops a series' takeovers while some node may not know of them, so that all give the same answer.
+// withholdTakeovers drops a series' takeovers and junctions while some node may not know of them, so that all give the same answer.
 func (x *execution) withholdTakeovers(samples *shard.Samples) {
 	if len(samples.Takeovers) > 0 && !x.cfg.UsesTakeovers() {
 		samples.Takeovers = nil
 	}
+	x.withholdJunctions(samples)
+}
+
+func (x *execution) withholdJunctions(samples *shard.Samples) {
+	if len(samples.Junctions) > 0 && !x.cfg.UsesJunctions() {
+		samples.ForgetJunctions()
+	}
+}
+
+// visitPair takes a series of floats that changes halves.
+func (w *pipelineVisitor) visitPair(ctx context.Context, samples *shard.Samples, labels func() model.Labels) (effort int, err error) {
+	pair, err := raw.Pair(samples)
+	if err != nil {
+		return 0, err
+	}
+	return w.AddPair(ctx, samples.T, samples.V, pair, labels)
 }
 
 func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Samples, l model.Labels) (effort int, err error) {
@@ -93,6 +109,11 @@ func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Sa
 	bytes := 0
 	for _, h := range samples.Histograms {
 		bytes += bytesPerPoint + growth*len(h.Data)
+	}
+	for _, half := range samples.Halves {
+		for _, h := range half.Histograms {
+			bytes += bytesPerPoint + growth*len(h.Data)
+		}
 	}
 	if !w.histograms || bytes > maxBytes || slices.ContainsFunc(samples.V, kernel.Present) {
 		return 0, kernel.ErrNeedsEngine
@@ -105,5 +126,9 @@ func (w *pipelineVisitor) visitHistograms(ctx context.Context, samples *shard.Sa
 	if err != nil {
 		return 0, err
 	}
-	return w.AddHistograms(ctx, points, samples.Takeovers, l)
+	pair, err := raw.Pair(samples)
+	if err != nil {
+		return 0, err
+	}
+	return w.AddHistograms(ctx, points, pair, l)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/raw"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -16,11 +17,13 @@ type Seam struct {
 	MinT, MaxT int64
 	// Halves is the task that fetches them.
 	Halves Task
+	// from and to are the range of the whole task.
+	from, to int64
 }
 
 // Seam returns that of a task which reads points, if it has one.
 func (t *Task) Seam(l tenant.Layout) (s Seam, ok bool) {
-	s.MinT, s.MaxT = math.MaxInt64, math.MinInt64
+	s = Seam{MinT: math.MaxInt64, MaxT: math.MinInt64, from: t.MinT, to: t.MaxT}
 	for _, span := range l.Spans[1:] {
 		from, to := max(t.MinT, span.From-pair.Reach), min(t.MaxT, span.From-1+pair.History)
 		if from <= to {
@@ -50,7 +53,11 @@ func (s *Server) MergeSeam(ctx context.Context, q Request, lease *budget.Lease, 
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	err = x.turn(ctx, func(ctx context.Context) (err error) {
-		merged, err = raw.MergeHalves(ctx, halves, seam.MinT, seam.MaxT, s.cfg.Clock.Now().UnixMilli(), x.Grow)
+		merged, err = raw.MergeHalves(ctx, halves, s.cfg.Clock.Now().UnixMilli(), x.Grow, func(m *shard.PairMerger, into *shard.Samples) {
+			m.Merge(seam.MinT, seam.MaxT, into)
+			x.withholdJunctions(into)
+			into.Halves = m.HalvesAround(into.Junctions, seam.from, seam.to)
+		})
 		return err
 	})
 	return merged, err

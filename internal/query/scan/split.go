@@ -139,8 +139,8 @@ func (x *execution) evaluateSplit(ctx context.Context, t *Task, points [][]byte)
 				_, err = visitor.AddDeltas(ctx, samples.T, samples.V, labels)
 			case len(samples.Histograms) > 0:
 				_, err = visitor.visitHistograms(ctx, samples, l)
-			case len(samples.Takeovers) > 0:
-				_, err = visitor.AddPair(ctx, samples.T, samples.V, samples.Takeovers, labels)
+			case samples.ChangesHalves():
+				_, err = visitor.visitPair(ctx, samples, labels)
 			default:
 				_, err = visitor.AddPoints(ctx, samples.T, samples.V, labels)
 			}

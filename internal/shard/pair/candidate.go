@@ -3,6 +3,8 @@ package pair
 import (
 	"cmp"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // A candidate is a point of the other half, with what lies around it.
@@ -93,22 +95,30 @@ func (m *Merger) standsIn(whole candidate, preferredNumber, ownNumber int) bool 
 		interval = m.intervalByOthers(t, interval, horizon, preferredNumber, ownNumber)
 	}
 	before, after := c.distances()
-	switch nearest := min(before, after); {
+	nearest := min(before, after)
+	switch {
 	case interval == unknown:
 		return !c.contradicts(usualInterval, falls)
-	case nearest > interval*9/10:
+	case nearest >= interval:
 		return true
 	}
-	switch rhythm := c.rhythm(interval, horizon); {
-	case min(before, after) < interval/25:
+	rhythm := c.rhythm(interval, horizon)
+	isFarEnough, missed := nearest > interval*9/10, before+after > interval*3/2
+	fills := missed && (isFarEnough || c.isNeeded(interval) || m.isNeededForNow(c, half, interval))
+	if fills && rhythm != stamped {
+		m.junctions = append(m.junctions, model.Junction{T: t, Interval: interval})
+	}
+	switch {
+	case isFarEnough:
+		return true
+	case nearest < interval/25:
 		// Halves that scrape at nearly the same moment have times in common by chance, and swap places.
 	case rhythm == stamped:
 		return true
 	case rhythm == uneven:
 		return !c.contradicts(interval, falls) || !isRising(c.preferred, c.next) || !isRising(c.other, c.at)
 	}
-	missed := before+after > interval*3/2
-	return missed && (c.isNeeded(interval) || m.isNeededForNow(c, half, interval)) && !c.contradicts(interval, falls) && !c.contradicts(interval, c.leaps)
+	return fills && !c.contradicts(interval, falls) && !c.contradicts(interval, c.leaps)
 }
 
 // isNeeded reports whether a candidate at the edge of a gap helps to fill it. It does not if its own half has the same

@@ -22,6 +22,8 @@ package pair
 import (
 	"math"
 	"slices"
+
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 // These are in milliseconds.
@@ -79,7 +81,8 @@ type Merger struct {
 	hidden map[Point]bool
 	places []place
 	// disputes has the times at which it left out a point for another with a different value.
-	disputes []int64
+	disputes  []int64
+	junctions []model.Junction
 	// stored has the halves of the last merge, and spells says in which order they have sent.
 	stored []Series
 	spells spells
@@ -94,6 +97,7 @@ func (m *Merger) Merge(halves []Series) Series {
 	m.historic = m.historic[:0]
 	m.hidden, m.places = nil, nil
 	m.disputes = m.disputes[:0]
+	m.junctions = m.junctions[:0]
 	m.stored = halves
 	m.spells.reset(halves)
 	if m.Up {

@@ -1,0 +1,260 @@
+package query_test
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query/querytest"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/tenant"
+)
+
+// A rollingRestart has the true times of each half's scrapes, and of the moments around those at which one goes or comes.
+type rollingRestart struct {
+	scrapes map[string][]float64
+	moments []float64
+	// skew is how far the clock of the half that is not preferred is ahead.
+	skew float64
+}
+
+// newRollingRestart lasts for 60 intervals. Each half is away once, and the second may go as soon as the first has scraped again.
+func (p pairedNode) newRollingRestart(r *rand.Rand, interval, skew float64) rollingRestart {
+	h := rollingRestart{scrapes: map[string][]float64{}, skew: math.Round(skew*1000) / 1000}
+	halves := []string{p.preferred, p.other}
+	r.Shuffle(2, func(i, j int) { halves[i], halves[j] = halves[j], halves[i] })
+	from := 15 + r.IntN(3)
+	for _, half := range halves {
+		to, offset := from+1+r.IntN(8), float64(r.IntN(1000))/1000
+		for i := range 60 {
+			if i < from || i >= to {
+				h.scrapes[half] = append(h.scrapes[half], (float64(i)+offset)*interval)
+			}
+		}
+		h.moments = append(h.moments, (float64(from)+r.Float64()*4-2)*interval, (float64(to)+r.Float64()*4-2)*interval)
+		from = to + 1 + r.IntN(2)*r.IntN(8)
+	}
+	return h
+}
+
+// sendCounter writes what the halves see of a counter, as floats and as the count of a native histogram.
+func (p pairedNode) sendCounter(h rollingRestart, metric, host string, valueAt func(float64) float64) {
+	for half, times := range h.scrapes {
+		floats := model.Series{Labels: model.FromStrings("__name__", metric, "host", host, model.HalfLabel, half)}
+		histograms := model.Series{Labels: model.FromStrings("__name__", metric+"_native", "host", "native "+host, model.HalfLabel, half)}
+		for _, at := range times {
+			t, v := afterEpoch(at+map[string]float64{p.other: h.skew}[half]), valueAt(at)
+			native := &histogram.FloatHistogram{Count: v, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{v}}
+			floats.Points = append(floats.Points, model.Point{T: t, V: v})
+			histograms.Histograms = append(histograms.Histograms, model.Histogram{T: t, Data: model.AppendHistogram(nil, native)})
+		}
+		p.Write("t", floats, histograms)
+	}
+}
+
+// waysToIncrease are the increase of sendCounter's metric by the nodes and by Prometheus's engine, of floats and of histograms.
+func waysToIncrease(metric string, seconds float64) (exprs []string) {
+	for _, expr := range []string{
+		`increase(%s[%vms])`, `increase({__name__=~"%[1]s|%[1]s_native"}[%vms]) > -1`,
+		`histogram_count(sum by (host) (increase(%s_native[%vms])))`, `histogram_count(increase(%s_native[%vms]))`,
+	} {
+		exprs = append(exprs, fmt.Sprintf(expr, metric, int(seconds*1000)))
+	}
+	return exprs
+}
+
+// ruleValues returns each series' values as a rule would be given them, at some steps of which it may lack any.
+func (p pairedNode) ruleValues(expr string, from, to, step float64) promql.Matrix {
+	between := time.Duration(step*1000) * time.Millisecond
+	a, err := p.Nodes[0].Range(p.t.Context(), "t", expr, time.UnixMilli(afterEpoch(from)), time.UnixMilli(afterEpoch(to)), between, asRule)
+	require.NoError(p.t, err)
+	return a.Value.(promql.Matrix)
+}
+
+// only returns the value of an answer that must have one series.
+func (p pairedNode) only(expr string, seconds float64) float64 {
+	values := p.at(expr, seconds)
+	require.Len(p.t, values, 1, "%s at %v", expr, seconds)
+	return values[0]
+}
+
+// One server has an even counter's rate at every moment. Wrong clocks put it off by no more than their difference.
+func TestAPairHasOneServersRateThroughARollingRestart(t *testing.T) {
+	const hosts, stepsPerInterval = 12, 10
+	r := rand.New(rand.NewPCG(13, 14))
+	for _, interval := range []float64{1, 15, 300} {
+		for _, mostSkew := range []float64{0, 0.5} {
+			p := newPairedNode(t)
+			for host := range hosts {
+				p.sendCounter(p.newRollingRestart(r, interval, (r.Float64()*2-1)*mostSkew*interval), "n", fmt.Sprint(host), risingCounter)
+			}
+			for _, intervals := range []float64{2, 2.5, 4} {
+				for _, expr := range waysToIncrease("n", intervals*interval) {
+					all := p.ruleValues(expr, 10*interval, 55*interval, interval/stepsPerInterval)
+					require.Len(t, all, hosts, expr)
+					for _, s := range all {
+						require.Equal(t, 45*stepsPerInterval+1, len(s.Floats), "the steps of %s", expr)
+						for _, point := range s.Floats {
+							require.InDelta(t, 1, point.F/intervals/interval, 1e-6+mostSkew/(math.Floor(intervals)-1), expr)
+						}
+					}
+				}
+			}
+		}
+	}
+}
+
+// One server shows a burst for all of a window but one interval, and stretches it by as much. A rule must neither miss
+// it for a pair, nor see it for longer than the window, by which a `for` tells it from a lasting rise.
+func TestAPairShowsABurstAsOneServerDoesThroughARollingRestart(t *testing.T) {
+	const hosts, interval, stepsPerInterval = 12, 15, 10
+	r := rand.New(rand.NewPCG(15, 16))
+	p := newPairedNode(t)
+	for host := range hosts {
+		h := p.newRollingRestart(r, interval, 0)
+		for i, moment := range h.moments {
+			p.sendCounter(h, "n", fmt.Sprint(host, i), func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/moment)) })
+		}
+	}
+	for _, intervals := range []float64{2, 3, 4, 12} {
+		for _, expr := range waysToIncrease("n", intervals*interval) {
+			all := p.ruleValues(expr+" > 0", 10*interval, 58*interval, float64(interval)/stepsPerInterval)
+			require.Len(t, all, 4*hosts, expr)
+			for _, s := range all {
+				require.InDelta(t, intervals-0.5, float64(len(s.Floats))/stepsPerInterval, 0.5, "the intervals for which %s has it", expr)
+				for _, point := range s.Floats {
+					require.LessOrEqual(t, point.F, 1.021*100*intervals/(intervals-1), expr)
+				}
+			}
+		}
+	}
+}
+
+// The other half begins as the preferred one ends, so the rate needs a point before the range. In the first case its clock
+// is 6 s ahead, and no half has a point for 16 s.
+func TestAPairHasARateWhereNeitherHalfHasTwoPoints(t *testing.T) {
+	for begins, skew := range map[float64]float64{310: 6, 314: 0} {
+		for _, slowness := range []float64{1, 40} {
+			p := newPairedNode(t)
+			interval := 15 * slowness
+			scrapes := map[string][]float64{p.preferred: scrapeTimes(interval, 0, 300*slowness), p.other: scrapeTimes(interval, begins*slowness, 900*slowness)}
+			p.sendCounter(rollingRestart{scrapes: scrapes, skew: skew * slowness}, "n", "h", risingCounter)
+			for _, expr := range waysToIncrease("n", 2*interval) {
+				for at := 310.5; at < 335; at++ {
+					require.InDelta(t, 2*interval, p.only(expr, at*slowness), 1e-3+2*skew*slowness, "%s at %v", expr, at)
+				}
+			}
+		}
+	}
+}
+
+// Each half scrapes itself, so the counters are their own, and begin again as each is restarted. The merged points only
+// fall, and the rate must not take in a rise from the other half's old counter to the preferred one's.
+func TestAPairsRateDoesNotLeapBetweenCountersThatEachHalfKeeps(t *testing.T) {
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 600)...)
+	p.send("n", "h", p.other, func(at float64) float64 { return 1000 + at }, scrapeTimes(15, 2, 500)...)
+	p.send("n", "h", p.other, func(at float64) float64 { return at - 560 }, scrapeTimes(15, 582, 1200)...)
+	// This series is new, and the other half's first point is not shown.
+	p.send("n", "new", p.preferred, risingCounter, scrapeTimes(15, 510, 600)...)
+	p.send("n", "new", p.other, func(at float64) float64 { return 1000 + at }, scrapeTimes(15, 500, 540)...)
+	p.send("n", "new", p.other, func(at float64) float64 { return at - 560 }, scrapeTimes(15, 579, 1200)...)
+	require.Less(t, p.only(`max(max_over_time(rate(n[5m])[10m:1s]))`, 1100), 1.2)
+}
+
+// The rule is evaluated 15 s after the moment that it is about, and so before the halves' later points have come.
+func TestARuleSeesNoDipAsThePreferredHalfDies(t *testing.T) {
+	for _, offset := range []float64{0.5, 4, 7.5, 13} {
+		p := newPairedNode(t)
+		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+		for at := 290.25; at < 350; at++ {
+			p.Advance(afterEpoch(at + 15))
+			p.send("n", "h", p.other, risingCounter, scrapeTimes(15, offset, at+15)...)
+			require.InDelta(t, 1, p.only(`rate(n[30s])`, at), 1e-6, "at %v, with an offset of %v", at, offset)
+		}
+	}
+}
+
+func TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding(t *testing.T) {
+	for seed, interval := range []float64{15, 70, 400} {
+		// The rest are resharded during the history, and so that it has the beginning and the end of the seam.
+		nodes := make([]pairedNode, 4)
+		for i := range nodes {
+			p := newPairedNode(t)
+			if i > 0 {
+				p.Reshard("t", tenant.Span{From: afterEpoch(20*interval + []float64{0, 1860, -3720}[i-1]), ShardSize: 16})
+			}
+			r := rand.New(rand.NewPCG(17, uint64(seed)))
+			for host := range 3 {
+				p.sendCounter(p.newRollingRestart(r, interval, (r.Float64()-0.5)*interval), "n", fmt.Sprint(host), func(at float64) float64 { return at * at })
+				p.sendDisorder(r, fmt.Sprint("disorder ", host), interval, []string{"a", "b", "c"}[:2+host%2])
+			}
+			p.Advance(afterEpoch(1000 * interval))
+			nodes[i] = p
+		}
+		for _, intervals := range []float64{2, 4} {
+			exprs := waysToIncrease("n", intervals*interval)
+			require.Equal(t, nodes[0].graph(exprs[0], 0, 60*interval, interval/5), nodes[0].graph(exprs[1], 0, 60*interval, interval/5), "the nodes and the engine")
+			for _, expr := range exprs {
+				step := 0.6 * interval
+				whole := nodes[0].graph(expr, 0, 70*step, step)
+				for i, p := range nodes {
+					require.True(t, maps.Equal(whole, p.graph(expr, 0, 70*step, step)), "%s with resharding %d", expr, i)
+				}
+				steps := map[string]uint64{}
+				for i := range 71 {
+					maps.Copy(steps, nodes[i%len(nodes)].graph(expr, float64(i)*step, float64(i)*step, step))
+				}
+				require.True(t, maps.Equal(whole, steps), "the graph of %s is not its steps", expr)
+			}
+		}
+	}
+}
+
+func TestJunctionsWaitForTheClusterVersion(t *testing.T) {
+	for _, resharded := range []bool{false, true} {
+		p := newPairedNode(t)
+		p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Version: release.PairJunctions - 1})
+		p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
+		if resharded {
+			p.Reshard("t", tenant.Span{From: afterEpoch(310), ShardSize: 16})
+		}
+		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: scrapeTimes(15, 0, 300), p.other: scrapeTimes(15, 4, 900)}}, "n", "h", risingCounter)
+		for _, expr := range waysToIncrease("n", 30) {
+			require.InDelta(t, 8, p.only(expr, 317), 1e-6, expr)
+		}
+	}
+}
+
+// The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1.
+func TestAPairsRateIsEvenThoughItsClocksDiffer(t *testing.T) {
+	if knownbug.Open(t, "P32", "the highest rate") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, scrapeTimes(15, 4, 900)...)
+	require.InDelta(t, 1, p.at(`max_over_time(rate(n[1m])[8m:1s])`, 600)[0], 0.01, "the highest rate")
+}
+
+func TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes(t *testing.T) {
+	if knownbug.Open(t, "Q40", "the highest increase") {
+		return
+	}
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/5800)) }
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, burst, scrapeTimes(300, 0, 6000)...)
+	p.send("n", "h", p.other, burst, scrapeTimes(300, 80, 12_000)...)
+	p.send("alone", "h", p.other, burst, scrapeTimes(300, 80, 12_000)...)
+	highest := func(metric string) float64 { return p.at(`max_over_time(increase(`+metric+`[1h])[1h:20s])`, 9600)[0] }
+	require.InDelta(t, highest("alone"), highest("n"), 1, "the highest increase")
+}
