@@ -17,7 +17,7 @@ The lists use `Catalog.ConfirmForAnswer`, which goes by whether most of the cata
 
 ## The tests
 
-`TestAnElectionInTheCatalogMarksNoListOfRules` in `test/cluster` cuts a node off from the catalog for two seconds. It was marked as expected to fail, and passes. The seed of `storm` was not played again.
+`TestAnElectionInTheCatalogMarksNoListOfRules` in `test/cluster` cuts a node off from the catalog for two seconds. It was marked as expected to fail, and passes. A second reader [played `storm` again](promise-check-at-version-7.md#cases-that-were-played-again) with seed 530302, once, and every promise held. A seed repeats the faults and not their timing, so that shows less than the test does.
 In `internal/cluster/catalog`, `TestAnAnswerWaitsOutAnElection` has an election of 5 s. `TestAnAnswerIsMarkedPromptlyWithoutAMajority` and `TestAMajorityThatNeverElectsDelaysOnlyTheFirstAnswers` bound the wait for a marked answer.
 
 ## What it cost
