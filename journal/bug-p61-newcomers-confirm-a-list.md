@@ -31,12 +31,14 @@ The rule did not close [P62](bug-p62-former-voters-confirm-a-list.md), since a f
 The fake replicas of the package's other tests now name their voters, as real ones do.
 
 A real node with twelve firing alerts grew to three while all were asked for the alerts. None of 635 lists was marked or short, nor any of 266 after the first node was killed. With two killed, all 3 were marked.
-Nor was any of 2,711 lists marked while it grew only to two. We did not repeat the first case on real nodes.
+Nor was any of 2,711 lists marked while it grew only to two.
+
+A later reader played the first case again on real nodes, with four million points in the first node to make its snapshot slow. With every answer counted as a vote, all eight lists of the two newcomers lacked the alert and said that they were complete. With the fix, all 24 lists of three runs were marked.
 
 ## What it cost
 
 The answer has one more field, which older releases ignore. A newcomer of an older release does not send it and still counts, so the fix is whole once all nodes run this release.
-A list that only newcomers could confirm now waits up to 4 s for a voter, and is then marked.
+A list that only newcomers could confirm now waits up to 4 s for a voter, and is then marked. At first every such list did, however long the voters had been gone, which was [P67](bug-p67-a-list-from-newcomers-was-marked-late.md).
 
 ## How it was attacked
 
@@ -44,4 +46,4 @@ A second reader saw both cases of the first test fail with every answer counted 
 In none of those 65,191 cases was a list confirmed without a majority of the true voters, where the old count confirmed 4,360 such lists. Where all holders vote and know it, nothing has changed. Nor is a list marked if a leader names its voters and most of them answer.
 
 Without such a leader, some lists that a majority of the voters answers are no longer confirmed. An example is two of three voters and one of two newcomers. By reading, such a list waits for the election, and is marked only if that takes over 4 s.
-The trial had no former voters, which are P62, and no older release. They did not repeat the first case on real nodes either.
+The trial had no former voters, which are P62, and no older release.

@@ -8,6 +8,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 )
 
@@ -41,7 +42,7 @@ func (s *Scheduler) listed(ctx context.Context, sources []*catalog.RuleGroup, an
 // of one of the tenant's partitions are silent, since the question would otherwise wait two seconds for them.
 func (s *Scheduler) Hurry(ctx context.Context, tenant string) (context.Context, context.CancelFunc) {
 	silent := func(p model.Partition) bool {
-		silences := s.silences(p)
+		silences := s.silences(s.cfg.Catalog.Replicas(p))
 		return len(silences) > 0 && silences[0] >= hurryAfter
 	}
 	if t, ok := s.cfg.Catalog.Tenant(tenant); ok && slices.ContainsFunc(t.Layout.Partitions(), silent) {
@@ -61,7 +62,7 @@ func (s *Scheduler) Confirm(ctx context.Context, statuses []GroupStatus, began t
 			if g.Confirmed {
 				continue
 			}
-			if left := stallWait - max(time.Since(began), s.silenceOfMajority(g.Source.Owner)); left > 0 {
+			if left := stallWait - max(time.Since(began), s.silenceOfMajority(g)); left > 0 {
 				sources, places[g.Source], wait = append(sources, g.Source), i, max(wait, left)
 			}
 		}
@@ -77,6 +78,7 @@ func (s *Scheduler) Confirm(ctx context.Context, statuses []GroupStatus, began t
 		cancel()
 		sources = slices.DeleteFunc(sources, func(g *catalog.RuleGroup) bool {
 			p, known := answers[g.Created]
+			statuses[places[g]].turnout = p.turnout
 			return !known || (!p.confirmed && statuses[places[g]].Known) // There is nothing new.
 		})
 		if len(sources) > 0 {
@@ -92,21 +94,41 @@ func (p *poll) qualityForList() scatter.Quality {
 	return scatter.QualityOf(p.best.confirmed, p.led && p.best.confirmed)
 }
 
-// silenceOfMajority returns for how long too few of a partition's replicas have answered to make a majority.
-func (s *Scheduler) silenceOfMajority(p model.Partition) time.Duration {
-	silences := s.silences(p)
-	if len(silences) == 0 {
-		return 0
-	}
-	return silences[len(silences)/2]
+// A turnout says whom a list that is not confirmed still depends on. It is empty if no answer has named the voters.
+type turnout struct {
+	voters []rpc.NodeID // the newest that any answer has named
+	absent []rpc.NodeID // the replicas that have not answered
 }
 
-// silences returns for how long each of a partition's replicas has been silent, the shortest first.
-func (s *Scheduler) silences(p model.Partition) (silences []time.Duration) {
+func (p *poll) turnout() turnout {
+	if p.newest == nil {
+		return turnout{}
+	}
+	answered := func(id rpc.NodeID) bool {
+		return slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id })
+	}
+	return turnout{voters: p.newest.Voters, absent: slices.DeleteFunc(slices.Clone(p.replicas), answered)}
+}
+
+// silenceOfMajority returns for how long too few of a group's replicas have answered to make a majority. Those without
+// a vote may be most of them, so the silence of the voters counts too, unless an absent replica may yet name newer ones.
+func (s *Scheduler) silenceOfMajority(g GroupStatus) time.Duration {
+	ofMajority := func(nodes []rpc.NodeID) time.Duration {
+		if silences := s.silences(nodes); len(silences) > 0 {
+			return silences[len(silences)/2]
+		}
+		return 0
+	}
+	ofVoters := slices.Min(append(s.silences(g.turnout.absent), ofMajority(g.turnout.voters)))
+	return max(ofMajority(s.cfg.Catalog.Replicas(g.Source.Owner)), ofVoters)
+}
+
+// silences returns for how long each of some nodes has been silent, the shortest first.
+func (s *Scheduler) silences(nodes []rpc.NodeID) (silences []time.Duration) {
 	if s.cfg.SilentFor == nil {
 		return nil
 	}
-	for _, id := range s.cfg.Catalog.Replicas(p) {
+	for _, id := range nodes {
 		silences = append(silences, s.cfg.SilentFor(id))
 	}
 	slices.Sort(silences)

@@ -51,6 +51,8 @@ type progress struct {
 	from rpc.NodeID
 	// confirmed is set by gather if a majority of the replicas answered. For a list, those without a vote are left out.
 	confirmed bool
+	// turnout is set by gather otherwise.
+	turnout turnout
 }
 
 // A membership is what a replica knows of its partition's voters.
@@ -184,6 +186,9 @@ func (p *poll) add(answer progress) {
 		p.newest = &membership{Voters: answer.Voters}
 	}
 	p.best.confirmed = confirmed || p.votersOutnumberSilent() || p.mostVotersAnswered()
+	if !p.best.confirmed {
+		p.best.turnout = p.turnout()
+	}
 }
 
 // votersOutnumberSilent reports whether the replicas that have not answered are too few to have committed anything by themselves.

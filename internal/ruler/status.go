@@ -36,6 +36,8 @@ type GroupStatus struct {
 	Rules map[rulestate.RuleKey]RuleStatus
 	// Early has the rules that the present leader has evaluated early. Those whose Through is before Next are out of date.
 	Early map[rulestate.RuleKey]rules.EarlyStatus
+
+	turnout turnout
 }
 
 // RuleStatus is the state of one rule.
@@ -72,7 +74,7 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 		}
 		g := GroupStatus{
 			Source: source, Known: true, Confirmed: p.confirmed, Last: p.Last, Next: p.Next, Took: p.Leader.Took,
-			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early,
+			Behind: behind(source, p, now), Wait: p.Leader.Wait, Rules: ruleStatuses(p), Early: p.Leader.Early, turnout: p.turnout,
 		}
 		if g.Wait == nil && g.Behind > t.Settings.Lateness()+slack {
 			switch watermark, cause := explain(); {

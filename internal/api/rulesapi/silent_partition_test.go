@@ -173,3 +173,49 @@ func TestAListFromAMinorityIsMarkedInTime(t *testing.T) {
 		requireMarked(time.Second)
 	})
 }
+
+// answerWithVoters has a node answer about the group from some time on, and name the voters that it knows.
+func answerWithVoters(n *rpc.Network, from time.Time, index int, voters ...rpc.NodeID) {
+	rpc.HandleJSON(n, "alert.progress", func(ctx context.Context, _ rpc.NodeID, _ struct{}) ([]map[string]any, error) {
+		if !clock.Sleep(ctx, time.Until(from)) {
+			return nil, ctx.Err()
+		}
+		return []map[string]any{{
+			"id": 1, "next": time.Now().UnixMilli(), "no_vote": !slices.Contains(voters, n.Self()),
+			"membership": map[string]any{"index": index, "voters": voters},
+		}}, nil
+	})
+}
+
+// This is promise Q2. Nodes 2 and 3 were being filled when node 4, the only voter, died.
+func TestAListFromNewcomersAloneIsMarkedInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		networks := rpctest.New(t, 4)
+		answerWithVoters(networks[1], time.Now(), 1, 4)
+		answerWithVoters(networks[2], time.Now(), 1, 4)
+		networks[3].Close()
+		list := listsBy(networks[0])
+		list("/api/v1/alerts")
+		time.Sleep(time.Minute)
+		for _, path := range []string{"/api/v1/rules", "/api/v1/alerts"} {
+			began := time.Now()
+			require.Contains(t, list(path), `"complete":false,"missing_partitions":[0]`, path)
+			assert.LessOrEqual(t, time.Since(began), time.Second, "the marked list is late: %s", path)
+		}
+	})
+}
+
+// This is promise Q1. Node 4 has long been dead, and node 2 has missed that node 3 became a voter, which stalls.
+func TestAReplicaThatKnowsOldVotersDoesNotCutShortTheWaitForAStall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		networks := rpctest.New(t, 4)
+		stalls := time.Now().Add(time.Minute)
+		answerWithVoters(networks[1], time.Now(), 1, 2, 4)
+		answerWithVoters(networks[2], stalls.Add(3*time.Second), 2, 2, 3, 4)
+		networks[3].Close()
+		list := listsBy(networks[0])
+		list("/api/v1/alerts")
+		time.Sleep(time.Until(stalls))
+		assert.Contains(t, list("/api/v1/alerts"), `"complete":true`)
+	})
+}
