@@ -46,6 +46,6 @@ The rest was judged by reading. An interrupted restore leaves no mark, but fails
 The documents are saved every ten seconds, but a list of blocks is saved at once. So a cluster that was lost in between could leave points with the recovery's holes in its bucket, and no mark.
 From cluster version 7 each saved list has the time too, and a restore takes the latest that it finds. The points and their mark are then one object. It costs one field.
 
-`TestPointsThatWereSealedAfterALossBringItsMark`, a slow test in `test/cluster`, puts the earlier documents back beside such a list. Without the fix its restore calls 5 of 15 points complete.
+`TestPointsThatWereSealedAfterALossBringItsMark`, a slow test in `test/cluster`, puts the earlier documents back beside such a list. Without the fix the restored answer calls itself complete.
 
 If the cluster is lost before it has saved either, the bucket has of that partition just what it had before the recovery. A restore then gives every point that was sealed, as it would have then, and the recovery has taken nothing from it.

@@ -22,6 +22,7 @@ A restart can make a replica forget that a change was committed. So while the ca
 
 `TestADeposedLeaderAndAFormerVoterConfirmNoList` in `ruler` has five cases, and each fails without the fix. It [replaces](changed-fault-tests.md#former-voters-and-a-list) the marked test of that name, whose state the log cannot reach.
 `TestADeposedLeaderMarksNoListThatThePresentVotersAnswer`, `TestARestartMarksNoList` and the tests of P60 and P61 guard promise Q1. All of these have fake replicas.
+On three real nodes with six groups, none of 20 lists was marked with all up, with one dead, or after two were lost and the third recovered. We did not try a move.
 
 ## What it cost
 
