@@ -25,6 +25,15 @@ So it is if [its recorder fails](bug-w61-a-failing-recorder-ends-its-gap.md#how-
 
 In general the values exist nowhere once their window is over, since the limit forbids storing them. They could only be worked out again afterwards, which [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) tells of.
 
+For a reader in another group, or before its recorder, this design needs no committed window for each rule. It has not been built:
+
+1. For each window in which it leaves series out, a recorder commits how many points it had, and a sum of the hashes of their labels and values. That is a new field of its gap, kept for the last five minutes or until its readers have passed.
+2. A reader that would be suspended finds the recorder's window which its selector would see. It evaluates the recorder's expression for that window itself, and applies the rule's name and labels.
+3. If the number and the hash agree, those are the very points that the recorder had. The reader writes the ones that are not stored into its expression, as `withLeftOut` does now. Otherwise it is suspended, as now.
+
+The hash is what the earlier attempts lacked: a deletion of the input, a late point or a tie in `topk` all change it, so none can page falsely. A float sum whose order differs changes it too, which only suspends the reader.
+A range needs the same for each window that it covers. A recorder that fails, and results that do not fit into a query, are not helped. The second needs the engine to take extra series beside the stored ones.
+
 ## The tests
 
 All are in `internal/ruler/left_out_test.go`. `TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut` was the marked one. `TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored` plays eleven expressions with room and without, and demands the same pages at the same times.

@@ -83,7 +83,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | Waiting after every loss, and never trusting a bare refusal. Both lost pages | Asking other nodes how their connections ended |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
-| [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early. It paged falsely after a deletion | A committed window for each rule |
+| [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early by what their recorders remembered. It paged falsely after a deletion. Comparing what is stored has since mended a group's own totals | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | A record of who has answered since the bucket changed |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |

@@ -157,6 +157,7 @@ func TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager(t *testing.
 
 // The old group is deleted at every moment around the successor's first page, and its resolution is slow to arrive.
 func TestASuccessorsPageDoesNotOvertakeAResolution(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		owner int
 		// before comes before the deletion, and after two seconds after it.

@@ -116,6 +116,9 @@ func (w *world) Evaluate(ctx context.Context, id string, p *query.Prepared, at t
 
 func (w *world) EvaluateRange(ctx context.Context, _ string, p *query.Prepared, start, end time.Time, step time.Duration, o query.Options) (*query.Answer, error) {
 	w.queries.Add(1)
+	if tell := w.beforeQuery.Load(); tell != nil {
+		(*tell)(p.String())
+	}
 	return w.answer(ctx, query.Request{Expr: p, Start: start, End: end, Step: step}, o)
 }
 

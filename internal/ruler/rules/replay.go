@@ -47,6 +47,8 @@ type replay struct {
 	fallback *base
 	// batched says that the rule has had its chance of a place in the batch.
 	batched bool
+	// recorders are those whose points must be found to be stored. See recorded_ahead.go.
+	recorders []*Rule
 
 	marks outputWatermarks
 	// failed has the windows in which the rule fails.
@@ -159,9 +161,12 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return nil
 	}
 	e.failed = map[int64]bool{}
-	found, err := e.queryAround(ctx, s, new(maxQueriesAround))
+	found, err := e.queryWhole(ctx, s)
 	if err != nil {
 		return err
+	}
+	if found == nil {
+		return errUnfinished
 	}
 	evaluated := e.window(len(found.windows) - 1)
 	b := e.base
