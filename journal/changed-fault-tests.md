@@ -1352,6 +1352,7 @@ The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it
 ## A recorder that a revived catalog never had
 
 `TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. It fails without the fix. No second reader has checked it yet.
+
 ## A total that still cannot be evaluated early
 
 Since [D15](bug-d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` fires while its group waits for a block. Two tests of `internal/ruler/lost_block_test.go` used it to show whether the group waits, so theirs is now `sum(each @ end()) > 5`, which has the same values and is never evaluated early.
