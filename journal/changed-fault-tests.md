@@ -1357,3 +1357,7 @@ The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it
 
 Since [D15](bug-d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` fires while its group waits for a block. Two tests of `internal/ruler/lost_block_test.go` used it to show whether the group waits, so theirs is now `sum(each @ end()) > 5`, which has the same values and is never evaluated early.
 The marked test keeps the plain sum, and has lost its mark. No time or assertion has changed. No second reader has checked this yet.
+
+## A change of bucket outlasts a restart
+
+`TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same. No second reader has checked this yet.

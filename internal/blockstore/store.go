@@ -58,8 +58,8 @@ type Config struct {
 
 	// The rest is optional.
 	Bucket bucket.Bucket
-	// BucketChanged says that the node last ran with a bucket at another address, of which this one may be a copy.
-	BucketChanged bool
+	// BucketChange is nil unless the node has run with a bucket at another address.
+	BucketChange *BucketChange
 	// Cluster keeps this cluster's objects apart from those of others that share the bucket.
 	Cluster      uint64
 	Network      rpc.Caller
@@ -88,8 +88,6 @@ type Store struct {
 	cacheRoom atomic.Int64
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
-	// agreed has, as its keys, the nodes that have seen a block of which this one was about to keep no copy.
-	agreed sync.Map
 
 	mu         sync.Mutex
 	partitions map[model.Partition]*Partition

@@ -92,7 +92,7 @@ func (p *Partition) witnesses() []rpc.NodeID {
 }
 
 // lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. So it does if one that does
-// not answer has seen no block since this node's bucket changed. Any other that does not answer has no say.
+// not answer is not known to have followed this node's change of bucket. Any other that does not answer has no say.
 // It returns the nodes whose calls did not time out, so that one which is paused is waited for only once.
 // It hears them all, since each that objects keeps its say.
 func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime []rpc.NodeID, _ error) {
@@ -100,6 +100,7 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 	asking, cancel := context.WithTimeout(ctx, disputeTimeout)
 	defer cancel()
 	var dispute error
+	var unconfirmed []rpc.NodeID
 	for id, err := range b.askWitnesses(asking, others) {
 		// Only an error's text comes from another node.
 		if err != nil && strings.Contains(err.Error(), ErrNotInBucket.Error()) {
@@ -109,16 +110,18 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 		if _, objected := objectors.Load(id); objected && err != nil && dispute == nil {
 			dispute = fmt.Errorf("%w: it said so earlier, and must answer again or be removed: %v", ErrDisputed, err)
 		}
-		if err == nil {
-			b.store.agreed.Store(id, true)
+		awaited := b.store.cfg.BucketChange.awaits(id)
+		if awaited && err == nil {
+			unconfirmed = append(unconfirmed, id)
 		}
-		if _, agreed := b.store.agreed.Load(id); b.store.cfg.BucketChanged && !agreed && dispute == nil {
+		if awaited && err != nil && dispute == nil {
 			dispute = fmt.Errorf("%w: it may still have this node's last --bucket, and must answer or be removed: %v", ErrDisputed, err)
 		}
 		if err == nil || asking.Err() == nil {
 			inTime = append(inTime, id)
 		}
 	}
+	b.confirmChange(ctx, unconfirmed)
 	return inTime, cmp.Or(dispute, ctx.Err())
 }
 

@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -13,6 +15,8 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -29,10 +33,26 @@ func (p *process) noteBucket() {
 	}
 }
 
-// bucketChanged reports whether the node last ran with another --bucket. It must be called before noteBucket.
-func (p *process) bucketChanged() bool {
-	was, err := p.dir.Bucket()
-	return err == nil && was != "" && was != p.cfg.Bucket
+// bucketChange returns nil unless the node has ever run with another --bucket. It must be called before noteBucket.
+func (p *process) bucketChange() *blockstore.BucketChange {
+	was, _ := p.dir.Bucket()
+	changedNow := was != "" && was != p.cfg.Bucket
+	change, err := p.dir.BucketChange()
+	if !changedNow && errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if changedNow || err != nil || change.To != p.cfg.Bucket {
+		change.Followed = nil
+		p.noteFollowers(nil)
+	}
+	return blockstore.NewBucketChange(change.Followed, p.noteFollowers)
+}
+
+// noteFollowers keeps in the data folder that --bucket has changed, and which nodes are known to have followed.
+func (p *process) noteFollowers(followed []rpc.NodeID) {
+	if err := p.dir.SaveBucketChange(datadir.BucketChange{To: p.cfg.Bucket, Followed: followed}); err != nil {
+		p.cfg.Logger.Warn("cannot note a change of --bucket in the data folder; check the disk, and that every node has the same --bucket", "error", err)
+	}
 }
 
 // A BucketDeletion is one that the bucket has, and that no survivor knows of. A copy of the cluster may have made it, and one with the

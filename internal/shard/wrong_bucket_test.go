@@ -44,9 +44,13 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 		ids = append(ids, network.Self())
 		disk := vfstest.NewMemory()
 		require.NoError(t, disk.MkdirAll("replica"))
+		var change *blockstore.BucketChange
+		if i < changed {
+			change = blockstore.NewBucketChange(nil, func([]rpc.NodeID) {})
+		}
 		blocks, err := blockstore.New(blockstore.Config{
 			FS: vfs.Sub(disk, "cache"), Bucket: buckets[i], Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
-			BucketChanged: i < changed,
+			BucketChange: change,
 		})
 		require.NoError(t, err)
 		t.Cleanup(blocks.Close)

@@ -40,6 +40,7 @@ const (
 	loneEndFile    = nodeDir + "/wrote-alone-end"
 	displacedFile  = nodeDir + "/displaced"
 	bucketFile     = nodeDir + "/bucket"
+	changeFile     = nodeDir + "/bucket-change"
 	timeFile       = "time"
 	balancerFile   = "balancer"
 	cacheDir       = "cache"
@@ -184,6 +185,23 @@ func (d Dir) Bucket() (address string, err error) {
 
 // SaveBucket sets what Bucket returns.
 func (d Dir) SaveBucket(address string) error { return d.save(bucketFile, address) }
+
+// A BucketChange is the last change of a node's --bucket.
+type BucketChange struct {
+	// To is the new address.
+	To string `json:"to"`
+	// Followed are the nodes that are known to use the same bucket since.
+	Followed []rpc.NodeID `json:"followed,omitempty"`
+}
+
+// BucketChange fails with fs.ErrNotExist if none has been saved.
+func (d Dir) BucketChange() (change BucketChange, err error) {
+	err = d.load(changeFile, &change)
+	return change, err
+}
+
+// SaveBucketChange sets what BucketChange returns.
+func (d Dir) SaveBucketChange(change BucketChange) error { return d.save(changeFile, change) }
 
 // WroteAlone returns when the node last began to take writes as its cluster's only member,
 // in Unix milliseconds, or 0 if it never has.
