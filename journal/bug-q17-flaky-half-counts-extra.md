@@ -44,6 +44,8 @@ That leaves points that nobody sent, and we built that too, in `f58ed331`. The p
 
 Since the fix of [P32](bug-p32-a-pairs-rate-dips.md), a function knows where the halves change, so the point can be left out of counts and sums alone, and `rate` keeps it. We built that for the nodes' kernels, in `ec98c8bf`: `count_over_time` and `sum_over_time` skipped the point of every second takeover in their window. The marked test passed. But the skipped point is a measurement too. For a gauge that was 1 at the preferred half's first scrape after an outage and 0 otherwise, `max_over_time` was 1 and `sum_over_time` was 0, so an alert on that sum would never page. And of 4,772 measurements that targets had stamped themselves, of which each half got four in five, it counted 4,722, where the merge alone counts 4,761. Correcting only the count would let a sum divided by a count exceed the highest value. We took it back.
 
+Since the fix of [Q40](bug-q40-a-pair-stretches-a-burst.md#the-fix), a rate can go by one half's own points. We did not build that for counts and sums. A rate takes a half only if it reaches as far as the merged points, so it leaves no rise out. The windows with a point too many are those in which the merged points reach further than either half's. A sum from one half would leave out a measurement that the graph shows, as the last attempt did.
+
 ## How it was attacked
 
 A second reader ran 1,500 random histories each at 15 s and at a minute, with true and with skewed clocks, in which either half missed nothing and the other came and went. None had a reset, a stale marker or a 0 of `up`, and with true clocks none had a gap of over an interval. The most points for 200 scrapes were 207, where the old merge had 271.

@@ -76,4 +76,6 @@ What is left to try is to carry the halves' points from further off. It is not o
 
 ## How it was attacked
 
-We compared versions 6 and 7 on histories in which both halves miss scrapes at random: with real resets and wrong clocks, with uneven scrapes, with targets that stamp their points or that end, and with a counter for each half. That found the leaps above. With a counter for each half, 2 of 3,000 highest rates over four intervals are still over a tenth higher than in version 6, and 1,885 are lower. In those two, both halves had a gap at once. With real resets it was 1 of 2,000 over two intervals, and 125 were lower. The lowest rate was lower by over 0.1 in under 1% of the histories of either kind. No second reader has checked this yet.
+We compared versions 6 and 7 on histories in which both halves miss scrapes at random: with real resets and wrong clocks, with uneven scrapes, with targets that stamp their points or that end, and with a counter for each half. That found the leaps above. With a counter for each half, 2 of 3,000 highest rates over four intervals are still over a tenth higher than in version 6, and 1,885 are lower. In those two, both halves had a gap at once. With real resets it was 1 of 2,000 over two intervals, and 125 were lower. The lowest rate was lower by over 0.1 in under 1% of the histories of either kind.
+
+Both tests with two real Prometheus servers in `test/e2e` pass, and `tidemark-lab verify --pairs --panels --seed 4128` kept every promise through a minute of mixed faults, with a resharding. No second reader has checked this yet.
