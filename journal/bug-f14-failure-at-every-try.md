@@ -17,14 +17,14 @@ and then holds only those series and strangers. A horizon without any loss ends 
 
 Since [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), a run did not keep the series that roam if its first node stayed gone, and series that know only that node kept its roll open. Now it does. Only readers have changed for that.
 
+A loss took over the series of one that had ended at most 3 minutes before. So with a horizon of 300 s, and a restart every 240 s, a sender was given up at the second.
+From cluster version 7, a tick that may record a loss names the partition's tenants with longer horizons, and for each of those the loss looks back by its horizon (`watermark/long_horizon.go`). The shard keeps their series for as long.
+
 ## What is left
 
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
-A loss takes over the series of one that ended at most 3 minutes before, which matters to a tenant with a longer horizon. With one of 300 s, and a restart every 240 s, a sender is given up at the second.
-We tried an hour instead, and that sender was awaited through ten restarts. But the log does not say what horizon a tenant has, so the hour applies to all. With the default horizon, a pod that ended 5 minutes after one restart was then stranded by a node that was cut off 10 minutes later, and held its tenant for all the 20 minutes that we waited. That is not held now, so the trial was not kept. It would take each tenant's horizon in the log, which we have not built.
-
-A partition keeps 1,024 losses, which is some 500 restarts in a row. Any bound has such a limit.
+A partition keeps 1,024 losses, which is some 500 restarts in a row, and counts no horizon as longer than an hour. Any bound has such a limit.
 
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
 
@@ -32,6 +32,8 @@ A sender that roams gets one horizon if every try meets the end of the same node
 
 `TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited` restarts nodes for 70 minutes. It fails under the rules of version 3, and passes now. It also checks that a host which has gone on sending is not held.
 `TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone` fails without the rule for such a run, and `TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone` guards the other side.
+`TestASenderWithALongHorizonIsAwaitedThroughRestartsAsFarApart`, in the simulation, has an early watermark in 6 of 6 seeds without the long horizons, and none in 12 with them. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a run of over an hour, and a dead host that is given up after it.
+`TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody` and `TestLossesFarApartNeverMoveTheWatermarkBack` guard the other side. We ran no real processes for that rule.
 `TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
 
 ## What it cost
@@ -40,9 +42,13 @@ If one of a tenant's series ends without a stale marker during a run of failures
 In the simulation's `crash-loop`, one node is killed every minute for ten minutes, which is no run for series that roam. Doubtful pages took 63 s at the median and 104 s at most, against 17 s and 106 s before. Alerts whose series had arrived took 17 s.
 A pod that is hot from its start now waits for up to a horizon there, which is the cost of [F13](bug-f13-short-absence-short-wait.md).
 
+A tenant with a long horizon now pays that for failures as far apart as its horizon. Such tenants make a tick longer only when an intake is lost, restarts or leaves. Each replica then counts its series twice more for each run that only they have. That was not timed.
+
 ## What failed first
 
-The first version compared the silence with the time of the node's return, which changes when the node returns. That revived a loss which had ended, and the watermark went back in 2 of the simulation's first 100 seeds.
+For long horizons we first had every loss look back by an hour, since the log did not say what horizon a tenant has. With the default one, a pod that ended 5 minutes after one restart was then stranded by a node that was cut off 10 minutes later, and held its tenant for all the 20 minutes that we waited. That trial was not kept.
+
+The first version of the runs compared the silence with the time of the node's return, which changes when the node returns. That revived a loss which had ended, and the watermark went back in 2 of the simulation's first 100 seeds.
 It now goes by when the roll was closed. `TestLossesInARowNeverMoveTheWatermarkBack` tries random runs.
 
 Next, each refusal during a run reached back to its first loss, and so held every host that had missed a scrape since. In `fault-storm`, alerts whose series had arrived took 207 s at the 99th percentile, and up to 19 minutes.
@@ -55,4 +61,4 @@ In 1,000 more random runs of losses, with refusals among them, the watermark nev
 Alerts whose series had arrived took 42 s at the 99th percentile, and 105 s at most. Doubtful ones took 174 s at the median, and 603 s at most.
 
 Another reader undid the rule for a run whose first node stays gone, and saw its test fail. They found that a dead host never paged if the run's last node stayed gone too, which is [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md), and beside it [F34](bug-f34-an-outage-in-the-last-horizon.md).
-The rule has no cluster version, and needs none. It decides only the outlook, which no entry's application reads, so replicas of two releases keep the same state. One of the older release still answers by the older rule.
+That rule has no cluster version, and needs none. It decides only the outlook, which no entry's application reads, so replicas of two releases keep the same state. One of the older release still answers by the older rule.

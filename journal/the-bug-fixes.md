@@ -51,6 +51,8 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
+| [F14](bug-f14-failure-at-every-try.md) | A run of failures that turns away a sender who has never been seen, and one that turns away nobody. One node that keeps crashing, with a sender that always meets that, and with a dead host | Waiting while one node keeps crashing. That lost a dead host's page |
+| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A sender that keeps to a node which has ended, or seems so to the others, and a dead host | Waiting after every loss, and never trusting a bare refusal. Both lost pages |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
 | [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
@@ -78,10 +80,8 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | Bug | What was built, and what it broke | Not built |
 |---|---|---|
 | [F8](bug-f8-roll-call-left-out-senders.md) | Remembering slow series for longer. It only moved the limit, and a finished job held its tenant | A tenant's word on how seldom it writes |
-| [F14](bug-f14-failure-at-every-try.md) | Joining losses an hour apart. An ended pod held its tenant | Each tenant's horizon in the log |
 | [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) | One tenant's silence as a sign. A stranger could then hold all | |
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
-| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | Waiting after every loss, and never trusting a bare refusal. Both lost pages | Asking other nodes how their connections ended |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early by what their recorders remembered. It paged falsely after a deletion. Comparing what is stored has since mended a group's own totals | Windows that commit without the rule that waits. Its page has a design |

@@ -25,47 +25,70 @@ const (
 	unknown fate = iota
 	beingCalled
 	ended
-	// refusing is for one that refuses connections, and that this process has never seen run.
+	// refusing is for one that refuses connections, and that neither this process nor a witness knows to be running.
 	refusing
 )
+
+// An inquiry follows an intake's fate for as long as it is absent.
+type inquiry struct {
+	fate fate
+	// vouched says that a witness has found that it may be running. That stands even if the witness restarts, until one sees it end.
+	vouched bool
+}
 
 // findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
 func (p *Proposer) findGone(ctx context.Context, r *round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.fates, func(id rpc.NodeID, _ *fate) bool { return !slices.Contains(r.absent, id) })
+	maps.DeleteFunc(p.fates, func(id rpc.NodeID, _ *inquiry) bool { return !slices.Contains(r.absent, id) })
 	if len(p.leaders) == 0 || r.version < release.PatientLosses {
 		return
 	}
 	for _, id := range r.absent {
-		switch f := p.fates[id]; {
-		case id == p.cfg.Network.Self():
-		case f == nil || *f == unknown:
-			f = new(beingCalled)
-			p.fates[id] = f
-			p.pings.Go(func() { p.ping(ctx, id, f) })
-		case *f == ended:
+		if p.fates[id] == nil {
+			p.fates[id] = &inquiry{}
+		}
+		switch in, self := p.fates[id], p.cfg.Network.Self(); {
+		case id == self:
+		case in.fate == unknown:
+			in.fate = beingCalled
+			witnesses := r.witnesses(self, id)
+			p.pings.Go(func() { p.ping(ctx, id, witnesses, in) })
+		case in.fate == ended:
 			r.gone = append(r.gone, id)
-		case *f == refusing:
+		case in.fate == refusing:
 			r.refusing = append(r.refusing, id)
 		}
 	}
 }
 
-func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, f *fate) {
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, witnesses []rpc.NodeID, in *inquiry) {
+	call, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	_, err := p.cfg.Network.Call(ctx, id, rpc.Control, methodPing, nil)
+	_, err := p.cfg.Network.Call(call, id, rpc.Control, methodPing, nil)
+	found := fateOf(err)
+	var seen sighting
+	if found == refusing {
+		seen = p.askWitnesses(ctx, witnesses, id)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	in.vouched = seen.MayBeRunning || (in.vouched && !seen.Ended)
+	if found == refusing && in.vouched {
+		found = unknown
+	}
+	in.fate = found
+}
+
+// fateOf takes the result of a call to an intake.
+func fateOf(err error) fate {
 	switch {
 	case !errors.Is(err, rpc.ErrConnectionRefused), errors.Is(err, rpc.ErrMayBeRunning):
-		*f = unknown
+		return unknown
 	case errors.Is(err, rpc.ErrNeverSeen):
-		*f = refusing
-	default:
-		*f = ended
+		return refusing
 	}
+	return ended
 }
 
 // newsOfGone returns the intakes whose processes have ended, and that the partition would otherwise wait for.

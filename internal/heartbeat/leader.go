@@ -58,6 +58,8 @@ type round struct {
 	gone            []rpc.NodeID    // those of absent whose processes have ended
 	refusing        []rpc.NodeID    // those of absent that refuse connections, and were never seen to run
 	version         release.Version // the cluster's
+	// longHorizons, if it is set, returns those of each partition's tenants. It reads all tenants, so it is called only for a loss.
+	longHorizons func() map[model.Partition]map[string]int64
 }
 
 // A leaderState is a leader's memory, for one term of one partition. It is pure.
@@ -113,6 +115,7 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		}
 	}
 	tick.Gone = l.newsOfGone(r, state, tick.Lost)
+	mayRecordLoss := len(tick.Lost) > 0
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
 		a := r.arrivals[id]
@@ -127,10 +130,14 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			hb.Name = ""
 		}
 		changed := in.Away || in.Epoch != hb.Epoch || in.Unready != hb.Unready
+		mayRecordLoss = mayRecordLoss || in.Epoch != hb.Epoch || hb.Goodbye
 		hb.Unvisited = hb.Unvisited && (hb.Unreachable || state.Unreachable())
 		if tick.All == 0 || changed || hb.Unvisited || hb.Leaving || hb.Goodbye || hb.Split || hb.Unreachable || len(hb.Holds)+len(hb.Stored) > 0 {
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
+	}
+	if mayRecordLoss && r.longHorizons != nil && r.version >= release.LongHorizons {
+		tick.LongHorizons = r.longHorizons()[l.partition]
 	}
 	return tick, live
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -33,6 +34,8 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
+	// Tenants lists them all. If it is nil, none has a long retry horizon.
+	Tenants func() []*tenant.Tenant
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
 	Placement Placement
 	// ClusterVersion says by which rules the partitions may apply their entries. Nil means the newest.
@@ -54,9 +57,9 @@ type Proposer struct {
 	mu       sync.Mutex
 	arrivals map[rpc.NodeID]*arrival
 	offsets  map[rpc.NodeID]clockOffset
-	skews    map[rpc.NodeID]int64 // of the intakes whose heartbeats are ignored
-	disputes map[rpc.NodeID]int64 // the skews of those that are ahead, and may be right
-	fates    map[rpc.NodeID]*fate // of the absent intakes
+	skews    map[rpc.NodeID]int64    // of the intakes whose heartbeats are ignored
+	disputes map[rpc.NodeID]int64    // the skews of those that are ahead, and may be right
+	fates    map[rpc.NodeID]*inquiry // of the absent intakes
 	leaders  map[model.Partition]*leaderState
 	next     *roundResult
 	offset   int64 // the cluster's time less monotonic time, when an intake was last heard
@@ -91,7 +94,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 		cfg.ClusterVersion = newestVersion
 	}
 	p := &Proposer{cfg: cfg, arrivals: map[rpc.NodeID]*arrival{}, offsets: map[rpc.NodeID]clockOffset{}, next: &roundResult{done: make(chan struct{})}}
-	p.fates = map[rpc.NodeID]*fate{}
+	p.fates = map[rpc.NodeID]*inquiry{}
 	if cfg.Time == nil {
 		p.cfg.Time = NewNodeTime(cfg.Clock, 0)
 	}
@@ -101,6 +104,7 @@ func NewProposer(cfg ProposerConfig) *Proposer {
 	})
 	cfg.Network.Handle(methodSend, p.receive)
 	cfg.Network.Handle(methodPing, answerPing)
+	rpc.HandleJSON(cfg.Network, methodWitness, p.witness)
 	rpc.HandleJSON(cfg.Network, methodTime, p.tellTime)
 	return p
 }
@@ -181,6 +185,9 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	result.began = p.mono()
 	round := p.beginRound(members, result.began, recorded)
 	round.version = version
+	if p.cfg.Tenants != nil {
+		round.longHorizons = sync.OnceValue(func() map[model.Partition]map[string]int64 { return longHorizonsOf(p.cfg.Tenants()) })
+	}
 	p.next = &roundResult{done: make(chan struct{})}
 	p.mu.Unlock()
 	defer close(result.done)
@@ -227,6 +234,23 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	}
 	result.awaited = awaitedBy(result.led)
 	return round.now
+}
+
+func longHorizonsOf(tenants []*tenant.Tenant) map[model.Partition]map[string]int64 {
+	horizons := map[model.Partition]map[string]int64{}
+	for _, t := range tenants {
+		terms := watermark.TermsOf(t)
+		if !terms.HasLongHorizon() {
+			continue
+		}
+		for _, p := range t.Layout.Partitions() {
+			if horizons[p] == nil {
+				horizons[p] = map[string]int64{}
+			}
+			horizons[p][t.ID] = terms.Horizon
+		}
+	}
+	return horizons
 }
 
 func awaitedBy(led []Replica) (keys []uint64) {

@@ -161,6 +161,10 @@ const (
 	ExemptRestores Version = 4
 	// PatientLosses has a partition wait a whole horizon after any loss of a node, and then for every series that stopped with it.
 	PatientLosses Version = 4
+	// LongHorizons has a tick name the tenants whose senders may wait for over three minutes, so that losses as far apart make a run for them.
+	LongHorizons Version = 7
+	// LifelineWitnesses has a leader that never reached a lost node ask others whether its process has ended.
+	LifelineWitnesses Version = 7
 	// ToldShares has the catalog's leader tell every node how large the large tenants are, so that none is taken for a flood after a start.
 	ToldShares Version = 7
 	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.

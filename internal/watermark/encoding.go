@@ -19,6 +19,9 @@ func (t *Tick) Encode() []byte {
 		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
 		Removed:    codec.Convert(t.Removed, func(id rpc.NodeID) uint64 { return uint64(id) }),
 		Gone:       codec.Convert(t.Gone, func(id rpc.NodeID) uint64 { return uint64(id) }),
+		LongHorizons: codec.ConvertMap(t.LongHorizons, func(tenant string, horizon int64) *watermarkpb.LongHorizon {
+			return &watermarkpb.LongHorizon{Tenant: []byte(tenant), Horizon: horizon}
+		}),
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -74,6 +77,12 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 		Removed:    codec.Convert(m.Removed, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
 		Gone:       codec.Convert(m.Gone, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
+	}
+	if len(m.LongHorizons) > 0 {
+		t.LongHorizons = map[string]int64{}
+	}
+	for _, h := range m.LongHorizons {
+		t.LongHorizons[string(h.Tenant)] = h.Horizon
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin

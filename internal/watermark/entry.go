@@ -19,6 +19,8 @@ type Tick struct {
 	Lost, Removed []rpc.NodeID
 	// Gone are intakes, lost now or earlier, whose processes are known to have ended.
 	Gone []rpc.NodeID
+	// LongHorizons has the partition's tenants for which Terms.HasLongHorizon, if the tick may record a loss.
+	LongHorizons map[string]int64
 	// Version, unless it is zero, is the cluster version by whose rules the partition applies this entry and all that follow.
 	Version release.Version
 }

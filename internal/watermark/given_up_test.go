@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A sender is within its retry horizon of 90 s when it waits for a minute after a node's short absence.
@@ -40,6 +41,32 @@ func TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 		}
 		mark, _ = o.Series(other)
 		require.True(t, i < 2 || mark == o.Limit, "a series that has arrived waits after %d restarts", i+1)
+	}
+}
+
+// The restarts are less than the tenant's horizon apart, and the second run lasts for longer than losses are remembered.
+func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T) {
+	for horizon, apart := range map[int]int{300: 240, 900: 800} {
+		s := newScenarioAt(t, release.LongHorizons)
+		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20")
+		for i := range 7 {
+			s.playAll(fmt.Sprint("start ", 1+i%3), fmt.Sprint("wait ", apart), "roam 1 2 20")
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d restarts", i+1)
+			expected := s.state.Expected()
+			require.True(t, expected != nil && expected("acme", 1, zero), "the shard may forget the series after %d restarts", i+1)
+		}
+		s.playAll("wait 110")
+		require.Greater(t, markOfASilentRoamer(s), 1000.0, "a dead host is awaited for over a horizon after the run")
+	}
+}
+
+// A pod ends some time after a restart. Over a horizon after that restart, a node is cut off.
+func TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody(t *testing.T) {
+	for _, horizon := range []int{90, 300} {
+		s := newScenarioAt(t, release.LongHorizons)
+		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20", "start 1", "wait 100", "roam 1 2 20", "wait 210", "roam 1 3 20", "lose 2", "wait 20")
+		s.playAll("roam 1 3 20", fmt.Sprint("wait ", horizon+30))
+		assert.Greater(t, relative(s.state.MarkFor(s.terms)), 400.0, "with a horizon of %d s", horizon)
 	}
 }
 

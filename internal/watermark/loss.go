@@ -68,6 +68,7 @@ type loss struct {
 	last       int64 // the latest time from which any tenant's retry horizon runs
 
 	rollCall
+	longHorizons map[string]longHorizon // by tenant, for stranded series
 }
 
 // concerns knows a wiped node by its name, as its senders do.
@@ -364,7 +365,7 @@ func (s *State) expireLosses(before int64) {
 	longBegan := int64(never)
 	for i, l := range slices.Backward(s.losses) {
 		switch {
-		case !l.hasOpenRolls() && l.last < before && l.last+maxRollCall < longBegan:
+		case !l.hasOpenRolls() && l.last < before && l.last+max(maxRollCall, l.reach()) < longBegan:
 			s.losses = slices.Delete(s.losses, i, i+1)
 		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack || l.continuesARun()):
 			longBegan = l.clock

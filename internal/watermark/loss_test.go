@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -177,6 +178,25 @@ func TestLossesInARowNeverMoveTheWatermarkBack(t *testing.T) {
 					verb = "start %d"
 				}
 				s.playAll(fmt.Sprintf(verb, id), fmt.Sprint("wait ", 1+random.IntN(20)))
+			}
+		})
+	}
+}
+
+// The same for a tenant whose horizon is so long that it has runs of its own.
+func TestLossesFarApartNeverMoveTheWatermarkBack(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, release.LongHorizons)
+			s.playAll("horizon 240")
+			for range 16 {
+				id := 1 + random.IntN(3)
+				verbs := []string{"start %d", "lose %d", "goodbye %d", "write %d 1 3", "roam %d 3 6", "roam %d 1 6", "refuse %d"}
+				if s.intakes[rpc.NodeID(id)] == nil {
+					verbs = []string{"start %d", "gone %d"}
+				}
+				s.playAll(fmt.Sprintf(verbs[random.IntN(len(verbs))], id), fmt.Sprint("wait ", []int{5, 30, 100, 200}[random.IntN(4)]))
 			}
 		})
 	}

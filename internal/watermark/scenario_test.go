@@ -189,6 +189,9 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 func (s *scenario) tick() {
 	s.now += second
 	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Gone: s.gone, Version: s.version}
+	if s.version >= release.LongHorizons && s.terms.HasLongHorizon() {
+		tick.LongHorizons = map[string]int64{s.terms.Tenant: s.terms.Horizon}
+	}
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
 		b := s.intakes[id]
 		b.At = s.now

@@ -114,7 +114,7 @@ func (l *loss) toProto() *watermarkpb.Loss {
 		lasting = 1
 	}
 	return &watermarkpb.Loss{
-		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt,
+		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt, LongHorizons: longHorizonsToProto(l.longHorizons),
 		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
 		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
@@ -140,6 +140,10 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 	}
 	for _, h := range m.Inherited {
 		l.inherited[string(h.Tenant)] = ceilingFromProto(h.Ceiling)
+	}
+	l.longHorizons = map[string]longHorizon{}
+	for _, h := range m.LongHorizons {
+		l.longHorizons[string(h.Tenant)] = longHorizon{horizon: h.Horizon, since: h.Since}
 	}
 	for _, r := range m.Rolls {
 		l.rolls[string(r.Tenant)] = &roll{

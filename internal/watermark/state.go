@@ -78,6 +78,8 @@ type State struct {
 	losses         []*loss               // oldest first
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
+	// longHorizons are those of the tick that is being applied.
+	longHorizons map[string]int64
 }
 
 // New returns the state of a partition that has heard nothing yet.
@@ -201,6 +203,7 @@ func (s *State) Apply(entry []byte, shard Shard) any {
 func (s *State) tick(t *Tick, shard Shard) {
 	heartbeats := slices.DeleteFunc(t.Heartbeats, s.isDuplicate)
 	s.version = max(s.version, t.Version)
+	s.longHorizons = t.LongHorizons
 	before := s.now
 	served := s.anyInService()
 	s.now = max(t.Now, t.All)

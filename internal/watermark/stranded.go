@@ -35,11 +35,11 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 		idleBefore = of.clock - reachBack
 	}
 	for _, earlier := range s.losses {
-		sameSenders := earlier.address == l.address || (l.patient && (earlier.returned != 0 || earlier.goneAt != 0))
-		if earlier.kind == stranded && sameSenders && earlier.last > of.clock-reachBack {
+		if l.mayTakeOver(earlier) && earlier.last > of.clock-reachBack {
 			l.since = min(l.since, earlier.since) // Its senders may not have had a try since.
 		}
 	}
+	s.noteLongHorizons(&l)
 	c := newCensus(&l, shard)
 	add := func(tenant string, includesIdle bool) {
 		if n := c.count(tenant, includesIdle); n.All > 0 {
@@ -57,6 +57,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 			add(tenant, true)
 		}
 	}
+	l.dropUnusedHorizons()
 	l.openRolls = len(l.rolls)
 	if l.hasOpenRolls() {
 		s.insertLoss(len(s.losses)-1, &l)
@@ -64,6 +65,11 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 			s.markGone(&l, shard)
 		}
 	}
+}
+
+// mayTakeOver reports whether the senders that an earlier loss has stranded may have met this one at their next try.
+func (l *loss) mayTakeOver(earlier *loss) bool {
+	return earlier.kind == stranded && (earlier.address == l.address || (l.patient && (earlier.returned != 0 || earlier.goneAt != 0)))
 }
 
 // A census counts a loss's stranded series. Each count reads every series of the partition, so it makes only those that it needs.
@@ -97,13 +103,14 @@ func (c *census) tenants() []string {
 	if !l.patient {
 		return slices.Collect(maps.Keys(c.written(l.address, l.since)))
 	}
-	return slices.AppendSeq(slices.Collect(maps.Keys(c.written(l.address, 0))), maps.Keys(c.written(anyAddress, l.since)))
+	tenants := slices.AppendSeq(slices.Collect(maps.Keys(c.written(l.address, 0))), maps.Keys(c.written(anyAddress, l.since)))
+	return slices.AppendSeq(tenants, maps.Keys(l.longHorizons))
 }
 
 // count returns a tenant's stranded series. Sticky are those that know only the lost node.
 func (c *census) count(tenant string, includesIdle bool) SeriesCount {
 	l := c.loss
-	since := l.since
+	since := l.sinceFor(tenant)
 	if includesIdle {
 		since = 0
 	}
@@ -182,7 +189,9 @@ func (r run) keeps(l *loss, t Terms) bool {
 func (l *loss) joinsRuns() bool { return l.kind == stranded && l.patient }
 
 // continuesARun reports whether a loss has taken over the series of an earlier one.
-func (l *loss) continuesARun() bool { return l.joinsRuns() && l.since < l.clock-Recent }
+func (l *loss) continuesARun() bool {
+	return l.joinsRuns() && (l.since < l.clock-Recent || l.continuesALongRun())
+}
 
 // lastSilentSince returns silentSince of the tenant's latest stranded series. No later
 // roll has an earlier one, or it could revive a loss that has ended, and move the watermark back.
@@ -240,18 +249,18 @@ func (l *loss) strandedOutlook(t Terms, clock int64, awaitsRoamers bool) Outlook
 func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	lately := s.now - reachBack
-	losses := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return !l.lasting || (!l.hasOpenRolls() && l.last < lately) })
+	now := s.now
+	losses := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return !l.lasting || (!l.hasOpenRolls() && l.last < now-l.reach()) })
 	if len(losses) == 0 {
 		return nil
 	}
 	return func(tenant string, address uint32, at int64) bool {
 		return slices.ContainsFunc(losses, func(l *loss) bool {
 			r := l.rolls[tenant]
-			onRoll := r != nil && r.horizonFrom > lately
+			onRoll := r != nil && r.horizonFrom > now-max(reachBack, l.longHorizons[tenant].horizon)
 			switch {
 			case l.kind == stranded && l.patient:
-				return onRoll && at < l.stoppedBy() && (address == l.address || r.includesIdle || at+second > l.since)
+				return onRoll && at < l.stoppedBy() && (address == l.address || r.includesIdle || at+second > l.sinceFor(tenant))
 			case l.kind == stranded:
 				return onRoll && address == l.address && (r.includesIdle || at+second > l.since)
 			case l.kind == unreachable:

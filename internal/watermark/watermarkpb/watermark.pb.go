@@ -117,7 +117,9 @@ type Tick struct {
 	// If it is not 0, the cluster version by whose rules this entry and all later ones are applied.
 	Version uint32 `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	// The intakes whose processes are known to have ended. It is set only from cluster version 4 on.
-	Gone          []uint64 `protobuf:"fixed64,8,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	Gone []uint64 `protobuf:"fixed64,8,rep,packed,name=gone,proto3" json:"gone,omitempty"`
+	// The partition's tenants with a retry horizon of over 3 minutes, if the tick may record a loss. It is set only from cluster version 7 on.
+	LongHorizons  []*LongHorizon `protobuf:"bytes,9,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,74 @@ func (x *Tick) GetGone() []uint64 {
 	return nil
 }
 
+func (x *Tick) GetLongHorizons() []*LongHorizon {
+	if x != nil {
+		return x.LongHorizons
+	}
+	return nil
+}
+
+type LongHorizon struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenant  []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Horizon int64                  `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// In a loss, the time that takes the place of its since for this tenant.
+	Since         int64 `protobuf:"varint,3,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LongHorizon) Reset() {
+	*x = LongHorizon{}
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LongHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LongHorizon) ProtoMessage() {}
+
+func (x *LongHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LongHorizon.ProtoReflect.Descriptor instead.
+func (*LongHorizon) Descriptor() ([]byte, []int) {
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LongHorizon) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *LongHorizon) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *LongHorizon) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // A Release lets go of all that held a tenant's watermark at a time.
 type Release struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +289,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +301,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[2]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +314,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{2}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Release) GetTenant() []byte {
@@ -285,7 +355,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -297,7 +367,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[3]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -310,7 +380,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{3}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Heartbeat) GetIntake() uint64 {
@@ -416,7 +486,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +498,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[4]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +511,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{4}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Terms) GetTenant() []byte {
@@ -476,7 +546,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +558,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[5]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +571,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{5}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Upload) GetKey() uint64 {
@@ -536,7 +606,7 @@ type Retry struct {
 
 func (x *Retry) Reset() {
 	*x = Retry{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +618,7 @@ func (x *Retry) String() string {
 func (*Retry) ProtoMessage() {}
 
 func (x *Retry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[6]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +631,7 @@ func (x *Retry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retry.ProtoReflect.Descriptor instead.
 func (*Retry) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{6}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retry) GetUpload() *Upload {
@@ -590,7 +660,7 @@ type Backlog struct {
 
 func (x *Backlog) Reset() {
 	*x = Backlog{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +672,7 @@ func (x *Backlog) String() string {
 func (*Backlog) ProtoMessage() {}
 
 func (x *Backlog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[7]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +685,7 @@ func (x *Backlog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backlog.ProtoReflect.Descriptor instead.
 func (*Backlog) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{7}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Backlog) GetSeriesHigh() uint64 {
@@ -666,7 +736,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +748,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[8]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +761,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{8}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetClock() int64 {
@@ -773,7 +843,7 @@ type Intake struct {
 
 func (x *Intake) Reset() {
 	*x = Intake{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +855,7 @@ func (x *Intake) String() string {
 func (*Intake) ProtoMessage() {}
 
 func (x *Intake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[9]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +868,7 @@ func (x *Intake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intake.ProtoReflect.Descriptor instead.
 func (*Intake) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{9}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Intake) GetId() uint64 {
@@ -868,7 +938,7 @@ type Ceiling struct {
 
 func (x *Ceiling) Reset() {
 	*x = Ceiling{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +950,7 @@ func (x *Ceiling) String() string {
 func (*Ceiling) ProtoMessage() {}
 
 func (x *Ceiling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[10]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +963,7 @@ func (x *Ceiling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ceiling.ProtoReflect.Descriptor instead.
 func (*Ceiling) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{10}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ceiling) GetMark() int64 {
@@ -938,7 +1008,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1020,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[11]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1033,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{11}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Trouble) GetTenant() []byte {
@@ -1117,14 +1187,16 @@ type Loss struct {
 	// The loss was recorded at cluster version 4 or later.
 	Patient bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
 	// In the stranded series of a patient loss, when the node was known to take no more requests, or 0.
-	GoneAt        int64 `protobuf:"varint,19,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
+	GoneAt int64 `protobuf:"varint,19,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
+	// In the stranded series of a loss, the tenants with rolls that its tick named.
+	LongHorizons  []*LongHorizon `protobuf:"bytes,20,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1208,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[12]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1221,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{12}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Loss) GetIntake() uint64 {
@@ -1285,6 +1357,13 @@ func (x *Loss) GetGoneAt() int64 {
 	return 0
 }
 
+func (x *Loss) GetLongHorizons() []*LongHorizon {
+	if x != nil {
+		return x.LongHorizons
+	}
+	return nil
+}
+
 // Inherited is what a loss keeps of one tenant's troubles.
 type Inherited struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1296,7 +1375,7 @@ type Inherited struct {
 
 func (x *Inherited) Reset() {
 	*x = Inherited{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1387,7 @@ func (x *Inherited) String() string {
 func (*Inherited) ProtoMessage() {}
 
 func (x *Inherited) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[13]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1400,7 @@ func (x *Inherited) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inherited.ProtoReflect.Descriptor instead.
 func (*Inherited) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{13}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Inherited) GetTenant() []byte {
@@ -1357,7 +1436,7 @@ type Roll struct {
 
 func (x *Roll) Reset() {
 	*x = Roll{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1448,7 @@ func (x *Roll) String() string {
 func (*Roll) ProtoMessage() {}
 
 func (x *Roll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[14]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1461,7 @@ func (x *Roll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roll.ProtoReflect.Descriptor instead.
 func (*Roll) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{14}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Roll) GetTenant() []byte {
@@ -1462,7 +1541,7 @@ type LateStream struct {
 
 func (x *LateStream) Reset() {
 	*x = LateStream{}
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1553,7 @@ func (x *LateStream) String() string {
 func (*LateStream) ProtoMessage() {}
 
 func (x *LateStream) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[15]
+	mi := &file_internal_watermark_watermarkpb_watermark_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1566,7 @@ func (x *LateStream) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LateStream.ProtoReflect.Descriptor instead.
 func (*LateStream) Descriptor() ([]byte, []int) {
-	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{15}
+	return file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LateStream) GetTenant() []byte {
@@ -1540,7 +1619,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\x8f\x02\n" +
+	"\x05entry\"\xd5\x02\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1552,8 +1631,13 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x03(\x06R\x04lost\x12\x18\n" +
 	"\aremoved\x18\x06 \x03(\x06R\aremoved\x12\x18\n" +
 	"\aversion\x18\a \x01(\rR\aversion\x12\x12\n" +
-	"\x04gone\x18\b \x03(\x06R\x04goneB\r\n" +
-	"\v_all_within\"1\n" +
+	"\x04gone\x18\b \x03(\x06R\x04gone\x12D\n" +
+	"\rlong_horizons\x18\t \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizonsB\r\n" +
+	"\v_all_within\"U\n" +
+	"\vLongHorizon\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x03R\ahorizon\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x03R\x05since\"1\n" +
 	"\aRelease\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\"\xec\x02\n" +
@@ -1632,7 +1716,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xa2\x04\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xe8\x04\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1654,7 +1738,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05since\x18\x10 \x01(\x03R\x05since\x12\x18\n" +
 	"\alasting\x18\x11 \x01(\rR\alasting\x12\x18\n" +
 	"\apatient\x18\x12 \x01(\bR\apatient\x12\x17\n" +
-	"\agone_at\x18\x13 \x01(\x03R\x06goneAt\"Z\n" +
+	"\agone_at\x18\x13 \x01(\x03R\x06goneAt\x12D\n" +
+	"\rlong_horizons\x18\x14 \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizons\"Z\n" +
 	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
 	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\x91\x02\n" +
@@ -1689,48 +1774,51 @@ func file_internal_watermark_watermarkpb_watermark_proto_rawDescGZIP() []byte {
 	return file_internal_watermark_watermarkpb_watermark_proto_rawDescData
 }
 
-var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_watermark_watermarkpb_watermark_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_watermark_watermarkpb_watermark_proto_goTypes = []any{
-	(*Entry)(nil),      // 0: tidemark.watermark.Entry
-	(*Tick)(nil),       // 1: tidemark.watermark.Tick
-	(*Release)(nil),    // 2: tidemark.watermark.Release
-	(*Heartbeat)(nil),  // 3: tidemark.watermark.Heartbeat
-	(*Terms)(nil),      // 4: tidemark.watermark.Terms
-	(*Upload)(nil),     // 5: tidemark.watermark.Upload
-	(*Retry)(nil),      // 6: tidemark.watermark.Retry
-	(*Backlog)(nil),    // 7: tidemark.watermark.Backlog
-	(*Snapshot)(nil),   // 8: tidemark.watermark.Snapshot
-	(*Intake)(nil),     // 9: tidemark.watermark.Intake
-	(*Ceiling)(nil),    // 10: tidemark.watermark.Ceiling
-	(*Trouble)(nil),    // 11: tidemark.watermark.Trouble
-	(*Loss)(nil),       // 12: tidemark.watermark.Loss
-	(*Inherited)(nil),  // 13: tidemark.watermark.Inherited
-	(*Roll)(nil),       // 14: tidemark.watermark.Roll
-	(*LateStream)(nil), // 15: tidemark.watermark.LateStream
+	(*Entry)(nil),       // 0: tidemark.watermark.Entry
+	(*Tick)(nil),        // 1: tidemark.watermark.Tick
+	(*LongHorizon)(nil), // 2: tidemark.watermark.LongHorizon
+	(*Release)(nil),     // 3: tidemark.watermark.Release
+	(*Heartbeat)(nil),   // 4: tidemark.watermark.Heartbeat
+	(*Terms)(nil),       // 5: tidemark.watermark.Terms
+	(*Upload)(nil),      // 6: tidemark.watermark.Upload
+	(*Retry)(nil),       // 7: tidemark.watermark.Retry
+	(*Backlog)(nil),     // 8: tidemark.watermark.Backlog
+	(*Snapshot)(nil),    // 9: tidemark.watermark.Snapshot
+	(*Intake)(nil),      // 10: tidemark.watermark.Intake
+	(*Ceiling)(nil),     // 11: tidemark.watermark.Ceiling
+	(*Trouble)(nil),     // 12: tidemark.watermark.Trouble
+	(*Loss)(nil),        // 13: tidemark.watermark.Loss
+	(*Inherited)(nil),   // 14: tidemark.watermark.Inherited
+	(*Roll)(nil),        // 15: tidemark.watermark.Roll
+	(*LateStream)(nil),  // 16: tidemark.watermark.LateStream
 }
 var file_internal_watermark_watermarkpb_watermark_proto_depIdxs = []int32{
 	1,  // 0: tidemark.watermark.Entry.tick:type_name -> tidemark.watermark.Tick
-	2,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
-	3,  // 2: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
-	6,  // 3: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
-	5,  // 4: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
-	9,  // 5: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
-	11, // 6: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
-	12, // 7: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
-	2,  // 8: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
-	15, // 9: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
-	10, // 10: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
-	10, // 11: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
-	5,  // 12: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
-	7,  // 13: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
-	13, // 14: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
-	14, // 15: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
-	10, // 16: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 1: tidemark.watermark.Entry.release:type_name -> tidemark.watermark.Release
+	4,  // 2: tidemark.watermark.Tick.heartbeats:type_name -> tidemark.watermark.Heartbeat
+	2,  // 3: tidemark.watermark.Tick.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	7,  // 4: tidemark.watermark.Heartbeat.stored:type_name -> tidemark.watermark.Retry
+	6,  // 5: tidemark.watermark.Retry.upload:type_name -> tidemark.watermark.Upload
+	10, // 6: tidemark.watermark.Snapshot.intakes:type_name -> tidemark.watermark.Intake
+	12, // 7: tidemark.watermark.Snapshot.troubles:type_name -> tidemark.watermark.Trouble
+	13, // 8: tidemark.watermark.Snapshot.losses:type_name -> tidemark.watermark.Loss
+	3,  // 9: tidemark.watermark.Snapshot.releases:type_name -> tidemark.watermark.Release
+	16, // 10: tidemark.watermark.Snapshot.late_streams:type_name -> tidemark.watermark.LateStream
+	11, // 11: tidemark.watermark.Trouble.from:type_name -> tidemark.watermark.Ceiling
+	11, // 12: tidemark.watermark.Trouble.own:type_name -> tidemark.watermark.Ceiling
+	6,  // 13: tidemark.watermark.Trouble.upload:type_name -> tidemark.watermark.Upload
+	8,  // 14: tidemark.watermark.Trouble.backlog:type_name -> tidemark.watermark.Backlog
+	14, // 15: tidemark.watermark.Loss.inherited:type_name -> tidemark.watermark.Inherited
+	15, // 16: tidemark.watermark.Loss.rolls:type_name -> tidemark.watermark.Roll
+	2,  // 17: tidemark.watermark.Loss.long_horizons:type_name -> tidemark.watermark.LongHorizon
+	11, // 18: tidemark.watermark.Inherited.ceiling:type_name -> tidemark.watermark.Ceiling
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_watermark_watermarkpb_watermark_proto_init() }
@@ -1749,7 +1837,7 @@ func file_internal_watermark_watermarkpb_watermark_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_watermark_watermarkpb_watermark_proto_rawDesc), len(file_internal_watermark_watermarkpb_watermark_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

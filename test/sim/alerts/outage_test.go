@@ -243,6 +243,57 @@ func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart(t *
 	})
 }
 
+// One of the other nodes is down as the firewall comes up, and may lead as soon as it is back. Only the third has a lifeline.
+func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByALeaderThatNeverReachedIt(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 4, byProbe, false, likePrometheus, func(w *world) {
+		w.nodes[1].kill(false)
+		w.After(2*sec, w.nodes[1].start)
+		w.pinned, w.rejection, w.rejectedSince = true, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning), w.Now
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+4*time.Minute)
+		}
+		w.Pass(time.Minute)
+		w.nodes[2].bounce(sec)
+		w.Pass(3 * time.Minute)
+	})
+}
+
+// The same, but the node's process has ended, and a host has died with it.
+func TestAHostThatDiesWithANodeThatItsLeaderNeverReachedPages(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 4, byProbe, false, likePrometheus, func(w *world) {
+		for _, team := range w.teams {
+			team.agents[1].deadUntil = w.Now + time.Hour
+		}
+		w.nodes[0].kill(false)
+		w.nodes[1].kill(false)
+		w.After(2*sec, w.nodes[1].start)
+		w.Pass(3 * time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
+
+// The tenant's senders may wait for five minutes. Nodes restart four minutes apart, and one host gets nothing through until the last has.
+func TestASenderWithALongHorizonIsAwaitedThroughRestartsAsFarApart(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 3, 0, byProbe, false, likePrometheus, func(w *world) {
+		settings := tenant.Defaults()
+		settings.Partitions, settings.RetryHorizonSeconds = 1, 300
+		team := w.newFleet("patient", settings, 1)
+		w.teams = append(w.teams, team)
+		w.Pass(2 * time.Minute)
+		unlucky := team.agents[1]
+		unlucky.restUntil = w.Now + 12*time.Minute
+		w.After(12*time.Minute, unlucky.send)
+		for _, n := range w.nodes {
+			n.bounce(2 * sec)
+			w.Pass(4 * time.Minute)
+		}
+		w.Pass(3 * time.Minute)
+	})
+}
+
 // Every process ends, and one never returns. Those that do have no lifeline to it, and must go by its machine's refusal.
 func TestAHostThatDiesWithANodeThatNobodySawEndPages(t *testing.T) {
 	t.Parallel()
