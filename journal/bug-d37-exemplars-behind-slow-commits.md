@@ -48,4 +48,4 @@ A second reader undid the first part and saw the three slow cases fail. They ran
 Another reader undid the storing beside the points, and saw two tests fail. They ran the tests of exemplars 30 times under the race detector, and read the cancellation. It ends only the exemplars' own context, the answer always waits for their goroutine, and the points' refusal goes before theirs.
 Two goroutines may look at the sender's connection at once, which only peeks. The exemplars keep the tenant from before a resharding, which never changes their partition. They found nothing, and did not run real processes.
 
-The single entry has not been attacked yet.
+With the single entry the three floods of exemplars still pass. We also ran the flood of writes once with 3,800 exemplars of 900 bytes in each request, and the node stayed at 227 MiB. No second reader has attacked it yet.

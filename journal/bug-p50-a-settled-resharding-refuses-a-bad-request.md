@@ -25,7 +25,7 @@ A copy of the catalog that is restored from a snapshot still gives new revisions
 ## The tests
 
 `TestAReshardingThatSettlesIsNoChangeOfSettings` and `TestATenantKeepsItsRevisionUntilItsSettingsChange` in `cluster/catalog` fail without the fix. `TestATenantsRevisionShowsAChangeThatWasUndone` guards the other side.
-We did not run the two stories again, since they meet the moment only by chance.
+`storm` then held with seed 700519. That shows little, since a story meets the moment only by chance.
 
 ## What it cost
 

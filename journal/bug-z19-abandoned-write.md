@@ -57,4 +57,4 @@ Reading the first fix found the proxy. A write's exemplars were sent after its p
 
 A second reader abandoned writes of 1, 500 and 20,000 points, plain and chunked, at a real node that was paused or cut off. No deleted point came back in those twelve cases, where four did before the fix. A client that closes only its sending side got 503, as it did from 18c2b0d, but its points are no longer stored.
 
-The fix for the proxy has not been attacked yet.
+With the fix for the proxy we ran the fault runs that delete series, which are seeds 11 and 25 and the upgrade, and the second checker's `storm` with seed 700519. Each kept its promises. None of them has such a proxy, so they show only that the fix broke nothing there. No second reader has attacked it yet.
