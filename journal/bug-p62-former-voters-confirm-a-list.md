@@ -22,13 +22,19 @@ A restart can make a replica forget that a change was committed. So while the ca
 
 `TestADeposedLeaderAndAFormerVoterConfirmNoList` in `ruler` has five cases, and each fails without the fix. It [replaces](changed-fault-tests.md#former-voters-and-a-list) the marked test of that name, whose state the log cannot reach.
 `TestADeposedLeaderMarksNoListThatThePresentVotersAnswer`, `TestARestartMarksNoList` and the tests of P60 and P61 guard promise Q1. All of these have fake replicas.
-On three real nodes with six groups, none of 20 lists was marked with all up, with one dead, or after two were lost and the third recovered. We did not try a move.
+On three real nodes with six groups, none of 20 lists was marked with all up, with one dead, or after two were lost and the third recovered.
 
 ## What it cost
 
-One more field for each group in the answer, which earlier builds ignore. Their own answers count as before, so the fix is whole once all nodes run this release. No round trip was added, and the cases of P60 no longer need a leader.
+One more field for each group in the answer, which earlier builds ignore. Their own answers count only on a leader's word, so the fix is whole once all nodes run this release. No round trip was added, and the cases of P60 no longer need a leader.
 During a move, a list that needs a replica which is starting or stalled waits up to 4 s for it, and is then marked, as a query is.
 
 ## What failed first
 
 Nothing was built. We had meant to have the log confirm the leader before it names its voters. That would have cost a round trip for each partition of every list, and left the hole in the other count.
+
+## How it was attacked
+
+A second reader listed 24 groups at every node, about twenty times a second, while one real node grew to three and then to five, and two at a time were drained and resumed. In three of four such moves, those two were cut off, paused or killed.
+It was done once with this build alone, and once at cluster version 6 with two nodes of the build before. Of 2,372 lists, 31 were marked, all during a fault. No other lacked a group or an alert, or was more than two evaluations behind an earlier list.
+Those runs did not aim at the moment that this bug needs. Reading found that moment open in a mixed cluster, which is [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md).

@@ -1335,7 +1335,9 @@ It has a second host, which stays below both of its thresholds. No second reader
 
 The marked test of [P62](bug-p62-former-voters-confirm-a-list.md) had two of three voters miss every change of membership, with no restart. The log cannot reach that state, since it begins no change before a majority knows of the last, and queries rest on the same rule.
 `TestADeposedLeaderAndAFormerVoterConfirmNoList` keeps its holders, its deposed leader and its demand. The follower now either knows of the first change, or has forgotten it in a restart. Two more cases add a present voter. All five fail without the fix.
-Its fake replicas, which the tests of P60 and P61 share, now say that they have caught up. This has yet to have a second reader.
+Its fake replicas, which the tests of P60 and P61 share, now say that they have caught up.
+
+A second reader agrees. `reconcileMembers` proposes no change until a majority has committed the last, so one of any two of the three voters has heard of the first. The new test has both ways in which that one can answer, and demands no less.
 
 ## A restored process that is killed at once
 

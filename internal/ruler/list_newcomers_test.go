@@ -59,3 +59,21 @@ func TestARestartMarksNoList(t *testing.T) {
 	type ids = []rpc.NodeID
 	assert.True(t, split{holders: ids{1, 2, 3}, voters: ids{1, 2, 3}, answering: ids{2, 3}, starting: ids{2}}.confirmsAList(t))
 }
+
+// This is promise R13. Node 4 has taken the place of node 2, which has not heard of that. Node 1 has, and was then cut off and deposed.
+func TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList(t *testing.T) {
+	type ids = []rpc.NodeID
+	confirm := func(answers ...progress) bool {
+		p := poll{replicas: ids{1, 2, 3, 4}}
+		for _, a := range answers {
+			p.add(a)
+		}
+		return p.best.confirmed
+	}
+	leader := progress{from: 1, Leading: true, Voters: ids{1, 3, 4}}
+	former := progress{from: 2, Membership: &membership{Index: 5, Voters: ids{1, 2, 3}}}
+	assert.False(t, confirm(leader, former), "a list from one of three voters is not marked")
+	assert.False(t, confirm(former, leader), "a list from one of three voters is not marked")
+	assert.True(t, confirm(leader, progress{from: 3}), "a voter of the same build")
+	assert.True(t, confirm(leader, progress{from: 3, Membership: &membership{Index: 9, Voters: leader.Voters}}), "a voter of this build")
+}

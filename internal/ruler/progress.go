@@ -166,8 +166,8 @@ type poll struct {
 	replicas []rpc.NodeID
 	best     progress
 	answers  []progress
-	newest   *membership // of those that the answers have
-	named    bool        // whether a leader has named its Voters
+	newest   *membership  // of those that the answers have
+	named    []rpc.NodeID // the Voters that a leader has named
 	led      bool
 }
 
@@ -178,7 +178,9 @@ func (p *poll) add(answer progress) {
 	}
 	p.answers = append(p.answers, answer)
 	p.led = p.led || answer.Leading
-	p.named = p.named || answer.Voters != nil
+	if answer.Voters != nil {
+		p.named = answer.Voters
+	}
 	switch m := answer.Membership; {
 	case m != nil && (p.newest == nil || m.Index >= p.newest.Index):
 		p.newest = m
@@ -209,14 +211,14 @@ func (p *poll) votersOutnumberSilent() bool {
 
 // mostVotersAnswered reports whether a majority of the newest voters have answered. During a move and after a recovery,
 // the catalog also names replicas that have no vote. If those voters were outdated, one of such a majority would
-// have said so, as package quorum explains. The answer of an earlier build cannot, and counts only on a leader's word.
+// have said so, as package quorum explains. The answer of an earlier build cannot, and counts only if a leader names the same voters.
 func (p *poll) mostVotersAnswered() bool {
 	if p.newest == nil {
 		return false
 	}
 	votes := 0
 	for _, a := range p.answers {
-		sure := p.named
+		sure := slices.Equal(p.named, p.newest.Voters)
 		if a.Membership != nil {
 			sure = !a.Membership.Starting && !a.Membership.Unannounced
 		}
