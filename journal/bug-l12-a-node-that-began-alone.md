@@ -1,6 +1,6 @@
 # L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket. It is also open for [a restored process that never sees its peers file](#a-restored-process-that-is-killed-at-once).
 
 ## How it showed
 
@@ -77,9 +77,15 @@ Such a process could still acknowledge a write, and be killed before it had read
 If the read fails or takes over 2 s, the node gives its disk a note that no catalog gets, and takes writes without reading. Once a read shows no forgotten member, it makes yet another note for the catalog. So a process that was saved during the doubt keeps its disk too.
 
 **The tests.** In `internal/server`, `TestARestoredProcessHasANewNoteBeforeItTakesAWrite` and `TestAPeersFileThatHangsStopsNoWriteAndLosesNone` fail without the read. `TestANodeThatHasNeverHadPeersKeepsItsNote` rejects keeping too many disks.
-`TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has real processes, and [replaces](changed-fault-tests.md#a-restored-process-that-is-killed-at-once) the marked test. None restores real memory.
+`TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has real processes, and [was made from](changed-fault-tests.md#a-restored-process-that-is-killed-at-once) the marked test. None restores real memory.
 
 **What it cost.** Each request that changes data on a single node waits for one try to open a file, and those that come together share it. A node with peers reads nothing. When the folder begins to hang, the writes under way wait 2 s.
 A copy of the disk from a time of doubt waits for the operator, where it could have been discarded.
 
-**What it does not cover.** A peers file that is missing or forbidden at the time of the write, and back at the next start. At that write the process sees just what a node sees that has never had peers.
+**How it was attacked.** A second reader had eight clients write to a real lone node while its peers file was missing, hung or damaged, and while its folder for state was a file. All 1,200 writes were taken. The slowest took 2.0 s, as the hang began, and no threads piled up.
+The node made a new note each time that the file was back, grew to three during a doubt, and rejoined by itself from a copy that was taken after one. A forbidden file was not tried, since the run was as root.
+The second checker's stories `alone` and `grow` kept every promise with seed 9641.
+
+**What is still open.** If the file is missing or forbidden for as long as the restored process runs, and back at the next start, its writes are discarded. `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` shows that, and is marked as expected to fail.
+We tried by hand to ignore the file at that start, and go by the end of the log alone. That test then passed, but a node no longer rejoined by itself from a copy of its running disk, which is what a snapshot of a volume gives.
+A lone node could write a peers file that names nobody, and doubt once that is missing. That was not built.

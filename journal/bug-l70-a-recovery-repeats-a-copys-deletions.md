@@ -46,3 +46,5 @@ We did not build that. It is a new format, and a cluster that has really gone ba
 ## How it was attacked
 
 The first fix could not tell a copy with the very same addresses from the original, if it had left no marker or that had been deleted. A second reader showed that such a copy still cost two tenants all their points, which is [L80](bug-l80-a-copy-at-the-same-addresses.md). Its fix replaces the rule above: the address and the marker are now only hints to the operator, who chooses. A third reader undid this fix by itself, at its own commit, by having `recover` believe every writer. Its test failed, with 0 of 100 points for both tenants.
+
+Another reader undid the fix of the removal, and saw its test fail. By reading, a record that stays too long is not repeated on a replica that has it, since a recovery compares terms before indexes. No real copy of a cluster was run against that fix.

@@ -49,3 +49,5 @@ From cluster version 7 each saved list has the time too, and a restore takes the
 `TestPointsThatWereSealedAfterALossBringItsMark`, a slow test in `test/cluster`, puts the earlier documents back beside such a list. Without the fix the restored answer calls itself complete.
 
 If the cluster is lost before it has saved either, the bucket has of that partition just what it had before the recovery. A restore then gives every point that was sealed, as it would have then, and the recovery has taken nothing from it.
+
+A second reader kept the restore from reading the time in the lists, and saw that test fail. The second checker's story `recover-marks` kept every promise with seed 9641.

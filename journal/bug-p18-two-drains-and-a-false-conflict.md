@@ -31,3 +31,7 @@ At first the saves were only in memory, so a replica that had just been opened f
 A later request with the same content must still be a conflict, and is.
 
 A second reader drained all of five nodes at once, each through itself, ten times. Exactly two calls succeeded each time. The part about dashboards was only read.
+
+Another reader tried the snapshots on three real nodes, with a build that takes one every two seconds. They went from 0.1.0 to that build one by one, made conditional saves and deletions, and went back. One also returned empty as 0.1.0, and was filled from the others.
+Every node had just the 27 dashboards that it should, and all 36 after more changes and another upgrade. The same held with the last build of cluster version 6 in place of 0.1.0.
+So the last release can read what is written, as [the rule for formats](../CONTRIBUTING.md#changing-a-format) demands. Replicas that remember different saves cannot drift apart, since a repeat and a conflict both change nothing.

@@ -35,6 +35,6 @@ Nothing was built. We had meant to have the log confirm the leader before it nam
 
 ## How it was attacked
 
-A second reader listed 24 groups at every node, about twenty times a second, while one real node grew to three and then to five, and two at a time were drained and resumed. In three of four such moves, those two were cut off, paused or killed.
+A second reader listed 24 groups at every node, over and over, while one real node grew to three and then to five, and two at a time were drained and resumed. In three of four such moves, those two were cut off, paused or killed.
 It was done once with this build alone, and once at cluster version 6 with two nodes of the build before. Of 2,372 lists, 31 were marked, all during a fault. No other lacked a group or an alert, or was more than two evaluations behind an earlier list.
 Those runs did not aim at the moment that this bug needs. Reading found that moment open in a mixed cluster, which is [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md).

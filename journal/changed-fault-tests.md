@@ -1343,13 +1343,18 @@ A second reader agrees. `reconcileMembers` proposes no change until a majority h
 
 The marked test of [L12](bug-l12-a-node-that-began-alone.md) kept the peers file hidden until the node had been killed, and put the old note back after the only write. That stood for a process that had not yet read the file, but it also undid whatever a node could do before a write.
 `TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has the same steps and the same demand. It shows the file, as a restored process has it from its first moment, and then writes once more and kills the node at once.
-Without the fix it fails unless the periodic read falls between those steps, so a test in `internal/server` has the same case without that read. A file that is hidden during every write is no longer tested, and L12's page says that it is not covered.
-`TestALoneNodeStopsThoughItsPeersFileHangs` only shares its pipe with a new test. This has yet to have a second reader.
+Without the fix it fails unless the periodic read falls between those steps, so a test in `internal/server` has the same case without that read.
+`TestALoneNodeStopsThoughItsPeersFileHangs` only shares its pipe with a new test.
+
+A second reader agrees only in part. The new test is sound, and failed four times of four without the read. But the old one was not wrong: a process that never sees the file keeps its note, just as that test has it, and its acknowledged write is still discarded.
+So the old test is back, unchanged and with its mark, as `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites`.
 
 ## A copy and the records of deletions
 
 `TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.
-The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it may delete. This has yet to have a second reader.
+The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it may delete.
+
+A second reader agrees. One turn would pass only because a new claim allows nothing for 40 s, so two minutes are stricter. The test fails if the leader ignores its claim.
 
 ## A recorder that a revived catalog never had
 

@@ -45,8 +45,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
-| [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start | |
-| [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place, and a restart | |
 | [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
@@ -100,6 +98,8 @@ These have neither a failed attempt nor a proof for all that is left.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
+| [L12](bug-l12-a-node-that-began-alone.md) | The writes of a restored process that never sees its peers file. For a grown first node on a new machine and without its flags, no fix is possible | A peers file that names nobody, whose absence would then be a sign. Ignoring the file at the next start was tried by hand, and kept a copy of a running disk from rejoining |
+| [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place removes the record of a deletion from after it was taken. For an earlier deletion no fix is possible | Removing only the records that the catalog remembers having forgotten. Any other, such as one from before a recovery, would keep its selectors in the bucket for good |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 
 ### Remainders that no test shows

@@ -78,6 +78,7 @@ func TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
 }
 
 // The original is stopped, and a node of it still lacks the deletion. In the copy every replica has it, so its catalog has forgotten it.
+// A copy that was taken before the deletion does the same.
 func TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket(t *testing.T) {
 	if knownbug.Open(t, "L70", "what a recovery of the original finds") {
 		return

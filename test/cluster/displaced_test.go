@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -303,6 +304,18 @@ func TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites(t *testing.T) {
 		showState()
 		(&feed{tenant: "a"}).write(t, n.URL)
 		n.Kill()
+	})
+}
+
+// The folder for state is out of reach for as long as the process runs, as when its mount is late.
+func TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
+		return
+	}
+	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
+		n.Kill()
+		showState()
 	})
 }
 
