@@ -29,5 +29,6 @@ Nothing.
 A second reader played the case on three real nodes, with a real snapshot. The leader counted a delta for each of four tenants, and was then cut off for eleven minutes. Meanwhile one tenant's series was deleted, a second's was deleted for the second time, a third tenant was deleted and made again, and the fourth was left alone.
 The node caught up from a snapshot and led again. The first three tenants' new deltas for that millisecond got 200 and counted. Their retries got 200, and deltas with yet another start time or value got 400. The fourth's retry got 200.
 A further deletion and a further rebirth at that node changed nothing of this. With the random number taken out, the new deltas of the first two tenants got 400, though they counted.
+The answers were also right in a second run, after the last part of Q41 had been fixed.
 
 By reading, the deletions that `recover` repeats do not change the number. They need not, since they are written while the node is stopped, and it starts without origins.

@@ -6,7 +6,7 @@ Every node was a process of its own. No run that failed was played again in the 
 ## The early runs
 
 These ran on the server of 5b0c127d, before any fix of cluster version 7, to find bugs while there was time to fix them. They began with what the last check had left out, and with the stories about recovery and buckets.
-The runs shared four cores, and had their disks in memory. A run was started only while over 40% of the cores' time was idle. Builds and tests shared those cores, so the idle time still fell below 10% for about 4 minutes of 27. We traced no failure to that.
+The runs shared four cores, and had their disks in memory. A run was started only while over 40% of the cores' time was idle. Builds and tests shared those cores, so the idle time still fell below 10% for about 7 minutes of 46. We traced no failure to that.
 
 ### What broke
 
@@ -16,6 +16,8 @@ The runs shared four cores, and had their disks in memory. A run was started onl
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11 | As last time, a false page when no sender of the only tenant reached any node |
 | [P67](bug-p67-a-list-from-newcomers-was-marked-late.md), new, and fixed since | Q2 | Every list of rules that only new replicas answered took 4 s to be marked. No checker judges that, and we saw it in [a case that we played again](#cases-that-were-played-again) |
 | [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md), new, and fixed since | None | A healthy S3 bucket had one read in eight counted as a failure |
+
+No run met [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md), or any other known issue of that commit. The stories do not aim at most of them.
 
 ### What had not been checked
 
@@ -35,7 +37,7 @@ Neither variant is in the repository.
 | [D56](bug-d56-a-healthy-bucket-counted-failures.md) | Three nodes seal into a healthy bucket, which is later taken away. One run with a folder, and one with S3 | The judge found nothing in either record. With S3 the metric was wrong: P66 |
 | [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md) | A leader misses a deletion, catches up from a snapshot and leads again | Every answer was right. Without the fix, two deltas that counted got 400 |
 
-### The 44 runs of the second checker
+### The 64 runs of the second checker
 
 | Story | Seed | Result |
 |---|---|---|
@@ -74,6 +76,7 @@ Neither variant is in the repository.
 | `remove-race` | 700036 | held |
 | `failing-rule` | 700037 | held |
 | `edits-in-a-hold` | 700038 | held |
+| `late-split` | 700039 | held |
 | `pager-trouble` | 700040 | held |
 | `stale-layout` | 700041 | held |
 | `rebirth` | 700042 | held |
@@ -83,15 +86,45 @@ Neither variant is in the repository.
 | `stale-request` | 700046 | held |
 | `guards` | 700047 | held |
 | `commands` | 700048 | held |
+| `pairs` | 700049 | held |
+| `reroles` | 700050 | held |
+| `quotas` | 700051 | held |
+| `five --seconds 150` | 700052 | held |
+| `grow --seconds 150` | 700053 | held |
+| `late-full` | 700054 | held |
+| `late-small-sender` | 700055 | held |
+| `late-always` | 700056 | held |
+| `edits` | 700057 | held |
+| `recover --new-machines --seconds 120 --faults wipe,old-disk,kill-all,reshard` | 700058 | held |
+| `alone-joined --new-machines` | 700060 | held |
+| `revoked-lag` | 700061 | held |
+| `revoked-restart` | 700062 | held |
+| `revoked-replay` | 700063 | held |
+| `stale-settings` | 700064 | held |
+| `stale-pager` | 700065 | held |
+| `full-reshard` | 700066 | held |
+| `external-labels` | 700067 | held |
+| `reject-room --seconds 100` | 700068 | held |
 
-### The 3 runs of `tidemark-lab verify`
+### The 5 runs of `tidemark-lab verify`
 
 | Flags | Seed | Result |
 |---|---|---|
 | `--bucket --block-duration 5s --items --delete --faults bucket-down,bucket-slow,bucket-damaged,bit-rot,kill,wipe,backup,old-disk --speed 2 --duration 3m` | 700016 | held |
 | `--faults wipe,amnesia,old-disk,relapse,hidden-relapse,late-mount,kill-all,full-disk --speed 2 --duration 3m --block-duration 5s --delete` | 700023 | held |
 | `--items --delete --varied --speed 2 --duration 3m` | 700031 | held |
+| `--scenario backup --speed 3` | 700059 | held |
+| `--scenario balancer-down-no-url` | 700069 | held |
+
+### Two runs part of the way through the fixes
+
+These ran at 188ab5b6, which has the first fixes of cluster version 7.
+
+| Story | Seed | Result |
+|---|---|---|
+| `upgrade`, from 5b0c127d | 700087 | held |
+| `five --seconds 120` | 700089 | held |
 
 ### Left out of the early runs
 
-The stories `five`, `grow`, `recover`, `upgrade`, `edits`, `external-labels`, `late-small-sender`, `late-split`, `late-full`, `late-always`, `pairs`, `alone-joined`, `reroles`, `quotas`, `full-reshard`, `reject-room`, `greedy`, `revoked-lag`, `revoked-restart`, `revoked-replay`, `stale-settings`, `stale-pager`, most scenarios of `verify`, and the promises about speed. So was the rest of what [the last check left out](promise-check-at-version-6.md#not-checked).
+The story `greedy`, an upgrade to 5b0c127d, most scenarios of `verify`, and the promises about speed. So was the rest of what [the last check left out](promise-check-at-version-6.md#not-checked).
