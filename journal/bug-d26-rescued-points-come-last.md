@@ -30,7 +30,7 @@ These are in `internal/shard`, and each failed without its part of the fix. None
 
 ## What it cost
 
-One more field in a follower's answer, and from cluster version 7 about eight bytes for each block in the list. Where periods interleave, a merge may rewrite a block more, or leave a window in more blocks. We have not measured how often.
+One more field in a follower's answer, and from cluster version 7 about eight bytes for each block in the list. Where periods interleave, a merge may rewrite a block more, or leave a window in more blocks. A model, described below, had up to a tenth more blocks.
 
 ## What failed first
 
@@ -42,6 +42,9 @@ The first form of the rule about merges always took the earlier block in. The ra
 
 A second reader saw the tests of the first two steps fail without them. They had each of two followers adopt every subset of the first two lists, and read all three replicas after the rescue. The later value stood in 8 of those 16 cases before the second step, and in 4 with it.
 In those four both followers had given up their files for the block with the first value, so neither had it to save. By reading, a follower of an older release never claims to have all, and an older leader ignores the claim. They tried no real nodes, and no deletions.
+
+Another reader attacked the third step, and found [D58](bug-d58-a-rescue-after-an-upgrade-kept-the-later-value.md). They also ran the planning of merges over a model of 40 days and four tenants, with and without periods, for four seeds of each of eleven mixes of late points, imports, purges, changes of retention and short-lived series. Merging always ended.
+With only late points, alone or with purges or short-lived series, the blocks and the points written were as many as before. With imports or changes of retention, up to 6% more points were written. There were up to 5% more blocks, and 10% more with everything at once. The model was not kept.
 
 ## What is left
 

@@ -140,3 +140,28 @@ func TestBlocksRecordTheirPeriodsFromTheClusterVersionThatAllowsIt(t *testing.T)
 	mergeAt(t, r, 0, 1)
 	require.Equal(t, block.Periods{Last: 3}, r[0].served.Blocks[0].Periods)
 }
+
+// The first two periods were sealed before the upgrade, so the blocks that begin with them have no first period. The second
+// replica has all that the lost block was made of, and the third has only a block with the second value.
+func TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared, shared)
+	runAt := func(version release.Version) {
+		for _, each := range r {
+			each.store.cfg.ClusterVersion = func() release.Version { return version }
+		}
+	}
+	runAt(release.BlockPeriods - 1)
+	sealValue(t, r, longAgo, 1)
+	require.NoError(t, r[1].Adopt(t.Context()))
+	sealValue(t, r, longAgo+1, 1)
+	runAt(release.BlockPeriods)
+	sealValue(t, r, longAgo+30*24*hour, 1)
+	sealValue(t, r, longAgo+2, 1)
+	sealValue(t, r, longAgo+2, 2)
+	replaced := append(mergeAt(t, r, 0, 3), mergeAt(t, r, 1, 3)...)
+	require.NoError(t, r[2].Adopt(t.Context()))
+	replaced = append(replaced, mergeAt(t, r, 0, len(r[0].served.Blocks)-2)[0])
+	giveUp(t, loseFirstBlock(t, r[0], replaced...), r...)
+	requireFirstValue(t, longAgo+2, r...)
+}

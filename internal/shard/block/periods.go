@@ -25,8 +25,9 @@ func Insert(blocks []*Meta, at int, rescued *Meta) []*Meta {
 }
 
 // reachesInto reports whether m was made of a period that is not before all of another block's.
+// One that has no first period began before every period that is recorded.
 func (m *Meta) reachesInto(later *Meta) bool {
-	return later.Periods.First != 0 && m.Periods.Last >= later.Periods.First
+	return m.Periods.Last != 0 && m.Periods.Last >= later.Periods.First
 }
 
 // splitByPeriods divides a run of some blocks wherever WithConflicts would add an earlier one from outside,
