@@ -456,6 +456,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D24](bug-d24-blocks-of-a-first-list-that-failed.md): the blocks of a partition's first seal stayed in the bucket for good if its proposal failed.
 - [D25](bug-d25-salvage-forgets-the-predecessors.md): after two leaders had gone back, the earlier blocks stayed in the bucket.
 - [D26](bug-d26-rescued-points-come-last.md): a rescued point gave way to a later one with its timestamp.
+- [D58](bug-d58-a-rescue-after-an-upgrade-kept-the-later-value.md): after an upgrade it did so again, though a follower had all the points.
 - [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) **(open)**: a majority that is given a copy of the bucket seals into the copy.
 - [D28](bug-d28-kept-catalog-is-overwritten.md): a catalog that was kept from before a recovery could be overwritten.
 - [D29](bug-d29-uploads-under-an-unknown-id.md): a stale leader or a failed salvage left blocks that no deletion reached.
@@ -476,6 +477,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
 - [P63](bug-p63-an-unreadable-pointer-stops-sealing.md): an object `latest` that could never be read stopped its partition's sealing.
+- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good, or deleted too soon.
+- [D60](bug-d60-no-salvage-after-a-new-id.md) **(open)**: a recovered partition salvages nothing if its listing lags too.
+- [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) **(open)**: a stale leader can set `latest` back, and so hide the later list.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, so did every cluster, for the requests that it had called off itself.
 - [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.

@@ -24,7 +24,7 @@ Of five replicas, two with a copy also vouched for each other, though they were 
 
 A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened, or is not known to have followed a change of the bucket's address. A single replica has nobody to ask.
 
-Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both. If the copy is at the original's address, as with a wrong mount, they also see the same as if nobody had touched the bucket. So whatever keeps the copies there keeps them whenever a node is down. A single replica has nobody to wait for, so it would have to keep every block for ever.
+Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both. If the copy is at the original's address, as with a wrong mount, they also see the same as if nobody had touched the bucket. So whatever keeps the copies there keeps them whenever a node is down. That shows what a fix costs, and not that there is none. A single replica has nobody to wait for, so it would have to keep every block for ever.
 
 We tried two rules on the safe side:
 
@@ -63,3 +63,5 @@ A third reader found two ways in which a copy still went too early, [D31](bug-d3
 
 A fourth reader saw the two tests of the first rule for a new address fail without it, and read when it applies. A first start, a wiped node and an upgrade from a release that kept no address all find none, which is no change. Nor is an address that cannot be read. A restart compares the flag with its own unaltered text.
 The same bucket in another spelling, as with a last slash, counts as a change. That only keeps copies while a replica is silent that has yet to be asked.
+
+A fifth reader started a single real node with the release before, then with this one and a copy of the bucket, and then with the release before again. That ignored `node/bucket-change` and left it in place, and every point was there. They did not accept the two histories as a proof that no fix is possible. To keep the copies is right in both until a disk is full, so a replica could keep them for as long as it has room. An only replica could ask its operator to confirm a new address. Neither has been built.

@@ -43,8 +43,10 @@ We weighed two other ways, and built neither. To read a name that cannot exist t
 
 A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.
 
-A second reader of the second fix read each caller of the listing, and none goes on after its error as if the list were absent. They broke that fix with a `latest` whose read fails for good, which was P63.
+A second reader of the second fix read each caller of the listing, and none goes on after its error as if the list were absent. They broke that fix with a `latest` whose read fails for good, which was P63. [Its page](bug-p63-an-unreadable-pointer-stops-sealing.md#how-it-was-attacked) has the attack on the third.
 
 ## What is left
 
-By reading, the listing alone still decides if the lost replicas died before they had saved their list. No restore could have used the blocks that only such a list names.
+A stale leader can set `latest` back, which is [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).
+
+By reading, the listing alone still decides if the lost replicas died before they had saved their list. That loses nothing more than the recovery did. No restore could have used the blocks that only such a list names, and a leader deletes no block that a list has replaced until it has saved that list.

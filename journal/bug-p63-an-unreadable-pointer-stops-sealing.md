@@ -4,7 +4,7 @@ It came with [the second fix of D46 and D55](bug-d46-a-lagging-listing-hides-a-l
 
 ## How it showed
 
-A second reader tried a bucket in which every read of one partition's `latest` fails with an input/output error until the object is written again, as a bad sector would in a bucket that is a folder. This was in one process, and has not been seen on real nodes.
+A second reader tried a bucket in which every read of one partition's `latest` fails with an input/output error until the object is written again, as a bad sector would in a bucket that is a folder. This was in one process, and was not seen on real nodes.
 Ten saves and ten attempts to seal all failed, with an error that names the object. Queries still had every point.
 
 By reading, merging, expiry, purges and the collection of garbage waited too, so the replicas' disks would fill, and deleted bytes stay for longer than promise D7 allows.
@@ -34,15 +34,19 @@ These are in `internal/shard`. `TestSealingGoesOnThoughThePointerCanNeverBeRead`
 
 One more field in the list, from cluster version 7. A refused or damaged `latest` used to be replaced at once, and now holds up the partition's work on blocks for that minute or two. While a bucket takes writes and can read nothing, each attempt leaves an object of four bytes, which is collected afterwards.
 
-If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points.
+If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points. That is [D59](bug-d59-a-block-in-doubt.md).
 
 ## What failed first
 
 Nothing.
 
+## How it was attacked
+
+A second reader overwrote every `latest` of a single real node with junk, and started it. Both partitions had a new ID after 75 s, and a sound `latest` after 100 s.
+They also ran `tidemark-lab verify --bucket --block-duration 5s --delete` twice with faults of the bucket, with seeds 5801 and 5802, and every promise was kept. In the second run they overwrote `latest` with junk three times, while a node failed about every 20 s. Five of eight partitions replaced it, two of them under a new ID. The other three still had the junk when the run ended, four minutes later. Each replica counts its own failed reads, and a restart sets that count back, so the minute or two holds only under a steady leader.
+
+By reading, a leader that is behind proposes the logged list unchanged but for its ID, and one that is stale is refused by the log. In a bucket that answers 403 for what is missing, a leader that did not choose the ID takes a new one if no list has been saved yet, and then goes on.
+
 ## What is left
 
-All of this is by reading, and takes a recovery, a listing that lags and a `latest` that stays unreadable, all at once.
-
-- Before cluster version 7 the mark cannot be written. The later block is then taken for garbage if a listing shows it, and no later list or block.
-- If the lost replicas had merged some of the old replica's blocks and deleted them, the leader cannot salvage those. Answers that need them are marked, and their points stay in the later blocks for a restore.
+The same reader gave each of the three remainders a marked test: [D59](bug-d59-a-block-in-doubt.md), [D60](bug-d60-no-salvage-after-a-new-id.md) and [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).

@@ -1367,4 +1367,10 @@ The marked test keeps the plain sum, and has lost its mark. No time or assertion
 
 ## A change of bucket outlasts a restart
 
-`TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same. No second reader has checked this yet.
+`TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same.
+
+A second reader agrees. The old assertion demanded the gap itself, since a node that forgets the change drops its copies while a replica is silent. What it guarded, that the waiting ends, is still checked by `TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered`. The new one failed with the change forgotten at a restart.
+
+## An objection that ends
+
+`TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent` could not fail, and passed with objections never ending. Its last write set the partition's present back to the time of its point, so that the block was recent and no copy was to be dropped. That point is now written at the present, and the test also demands that the copy is gone. It fails with objections never ending. No second reader has checked this yet.

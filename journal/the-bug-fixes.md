@@ -66,7 +66,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) | A stranger's checks, and the load balancer's | Going by addresses. That made a false page |
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | An agent's pod that checks a node and ends, and a proxy's | Two shorter holds, by hand. Both gave up a host behind the proxies |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger who rests from checking through the load balancer, and a short loss of its packets | Taking the sign out, by hand. A request that hung was given up |
-| [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | A copy of the bucket at the same address while a node is down, and the original. For an only replica, a mistake and a move | Taking every silent replica for an objector. One dead node would fill the others' disks |
 | [Q10](bug-q10-one-sender-taken-for-a-pair.md) | One sender's two series, and a pair | |
 | [Q26](bug-q26-halves-with-different-intervals.md) | A target that is down, and one that only the faster half has lost | Two merges. Both made new false pages, and one lost real ones |
 | [P32](bug-p32-a-pairs-rate-dips.md) | A wrong clock, and a rise between the two halves' scrapes | Stretching less than an interval. Wrong clocks then made rates far too high |
@@ -83,6 +82,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early by what their recorders remembered. It paged falsely after a deletion. Comparing what is stored has since mended a group's own totals | Windows that commit without the rule that waits. Its page has a design |
+| [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C6](bug-c6-starved-start.md) | Two ways to keep the rush from the logs. Neither helped | A cheaper start, or opening first the partitions that are awaited |
@@ -98,6 +98,9 @@ These have neither a failed attempt nor a proof for all that is left.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
+| [D59](bug-d59-a-block-in-doubt.md) | A block for the next version of an ID that was left in doubt | Ending the doubt after a day. No bucket promises a bound on its listing's lag |
+| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvage after a new ID, when the listing lags and `latest` is unreadable | Recording the old ID's numbers, to salvage later. It is a new format for three faults at once, and the answers are marked |
+| [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that lags | A conditional write, which the interface to a bucket lacks |
 | [L12](bug-l12-a-node-that-began-alone.md) | The writes of a restored process that never sees its peers file. For a grown first node on a new machine and without its flags, no fix is possible | A peers file that names nobody, whose absence would then be a sign. Ignoring the file at the next start was tried by hand, and kept a copy of a running disk from rejoining |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place removes the record of a deletion from after it was taken. For an earlier deletion no fix is possible | Removing only the records that the catalog remembers having forgotten. Any other, such as one from before a recovery, would keep its selectors in the bucket for good |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |

@@ -528,8 +528,9 @@ func TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent(t *
 	require.NoError(t, r[0].Adopt(t.Context()))
 
 	its.Set(buckettest.Fault{Down: true})
-	endPeriod(2, longAgo, r...)
-	_, err := lead(t, r...)
-	require.NoError(t, err)
+	sealValue(t, r, longAgo, 1)
 	require.NoError(t, r[0].Adopt(t.Context()))
+	old := r[0].served.blocks[1]
+	require.EqualValues(t, longAgo, old.MaxT)
+	require.False(t, old.bytes.IsLocal())
 }
