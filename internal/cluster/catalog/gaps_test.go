@@ -130,7 +130,8 @@ func holesAt(from int64, rules int) (gaps []DroppedGap) {
 // remembers reports whether a tenant has a gap that suspends all the readers which the given one would.
 func (s *state) remembers(tenant string, gap DroppedGap) bool {
 	return slices.ContainsFunc((&Catalog{state: s}).DroppedGaps(tenant), func(g DroppedGap) bool {
-		return g.Covers(gap.Metric) && g.From <= gap.From && g.To >= gap.To && g.Cause >= gap.Cause && g.Interval >= gap.Interval && (g.Derived || !gap.Derived)
+		return g.Covers(gap.Metric) && g.From <= gap.From && g.To >= gap.To && g.Cause >= gap.Cause && (g.Derived || !gap.Derived) &&
+			g.To+g.Interval >= gap.To+gap.Interval && g.Cause+g.Interval >= gap.Cause+gap.Interval
 	})
 }
 
@@ -166,6 +167,24 @@ func TestAnOldGapIsNotMergedWithNewOnes(t *testing.T) {
 	require.True(t, s.remembers("t0", old[0]))
 	old[0].To++
 	require.False(t, s.remembers("t0", old[0]), "its readers are held for the holes of other metrics")
+}
+
+// A gap holds its readers for one interval beyond its end. Twenty groups have holes that end a second apart, and one of them runs daily.
+// Another daily one had its hole a day earlier, so that its readers are freed with those of the fast ones.
+func TestTheGapOfASlowGroupIsNotMergedWithThoseOfFastOnes(t *testing.T) {
+	const day = 24 * 3_600_000
+	s := stateWithGroups(t, release.MergedGaps, 1)
+	gaps := holesAt(70_001, 1)
+	for i := range int64(20) {
+		gaps = append(gaps, holesAt(day+i*1000, 1)...)
+	}
+	gaps[0].Interval, gaps[15].Interval = day, day
+	s.handOver(t, "t0", slices.Concat(gaps, holesAt(day+60_000, 700)))
+	for i, gap := range gaps {
+		require.True(t, s.remembers("t0", gap), "gaps are forgotten")
+		gap.Interval += 60_000
+		require.False(t, s.remembers("t0", gap), "the readers of metric %d are held for another group's interval", i)
+	}
 }
 
 func TestNoGapIsForgottenForThoseOfOtherTenants(t *testing.T) {

@@ -31,6 +31,9 @@ func (g DroppedGap) Covers(metric string) bool {
 	return found || g.Hashes == ""
 }
 
+// heldUntil is when the gap ends for its readers, since its last window's output is the newest for one interval.
+func (g DroppedGap) heldUntil() int64 { return g.To + g.Interval }
+
 func (g DroppedGap) hash(i int) string { return g.Hashes[i*hashLength:][:hashLength] }
 
 func hashOfMetric(metric string) string {
@@ -42,15 +45,16 @@ func mergeGaps(gaps []DroppedGap, bound int) (merged []DroppedGap) {
 	if len(gaps) == 0 {
 		return nil
 	}
-	gaps = slices.SortedStableFunc(slices.Values(gaps), byEnd)
+	gaps = slices.SortedStableFunc(slices.Values(gaps), func(a, b DroppedGap) int { return cmp.Compare(a.heldUntil(), b.heldUntil()) })
+	pauseBefore := func(i int) int64 { return gaps[i].heldUntil() - gaps[i-1].heldUntil() }
 	// They are parted where the most time lies between two ends, so that an old hole does not seem to last until a new one.
 	var starts []int
 	for i := 1; i < len(gaps); i++ {
-		if gaps[i].To > gaps[i-1].To {
+		if pauseBefore(i) > 0 {
 			starts = append(starts, i)
 		}
 	}
-	slices.SortStableFunc(starts, func(a, b int) int { return cmp.Compare(gaps[b].To-gaps[b-1].To, gaps[a].To-gaps[a-1].To) })
+	slices.SortStableFunc(starts, func(a, b int) int { return cmp.Compare(pauseBefore(b), pauseBefore(a)) })
 	starts = append(starts[:min(len(starts), maxMergedGaps-1, bound/2/gapBytes(DroppedGap{}))], 0)
 	bound -= (len(starts) - 1) * gapBytes(DroppedGap{})
 	slices.Sort(starts)
@@ -67,13 +71,13 @@ func mergeGaps(gaps []DroppedGap, bound int) (merged []DroppedGap) {
 	return merged
 }
 
+// mergedGap is given gaps in the order of their heldUntil, and has that of the last.
 func mergedGap(gaps []DroppedGap) DroppedGap {
 	merged := DroppedGap{From: gaps[0].From}
 	var hashes []string
 	everyMetric := false
 	for _, g := range gaps {
-		merged.From, merged.To, merged.Cause = min(merged.From, g.From), max(merged.To, g.To), max(merged.Cause, g.Cause)
-		merged.Interval, merged.Derived = max(merged.Interval, g.Interval), merged.Derived || g.Derived
+		merged.From, merged.To, merged.Derived = min(merged.From, g.From), max(merged.To, g.To), merged.Derived || g.Derived
 		if g.Metric != "" {
 			hashes = append(hashes, hashOfMetric(g.Metric))
 		}
@@ -81,6 +85,11 @@ func mergedGap(gaps []DroppedGap) DroppedGap {
 			hashes = append(hashes, g.hash(i))
 		}
 		everyMetric = everyMetric || (g.Metric == "" && g.Hashes == "")
+	}
+	merged.Interval = gaps[len(gaps)-1].heldUntil() - merged.To
+	for _, g := range gaps {
+		// Readers add the interval to the cause too.
+		merged.Cause = max(merged.Cause, g.Cause+max(0, g.Interval-merged.Interval))
 	}
 	if !everyMetric {
 		slices.Sort(hashes)
