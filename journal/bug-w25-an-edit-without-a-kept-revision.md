@@ -22,18 +22,20 @@ A group that has no state starts with its newest, since it may have been deleted
 A partition forgets a deleted group that has finished, so since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog dates such a group's revisions to the deletion. An alert that a later one added then judged no window.
 The leader now takes the end of the revision before for its beginning. A group that has evaluated nothing still goes by the deletion, so that no page is repeated.
 
-Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits.
+Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits before the newest has taken over.
 No other node knows of it. So it does so only for a group that records nothing and is in no circle of groups, and only if the edit has changed neither what the group reads nor which alerts it has. A new threshold is such an edit.
 
 ## What is left
 
-Until the upgrade is finalized: any other edit, a deletion, and an edit after which the group gets another leader. No fix can be whole there.
+Until the upgrade is finalized: any other edit, a deletion, and an edit after which the group gets another leader. No fix can be whole while a node of release 0.1.0 may lead.
 Take two histories in which a series was at 9 in a hold. The threshold was 5 in one and 20 in the other, and both are edited to 10. The edit goes to a node of release 0.1.0, which takes it, and the catalog overwrites the definition, as every replica must while one of them is of that release.
 The group's partition is led by such a node too. It now has the same catalog, rule state and points in both histories, and owes a page in only the first. Nothing in this release runs on that path.
 While all nodes are new, they could refuse edits in a hold, or keep the revisions in a file that 0.1.0 ignores. We built neither: the operator can then finalize, which ends the fault.
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail.
 
-By the code, a group also judges none of its windows if it is made and deleted, and the catalog recovered, all before its partition has had a leader. It then looks like one that has finished. No test shows that.
+At any version, a group also judges none of its windows if it is made and deleted, and the catalog recovered, all before its partition has had a leader. It then looks like one that has finished.
+`TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` is marked as expected to fail. A partition that has removed no group since the deletion cannot have forgotten this one, and could begin at its making.
+We did not build that, since a partition that has lost its state says the same, and would repeat the pages of the group's whole life.
 
 ## The tests
 
@@ -61,4 +63,5 @@ The earlier breach pages, with its true start and end. They also found that a la
 
 A second reader checked the recovery by reading, for a partition that is before, at or beyond the revisions of the recovered copy, and for a second recovery, and found no fault. It was not run on real nodes.
 
-Nobody has attacked the last two fixes yet.
+Another attacked the last two fixes, in the simulated world only. They saw the tests of each fail without it, and found that endless edits held a reader of `ALERTS`, which is [W82](bug-w82-endless-edits-hold-a-reader.md).
+They read the leader's memory against a recovery, a deletion and a finalization between two edits, and found no other fault. The two histories are sound, but show nothing for a cluster whose nodes are all new, so the bug is listed as not built.

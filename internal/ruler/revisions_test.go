@@ -279,6 +279,42 @@ func TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept(t 
 	})
 }
 
+// Each edit comes before the watermark has passed the last.
+func TestAReaderOfAlertsGoesOnThroughEndlessEditsOfWhichNoRevisionIsKept(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const group = `{name: g, interval: 10s, rules: [{alert: Never, expr: load > %d}]}`
+		w := newWorld(t, "http://a")
+		w.fail("revisions", true)
+		w.send(`load{host="b"} 0-100=1 100-300=9`)
+		w.load(fmt.Sprintf(group, 50), 0)
+		w.load(`{name: reader, interval: 10s, rules: [{alert: High, expr: 'load > 5 unless on () ALERTS{alertname="Never"}'}]}`, 1)
+		pages := ""
+		for second := 60; second < 300; second += 5 {
+			pages += w.runTo(second)
+			w.load(fmt.Sprintf(group, second), 0)
+		}
+		assert.Contains(t, pages, `High{host="b"} fires`, "a missed page")
+	})
+}
+
+// The group is made, has a breach and is deleted while its partition has no leader.
+func TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
+	if knownbug.Open(t, "W25", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+		w.elect(0, 9, false)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(300)
+		w.delete("g")
+		w.reviveCatalog(w.copyOfCatalog())
+		w.elect(0, 0, false)
+		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
+	})
+}
+
 func TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts(t *testing.T) {
 	if knownbug.Open(t, "W25", "a missed page") {
 		return

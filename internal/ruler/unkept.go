@@ -12,6 +12,7 @@ import (
 // neither what it reads nor which alerts it has. Readers of its ALERTS wait until the newest revision has taken over, so it must not wait for them.
 
 // maxRecalled bounds the revisions of a group that a leader keeps in this way. Later ones give way to the newest.
+// Those that are finished count until the newest has taken over, or endless edits would keep the readers waiting.
 const maxRecalled = 4
 
 // withRecalled returns the revisions that a group has not left behind, with those that only its job remembers.
@@ -34,6 +35,6 @@ func (s *step) withRecalled(state *rulestate.Group) revisions {
 	if len(s.tenantGroups.graph().Cycle(s.id)) > 1 {
 		return s.listed
 	}
-	s.work.seen = seen.from(state)
-	return s.work.seen
+	s.work.seen = seen
+	return seen.from(state)
 }
