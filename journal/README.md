@@ -389,7 +389,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) **(open)**: a total over series of which one was left out misses a breach.
 - [W23](bug-w23-a-long-group-interval-outside.md) **(open)**: an outside Alertmanager with a long `group_interval` could miss a late alert. It still can if it hides its status.
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
-- [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold.
+- [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold. After a recovery, a deleted group that never ran loses its windows.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
 - [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
@@ -427,6 +427,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W70](bug-w70-two-recorders-of-a-left-out-series.md): an alert went on with the wrong one of two values that were left out.
 - [W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md): a receiver that is no Alertmanager was posted a silence.
 - [W72](bug-w72-a-silent-witness-delays-pages.md): a witness that did not answer delayed pages.
+- [W81](bug-w81-a-failing-recorder-moves.md) **(open)**: a failing recorder moved, and its readers paged for the series that had been left out. They still can if only its successor fails.
+- [W82](bug-w82-endless-edits-hold-a-reader.md): before an upgrade was finalized, endless edits of a group held the readers of its alerts.
+- [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md): a merged gap held all its readers for the longest interval of its parts.
 
 ### Storage, backups and imports
 

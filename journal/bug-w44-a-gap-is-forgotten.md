@@ -30,7 +30,8 @@ Each has restarts from snapshots and an early pass, and demands that an alert on
 `TestTheGapsOfAFinishedRevisionStayWithinTheirBound` is the catalog's part.
 
 `TestEveryGapOfALargeGroupIsRemembered` and `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` showed the two later cases, and were marked as expected to fail until version 7. `TestNoGapIsForgottenForThoseOfOtherTenants` has the bound of all tenants,
-`TestAMergedGapHoldsTheReadersOfItsMetrics` has the readers' side, and `TestAReaderWaitsForACatalogThatHasTheGapsWhichAPartitionHasForgotten` has the partition's bound. None of them runs real processes.
+`TestAMergedGapHoldsTheReadersOfItsMetrics` has the readers' side, and `TestAReaderWaitsForACatalogThatHasTheGapsWhichAPartitionHasForgotten` has the partition's bound.
+`TestTheGapsOfALargeDeletedGroupOutlastARestartOfEveryNode`, in `test/cluster`, has three real nodes merge the gaps of 900 rules, and hold a new reader for them before and after a restart.
 
 ## What it cost
 
@@ -40,6 +41,7 @@ Moving a rule no longer frees its readers, so [W43](bug-w43-a-breach-ends-while-
 
 Two more formats, from version 7: the catalog's `merged_gaps`, and the rule state's `former_gaps`. A tenant's gaps take up to 256 KiB of the catalog, which is about 600 with names of 40 characters, and its merged ones half as much again. They do not expire.
 The readers of a merged gap are held for its whole span, and so is a selector that names no metric. Beyond 16,000 names, or fewer if the gaps of all tenants fill 8 MiB, every rule of the tenant that reads that time is held. Each of those can lose a page as in W43.
+One tenant can fill a partition's 2,048 former gaps. Other tenants' readers of that partition's groups then wait on a node whose copy of the catalog lacks that change, until it has it.
 
 A catalog that `recover` revives could lose a gap too, which is [W57](bug-w57-a-revived-catalog-forgets-a-gap.md).
 
@@ -55,4 +57,7 @@ This page also told of a second gap that replaces the first. That became [W45](b
 
 A second reader undid it, and all six cases of its first test failed. They read each writer of the two formats for the cluster version, and filled a small catalog with the gaps of sixty tenants.
 That found [W50](bug-w50-dropped-gaps-take-the-room-of-rules.md) and [W51](bug-w51-a-gap-reaches-the-catalog-before-the-upgrade.md). They ran no real processes, and no mix of releases.
-Nobody has attacked the two fixes of version 7 yet.
+
+Another attacked the two fixes of version 7. They undid the merging, its cluster version, the readers' use of it, the former gaps and the wait for forgotten ones, and a test failed each time.
+They found that a merged gap took the longest interval of its parts, which is [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md). One tenant's gaps take at most 384 KiB, so it takes over twenty to have another's merged.
+They also ran three real nodes at version 6, one of them of the last build. The gaps of 900 rules were handed over, and a reader was still held after all had gone back to that build, and after an upgrade was finalized.

@@ -52,4 +52,6 @@ Nothing.
 A second reader saw the tests fail both with the revisions dropped and with them not dated. In the simulated world they then edited and deleted a group in a hold: its recorder was relabelled, renamed, replaced or made faster, under an alert on its absence in the same group or another.
 They revived the catalog in the hold, twice over with a restart, and after the partition had finished the group. They also moved a recorder out of a deleted group, and revived the catalog during a later hold that hid a true absence.
 Each time the pages were those of a run without a recovery, and every revision was finished. They ran no real processes.
-That was before the former gaps, which nobody has attacked yet.
+
+That was before the former gaps. Another reader undid the remembering, the taking back and the last handover, and a test failed each time. None failed for a hole that is noted before a gap that was taken back, so they added `TestAHoleIsRememberedThoughAnEarlierOneIsNotedAfterIt`.
+By their reading the handover ends after one change, since the catalog covers all that it is given. The exception is a revived copy from before version 7 was finalized, which forgets what has no room: beyond 600 gaps it is sent a change each second until that is finalized again. They ran no real recovery.

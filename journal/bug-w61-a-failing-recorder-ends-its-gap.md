@@ -34,4 +34,6 @@ That was taken out. `TestARecorderThatFailsAfterSeriesWereLeftOutCostsAStoredSer
 
 A second reader played ten alerts beside the failing recorder: with room, without room, and without room or this fix. The fix took away the false pages of a count, an `unless` and an `absent`, and added none.
 It cost one true page, that of `max(each) > 5` with a `for` of 70 s. We keep it, since a false page is worse. `TestABreachOfATotalPagesThoughItsRecorderFailsAfterSeriesWereLeftOut` shows that cost, and is marked as expected to fail.
-That was the fix for one group. Nobody has attacked the new field yet.
+
+That was the fix for one group. Another reader saw the tests fail without the new field. While the recorder failed, they edited its group, took the rule out and put it back, restarted nodes, changed the leader, and held the tenant and the reader's group. None of that paged.
+To move the rule did, which is [W81](bug-w81-a-failing-recorder-moves.md).

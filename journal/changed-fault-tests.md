@@ -1320,7 +1320,9 @@ Its times and assertions are the same, and it fails if the dispatcher does not a
 ## Merged gaps
 
 `TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bug-w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
-It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait. No second reader has checked these yet.
+It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait.
+A second reader agrees. The count of 700 demanded a way of storing them, and the cover of each is what a reader needs. The second test only gained a demand. Both fail without their fixes.
+For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. That change has yet to have a second reader.
 
 ## Exemplars in one entry
 
@@ -1329,7 +1331,7 @@ It has two larger cases, and demands that a metric without a hole is spared whil
 ## An edit of which no revision is kept
 
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` lost its mark with a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), and shares its steps with the marked test of what is left. Its times and its demand are the same.
-It has a second host, which stays below both of its thresholds. No second reader has checked it yet.
+It has a second host, which stays below both of its thresholds. A second reader agrees: only the first host can make its page, and it fails without the fix.
 
 ## Former voters and a list
 
@@ -1358,7 +1360,7 @@ A second reader agrees. One turn would pass only because a new claim allows noth
 
 ## A recorder that a revived catalog never had
 
-`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. It fails without the fix. No second reader has checked it yet.
+`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. A second reader agrees. The hole is still within the reader's range, and it fails without either the former gaps or their handover.
 
 ## A total that still cannot be evaluated early
 

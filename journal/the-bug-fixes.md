@@ -55,7 +55,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that arrives after its timeout | |
-| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Two earlier thresholds, once a node of 0.1.0 or a new leader has only the edited group | Kept, not dropped: the leader's memory of the old definition, which narrows it |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
@@ -104,6 +103,8 @@ These have neither a failed attempt nor a proof for all that is left.
 | [L12](bug-l12-a-node-that-began-alone.md) | The writes of a restored process that never sees its peers file. For a grown first node on a new machine and without its flags, no fix is possible | A peers file that names nobody, whose absence would then be a sign. Ignoring the file at the next start was tried by hand, and kept a copy of a running disk from rejoining |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place removes the record of a deletion from after it was taken. For an earlier deletion no fix is possible | Removing only the records that the catalog remembers having forgotten. Any other, such as one from before a recovery, would keep its selectors in the bucket for good |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
+| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
+| [W81](bug-w81-a-failing-recorder-moves.md) | A recorder that moves while its series are left out, and whose successor fails | Holding the readers for five minutes after each such move. That loses pages whenever a full tenant drops a recorder |
 
 ### Remainders that no test shows
 

@@ -296,6 +296,45 @@ func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorder(t *testing.T) {
 	}
 }
 
+// pagesAfterAMove has the series of host y left out from 50 s to 220 s, when the rules are changed. They leave their group for one whose
+// recorder fails until 700 s. A reader compares the number of recorded series with that of the hosts.
+func pagesAfterAMove(t *testing.T, recorder string, leave func(*world)) (pages string) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-150=1 150-700=0.5`)
+		w.load(`{name: g, interval: 20s, rules: [`+recorder+`]}`, 0)
+		w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(each) < count(load)'}, {alert: Gone, expr: absent(each)}]}`, 1)
+		w.runTo(40)
+		w.fail("headroom", true)
+		pages = w.runTo(220)
+		w.load(`{name: new, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
+		leave(w)
+		pages += w.runTo(260)
+		w.fail("headroom", false)
+		pages += w.runTo(690)
+	})
+	return pages
+}
+
+func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorderThatMoves(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"its group is edited":          func(w *world) { w.load(`{name: g, interval: 20s, rules: [`+wholeRecorder+`]}`, 0) },
+		"its group is deleted":         func(w *world) { w.delete("g") },
+		"the catalog finishes nothing": func(w *world) { w.fail("catalog", true); w.delete("g") },
+	} {
+		pages := pagesAfterAMove(t, failingRecorder, leave)
+		assert.NotContains(t, pages, "False", "a false page when "+name)
+		assert.Regexp(t, `Gone{} fires from (4[4-9]|50)\ds`, pages, "a missed page when "+name)
+	}
+}
+
+func TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails(t *testing.T) {
+	if knownbug.Open(t, "W81", "a false page") {
+		return
+	}
+	assert.NotContains(t, pagesAfterAMove(t, `{record: each, expr: load}`, func(w *world) { w.delete("g") }), "False", "a false page")
+}
+
 func TestALaterAlertOfAFailingRecordersGroupIsHeldBeforeTheUpgradeIsFinalized(t *testing.T) {
 	assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders-1, 500, failingRecorder+`, {alert: False, expr: 'count(each) < count(load)'}`))
 }

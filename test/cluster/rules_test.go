@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -44,4 +46,43 @@ func TestAValueInALabelLeavesRoomForSendersAndOtherAlerts(t *testing.T) {
 	eventually(t, func(t *assert.CollectT) {
 		require.Equal(t, 1, value(t, `ALERTS{alertname="Down", alertstate="firing"}`))
 	})
+}
+
+// 900 recording rules each start a series in every window, until none is stored. Their group is deleted, so the catalog must merge some of their gaps.
+func TestTheGapsOfALargeDeletedGroupOutlastARestartOfEveryNode(t *testing.T) {
+	t.Parallel()
+	const recorders = 900
+	c := start(t, 3)
+	base := c.Nodes[0].URL
+	groups := base + "/prometheus/config/v1/rules/n"
+	put := func(name, rules string) {
+		eventually(t, func(t *assert.CollectT) {
+			require.Equal(t, http.StatusAccepted, call("POST", groups, fmt.Sprintf(`{name: %s, interval: 2s, rules: [%s]}`, name, rules)).status)
+		})
+	}
+	awaitErrors := func(group, text string, count int) {
+		eventually(t, func(t *assert.CollectT) {
+			listed := call("GET", base+"/api/v1/rules?rule_group[]="+group, "").body
+			require.GreaterOrEqual(t, strings.Count(listed, text), count, "%.2000s", listed)
+		})
+	}
+	awaitHeldReader := func(group string) {
+		put(group, fmt.Sprintf(`{alert: Few, expr: 'count(count_over_time(m%039d[1h])) < 1000'}`, 0))
+		awaitErrors(group, "a recording rule that has left its group", 1)
+	}
+	require.Equal(t, http.StatusOK, call("PUT", base+"/admin/tenants/default", `{"lateness_seconds": 1, "retry_horizon_seconds": 5, "max_series": 10}`).status)
+	var rules strings.Builder
+	for i := range recorders {
+		fmt.Fprintf(&rules, `{record: m%039d, expr: 'count_values("at", vector(time()))'}, `, i)
+	}
+	put("g", rules.String()+`{alert: Any, expr: 'count({__name__=~"m0.*"}) < 0'}`)
+	awaitErrors("g", `"lastError":"max_series`, recorders+1)
+	require.Equal(t, http.StatusAccepted, call("DELETE", groups+"/g", "").status)
+	awaitHeldReader("before")
+
+	c.Stop()
+	for _, n := range c.Nodes {
+		require.NoError(t, n.Start())
+	}
+	awaitHeldReader("after")
 }

@@ -38,6 +38,15 @@ func (g *Graph) Ceases(id uint64, key rulestate.RuleKey) bool {
 	return ceases
 }
 
+// intervalAfter returns for how long after its end a rule's gap has the newest points. A rule that leaves its group while it is failing
+// cannot say that it still is. Its successor may fail too, so its last points count for as long as a query can see them.
+func (f Flow) intervalAfter(key rulestate.RuleKey, gap rulestate.Gap) time.Duration {
+	if until, ceases := f.until[key]; ceases && gap.Failed != 0 && gap.Failed+f.Interval.Milliseconds() >= until {
+		return max(f.Interval, lookback-time.Duration(gap.Failed-gap.To)*time.Millisecond)
+	}
+	return f.Interval
+}
+
 // DroppedGaps names the gaps of recording rules that have left a group.
 func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap) (dropped []DroppedGap) {
 	if len(gaps) == 0 {
@@ -49,7 +58,7 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 		if latest, ok := gaps[f.keys[i]]; ok {
 			for gap := range latest.All {
 				dropped = append(dropped, DroppedGap{
-					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
+					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.intervalAfter(f.keys[i], gap).Milliseconds(), Derived: derived,
 				})
 			}
 		}

@@ -42,6 +42,13 @@ func TestAHoleIsRememberedThoughAnotherFollowsADayLater(t *testing.T) {
 	assert.Len(t, w.out.graph.DroppedGaps(1, gaps), 2, "the catalog is handed both")
 }
 
+// After a recovery of the catalog, a group evaluates windows from before a gap that it has taken back.
+func TestAHoleIsRememberedThoughAnEarlierOneIsNotedAfterIt(t *testing.T) {
+	w := windowWithHoles(t, true, 5*time.Hour, time.Hour)
+	assert.True(t, w.readsGapAt(28*time.Hour), "a false page: the earlier hole is judged")
+	assert.True(t, w.readsGapAt(32*time.Hour), "a false page: the later hole is judged")
+}
+
 func TestTheOldestHolesAreJoinedAndNoneIsForgotten(t *testing.T) {
 	var holes []time.Duration
 	for i := range 3 * maxEarlierGaps {
