@@ -598,7 +598,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q4](bug-q4-pair-pages-for-one-half.md): a pair paged when only its preferred half lost a target.
 - [Q5](bug-q5-pair-hides-points.md): a pair hid acknowledged points that were not the same scrape.
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
-- [Q7](bug-q7-pair-looks-like-a-reset.md): a rolling restart of a pair could look like a counter's reset.
+- [Q7](bug-q7-pair-looks-like-a-reset.md) **(open)**: a rolling restart of a pair could look like a counter's reset.
 - [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
 - [Q9](bug-q9-slow-pair-counts-twice.md) **(open)**: a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(open)**: one sender was taken for a pair if its own series had the replica label.
@@ -661,6 +661,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P31](bug-p31-verify-restored-points-that-expire.md): `verify --items` failed a restore that rightly left out expired points.
 - [P32](bug-p32-a-pairs-rate-dips.md) **(open)**: a pair's `rate` over a short range dips when one half takes over from the other.
 - [Q40](bug-q40-a-pair-stretches-a-burst.md) **(open)**: a pair's `rate` stretches a burst further than one server's when a half takes over.
+- [Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md): a pair's `rate` could begin at a point that the merge had left out, and leap.
+- [Q46](bug-q46-a-wrong-clock-hid-a-burst.md): a pair with a wrong clock could show a burst too briefly, or never.
+- [Q47](bug-q47-an-expired-point-led-a-rate-in.md): an expired point could lead a pair's `rate` in.
+- [Q48](bug-q48-a-burst-between-two-close-scrapes.md): a burst between two close scrapes of a pair was shown for less than an interval.
+- [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) **(open)**: a pair shows a burst for longer than one server when a half takes over.
 - [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
 - [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.

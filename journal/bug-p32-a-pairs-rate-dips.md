@@ -75,7 +75,9 @@ A burst in a window with a takeover was stretched further than before, and in on
 
 A window whose first and last points are of different halves is off by the difference between their clocks. `TestAPairsRateIsEvenThoughItsClocksDiffer` is marked as failing, with 1.03 over a minute for 1.5 s.
 
-Going by one half in every such window would mend that, and lose pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s is evaluated at 290, 305 and 320. At 290 it has the rise until 285, from the preferred half, and at 320 it can have only that from 304 on. Either server alone gives that rule every rise once. So at 305 it must be given all from 285 to 304, and only both halves have that. But the same points come from a counter that rises evenly and a wrong clock, and from true clocks and a counter that rose faster between 300 and 304. The first demands that the difference be left out, and the second that it be shown.
+Where the halves do not overlap, no fix is possible. Let one half's last scrape be at 300 s, and the other's first at 304. The same points come from a counter that rises evenly and a wrong clock, and from true clocks and a counter that rose faster between 300 and 304. The first demands that the difference be left out. The second demands that it be shown, since any one server would have seen it.
+
+Where they overlap, as in the marked test, that proof does not hold. Each half alone has a rate of exactly 1 in both histories, so neither demands the difference. But going by one half in every such window loses pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s that is evaluated at 290, 305 and 320 has the rise until 285 at the first, and with one half's points only that from 304 on at the last. So at 305 it must be given all from 285 to 304, and neither half has that alone. An [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) lost bursts in a like way. What is left to try is to take each step of such a rate from one half, or the higher of the two halves' own rates.
 
 At an interval of over ten minutes the merge lists no takeovers, so a range of over 31 minutes still dips there. That is part of what is open of [Q40](bug-q40-a-pair-stretches-a-burst.md#what-is-still-open).
 
@@ -86,3 +88,5 @@ The first version missed `histogram_count(rate(…))`, for which the engine wrap
 A second reader took the takeovers out, and three tests failed. The story `pairs` held with the seed that had shown the bug, and so did the tests with real Prometheus servers. In random histories at intervals from 1 s to 10 minutes, the nodes and the engine gave the same bits, with offsets, `@` and subqueries, on one node and three, around reshardings, and beside series of one sender. A panel that was refreshed while points came ended as a fresh one does. For targets that stamp their own points, 1,719 of 10,826 rates were over 1% off, where 1,740 had been and one server has 1,711. An uneven counter showed [Q40](bug-q40-a-pair-stretches-a-burst.md).
 
 They also ran the rolling upgrade and `verify --pairs --items`, twice each. The first run of each broke promise 5 with `writes-stalled`, 60 and 9 times, and kept the others. Other work had saturated the machine's disk. In the upgrade, the median write took from 0.5 to 2.7 s around the stall and 0.03 s in a quiet spell, while reads took milliseconds. Writes were slow with the old release too, and so were those of a separate cluster at the same moments. With the nodes' folders in memory, both runs kept every promise.
+
+Another reader checked the proof that no fix is possible for what is left. It had halves that overlap, for which it was wrong. It now covers only those that do not.

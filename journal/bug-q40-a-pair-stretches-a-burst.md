@@ -26,7 +26,7 @@ The dip came at every takeover, in every counter that was rising. This needs a b
 
 The merge now also notes each *junction*: a stored point at about which it changes halves, whether it shows that point or not. Each half's own points within 31 minutes of a junction [travel with the merged ones](../docs/formats/query.md#halves-of-pairs). In a window of up to that length that has a junction, `rate`, `increase` and `delta` take the first of these that applies:
 
-1. One half's own points, if it has missed none in the window, and they reach at least as far as the merged ones on both sides. The result is that server's.
+1. One half's own points, if it has missed none in the window, and they reach at least as far as the merged ones on both sides, in time [and in value](bug-q46-a-wrong-clock-hid-a-burst.md). The result is that server's. [One kind of first point](bug-q48-a-burst-between-two-close-scrapes.md) rules a half out.
 2. The merged points and the last stored one before the window, if they alone span less than one server's would, and the series is being scraped at both ends. That serves a rolling restart, in which neither half is whole.
 3. The merged points, with the halves' interval for their gap, as before.
 
@@ -49,9 +49,9 @@ The table is from 240 bursts, each near a change of half in one of 60 random rol
 
 ## What it cost
 
-- A series that goes to the engine, to a remote read or across a resharding takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more.
+- A series that goes to the engine, to a remote read or across a resharding takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more. A query that was close to its limit of memory can so be refused at a change of half, even if it has no rate.
 - Every read of a pair goes through its stored points once more. `BenchmarkPairs` took 21 to 28 ms for a graph where it had taken 16 to 21, and 10 to 12 for a rule where it had taken 9 to 11. That is three alternating runs on a busy machine.
-- The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and in these histories never for as long as the window. Version 6 showed it for up to 0.7 of an interval longer.
+- The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and in these histories never for as long as the window. Version 6 showed it for up to 0.7 of an interval longer. That is the open bug [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md).
 - A remote reader gets only the merged points, and computes from those as before.
 
 ## What failed first
@@ -78,4 +78,6 @@ What is left to try is to carry the halves' points from further off. It is not o
 
 We compared versions 6 and 7 on histories in which both halves miss scrapes at random: with real resets and wrong clocks, with uneven scrapes, with targets that stamp their points or that end, and with a counter for each half. That found the leaps above. With a counter for each half, 2 of 3,000 highest rates over four intervals are still over a tenth higher than in version 6, and 1,885 are lower. In those two, both halves had a gap at once. With real resets it was 1 of 2,000 over two intervals, and 125 were lower. The lowest rate was lower by over 0.1 in under 1% of the histories of either kind.
 
-Both tests with two real Prometheus servers in `test/e2e` pass, and `tidemark-lab verify --pairs --panels --seed 4128` kept every promise through a minute of mixed faults, with a resharding. No second reader has checked this yet.
+Both tests with two real Prometheus servers in `test/e2e` pass, and `tidemark-lab verify --pairs --panels --seed 4128` kept every promise through a minute of mixed faults, with a resharding.
+
+A second reader compared the two versions on tens of thousands of histories. They traced the higher rates to [Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md), and also found [Q46](bug-q46-a-wrong-clock-hid-a-burst.md), [Q47](bug-q47-an-expired-point-led-a-rate-in.md), [Q48](bug-q48-a-burst-between-two-close-scrapes.md) and [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md). They only read the paths of deleted and downsampled points, and of mixed versions, and found no fault there.

@@ -1,5 +1,7 @@
 # Q7: a rolling restart of a pair could look like a counter's reset
 
+**Part of this bug is [open](#what-is-left).**
+
 ## How it showed
 
 One half stopped just as the other returned, and their clocks were 1.5 s apart. A rate of 1 read 3,499, for good.
@@ -34,7 +36,9 @@ That was not all. Of 3,000 more such histories, 39 still had a hole or a dip. In
 
 ## What is left
 
-In that last case, a rule can be evaluated before the other half's first point has come. The series then looks like one that has ended, and has no rate over two intervals until that point. We know that by reading.
+In that last case, a rule can be evaluated before the other half's first point has come. The series then looks like one that has ended, and has no rate over two intervals until that point. `TestAPairHasARateBeforeTheOtherHalfsFirstPointHasCome` is marked as failing. The preferred half's last point is at 300 s by a clock that is 6 s slow, the other's first is at 320 s, and the rate at 317 s is missing until that has come.
+
+No fix is possible. Until then the stored points are those of a single server that has stopped at 300 s, and they would be the same if its target had gone with it. That history demands no rate at 317 s, as Prometheus gives none, and this one demands a rate. To wait for the point would make the rule late, and not wrong, but nothing says that a half which has yet to send is about to.
 
 ## What failed first
 
@@ -50,4 +54,4 @@ A second reader ran the first case again, and it passed. Their [histories with s
 
 Another reader checked the proof by hand, and found no fault. Neither half has another point between 344 and 375 s, so the three choices are all that there are. The hole in that history lasts for a second.
 
-A second reader ran the attempt that takes the slope across a gap, and the two tests ended as this page says. They did not repeat the four histories, which were not kept. No second reader has checked the junctions yet.
+A second reader ran the attempt that takes the slope across a gap, and the two tests ended as this page says. They did not repeat the four histories, which were not kept. A second reader [attacked the junctions](bug-q40-a-pair-stretches-a-burst.md#how-it-was-attacked), and found no hole in 3,000 rolling restarts of their own with wrong clocks.

@@ -67,7 +67,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger who rests from checking through the load balancer, and a short loss of its packets | Taking the sign out, by hand. A request that hung was given up |
 | [Q10](bug-q10-one-sender-taken-for-a-pair.md) | One sender's two series, and a pair | |
 | [Q26](bug-q26-halves-with-different-intervals.md) | A target that is down, and one that only the faster half has lost | Two merges. Both made new false pages, and one lost real ones |
-| [P32](bug-p32-a-pairs-rate-dips.md) | A wrong clock, and a rise between the two halves' scrapes | Stretching less than an interval. Wrong clocks then made rates far too high |
+| [Q7](bug-q7-pair-looks-like-a-reset.md) | A half whose successor's first point is still to come, and a single server that has stopped | |
 
 ### A real attempt failed
 
@@ -90,6 +90,8 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
 | [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | Each half's points from further off, which a resharding divides |
+| [P32](bug-p32-a-pairs-rate-dips.md) | Stretching less than an interval. Wrong clocks then made rates far too high | Where the halves overlap, taking each step of a rate from one half |
+| [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | Going by a whole half that begins later. Some bursts were never shown | Deciding for each rise when it leaves the window |
 
 ### Nothing has been built for what is left
 
@@ -111,6 +113,5 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Late data.** A new load balancer is followed late, or not at all, if thousands of strangers check a node while each of its tenants writes there from thousands of other addresses ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
-- **Pairs.** If a wrong clock puts over an interval between one half's last point and the other's first, a rule that is evaluated before that point has come has no `rate` over two intervals ([Q7](bug-q7-pair-looks-like-a-reset.md#what-is-left)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query/querytest"
@@ -257,4 +259,89 @@ func TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes(t *testing.T) {
 	p.send("alone", "h", p.other, burst, scrapeTimes(300, 80, 12_000)...)
 	highest := func(metric string) float64 { return p.at(`max_over_time(increase(`+metric+`[1h])[1h:20s])`, 9600)[0] }
 	require.InDelta(t, highest("alone"), highest("n"), 1, "the highest increase")
+}
+
+// Each half has a counter of its own. The preferred one misses a scrape just as the other goes, whose last point is left out
+// for being lower, or for being of no help.
+func TestAPairsRateIsNotLedInByAPointThatTheMergeLeftOut(t *testing.T) {
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, risingCounter, append(scrapeTimes(15, 0, 300), scrapeTimes(15, 330, 900)...)...)
+	p.send("n", "h", p.other, func(at float64) float64 { return at }, scrapeTimes(15, 8, 308)...)
+	p.send("n", "both miss some", p.preferred, risingCounter, slices.Concat(scrapeTimes(15, 0, 240), []float64{300}, scrapeTimes(15, 330, 900))...)
+	p.send("n", "both miss some", p.other, func(at float64) float64 { return 2e6 + at },
+		slices.Concat(scrapeTimes(15, 13.5, 253.5), []float64{298.5, 313.5}, scrapeTimes(15, 343.5, 900))...)
+	for _, window := range []string{"30s", "1m", "5m"} {
+		require.InDelta(t, 1, p.only(`max(max_over_time(rate(n[`+window+`])[8m:1s]))`, 700), 0.01, window)
+	}
+}
+
+// The other half's clock is 6 s ahead, so its point at 304 s is from before the burst, and the preferred half's at 300 s from
+// after it. One server shows a burst for all of a window but one interval.
+func TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer(t *testing.T) {
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
+	for name, c := range map[string]struct{ preferredFrom, otherUntil float64 }{"the preferred half comes": {300, 900}, "the other goes": {285, 298}} {
+		p := newPairedNode(t)
+		scrapes := map[string][]float64{p.preferred: scrapeTimes(15, c.preferredFrom, 900), p.other: scrapeTimes(15, 13, c.otherUntil)}
+		p.sendCounter(rollingRestart{scrapes: scrapes, skew: 6}, "n", "h", burst)
+		for _, seconds := range []float64{30, 60} {
+			for _, expr := range waysToIncrease("n", seconds) {
+				all := p.ruleValues(expr+" > 0", 200.5, 500, 1)
+				require.Len(t, all, 1, "%s: %s", name, expr)
+				require.InDelta(t, seconds-7.5, len(all[0].Floats), 7.5, "%s: the seconds for which %s has it", name, expr)
+			}
+		}
+	}
+}
+
+// The other half's first point is the oldest that is kept, and the counter has risen by 100 since the preferred half's last.
+func TestAPairsRateIsNotLedInByAnExpiredPoint(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := newPairedNode(t)
+		cutoff := float64(time.Now().AddDate(0, 0, -1).UnixMilli()-epoch) / 1000
+		p.send("n", "h", p.preferred, func(float64) float64 { return 1000 }, scrapeTimes(15, cutoff-305, cutoff-5)...)
+		p.send("n", "h", p.other, func(float64) float64 { return 1100 }, scrapeTimes(15, cutoff+5, cutoff+305)...)
+		p.Advance(time.Now().UnixMilli())
+		p.AddTenant("t", func(s *tenant.Settings) { s.RetentionDays = 1 })
+		p.Nodes[0].SyncCatalog()
+		require.Empty(t, p.at(`n`, cutoff))
+		require.Empty(t, p.graph(`increase(n[30s]) > 0`, cutoff, cutoff+60, 1))
+	})
+}
+
+// The preferred half's clock is 6 s slow, and the other half begins as it ends. One server has a rate throughout.
+func TestAPairHasARateBeforeTheOtherHalfsFirstPointHasCome(t *testing.T) {
+	if knownbug.Open(t, "Q7", "the rate before") {
+		return
+	}
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, func(at float64) float64 { return risingCounter(at + 6) }, scrapeTimes(15, 0, 300)...)
+	early := p.at(`rate(n[30s])`, 317)
+	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 320, 600)...)
+	require.Equal(t, []float64{p.only(`rate(n[30s])`, 317)}, early, "the rate before the other half's first point has come")
+}
+
+// secondsOfABurst is for how long an increase over some seconds has a burst, if the preferred half ends at 300 s.
+func secondsOfABurst(t *testing.T, window int, burstAt float64, other []float64) int {
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/burstAt)) }
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, burst, other...)
+	return len(p.graph(fmt.Sprintf(`increase(n[%ds]) > 0`, window), 200.5, 500, 1))
+}
+
+// The other half begins 3 s after the preferred one's last scrape. A rule that is evaluated every 15 s must not miss the burst.
+func TestAPairShowsABurstBetweenTwoCloseScrapesForAnInterval(t *testing.T) {
+	require.GreaterOrEqual(t, secondsOfABurst(t, 30, 302, scrapeTimes(15, 303, 900)), 15, "the seconds of the burst")
+}
+
+// One server has a burst for 45 s, so a rule with a `for` of that length ignores it.
+func TestAPairShowsABurstNoLongerThanOneServerDoes(t *testing.T) {
+	if knownbug.Open(t, "Q49", "the seconds of the burst") {
+		return
+	}
+	longest := 0
+	for _, burstAt := range []float64{295, 302} {
+		longest = max(longest, secondsOfABurst(t, 60, burstAt, scrapeTimes(15, 4, 900)))
+	}
+	require.LessOrEqual(t, longest, 45, "the seconds of the burst")
 }

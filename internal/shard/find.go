@@ -72,7 +72,8 @@ type finder struct {
 type selectedShard struct {
 	*Shard
 	tenant uint32 // the tenant's number there, once a series has been found
-	minT   int64  // the Selection's, or the retention cutoff
+	cutoff int64  // the time before which points have expired
+	minT   int64  // the Selection's, or the cutoff
 	// tombstones are taken before any file or block is looked at, so they include all that those need.
 	tombstones tombstones
 }
@@ -94,8 +95,9 @@ func (s *Store) newFinder(sel Selection) (*finder, error) {
 			s.release(f)
 			return nil, notOpen(p)
 		}
+		cutoff := retentionCutoff(retention, max(sh.clock.Load(), sel.SureTime), wall)
 		f.shards = append(f.shards, selectedShard{
-			Shard: sh, minT: max(sel.MinT, retentionCutoff(retention, max(sh.clock.Load(), sel.SureTime), wall)),
+			Shard: sh, cutoff: cutoff, minT: max(sel.MinT, cutoff),
 			tombstones: sh.tombstones().overlapping(sel.Tenant, math.MinInt64, math.MaxInt64),
 		})
 	}

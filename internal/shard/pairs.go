@@ -172,7 +172,8 @@ func (f *finder) hasLived(i int32) bool {
 	return i >= 0
 }
 
-// withMargin returns a finder that reads what merging needs of some series. It shares f's memory, and is not released.
+// withMargin returns a finder that reads what merging needs of some series, apart from expired points. It shares f's memory,
+// and is not released.
 func (f *finder) withMargin(series []int32, margin int64) *finder {
 	wide := *f
 	wide.series = series
@@ -180,7 +181,9 @@ func (f *finder) withMargin(series []int32, margin int64) *finder {
 	wide.sel.Downsampled = downsample.Raw
 	wide.shards = slices.Clone(f.shards)
 	for i := range wide.shards {
-		wide.shards[i].minT, wide.sel.MaxT = pair.Widen(wide.shards[i].minT, f.sel.MaxT, margin)
+		sh := &wide.shards[i]
+		sh.minT, wide.sel.MaxT = pair.Widen(sh.minT, f.sel.MaxT, margin)
+		sh.minT = max(sh.minT, sh.cutoff)
 	}
 	return &wide
 }

@@ -132,7 +132,7 @@ func chooseBasis[P any](p *Pair, w Window, end int64, merged []P, halves [][]P, 
 	}
 	j := junctionWindow[P]{
 		start: end - w.Range, end: end, first: kind.timeOf(merged[0]), last: kind.timeOf(merged[len(merged)-1]),
-		junction: p.firstJunction(w, end), goesOn: p.goesOnAfter(end), pointKind: kind,
+		junction: p.firstJunction(w, end), goesOn: p.goesOnAfter(end), isCounter: w.Func != "delta", pointKind: kind,
 	}
 	// The halves' points reach only so far from a junction. In a short window one server does not always have a rate either.
 	if w.Range <= pair.Reach && j.leastSpan() > 0 {
@@ -163,18 +163,20 @@ func (p *Pair) goesOnAfter(t int64) bool {
 type junctionWindow[P any] struct {
 	start, end, first, last int64
 	junction                model.Junction
-	goesOn                  bool
+	goesOn, isCounter       bool
 	pointKind[P]
 }
 
 // basis is false if the series begins or ends in the window.
 func (j junctionWindow[P]) basis(merged []P, halves [][]P) (_ basis[P], ok bool) {
+	before, ok := j.scrapeBefore(merged[0], halves)
 	for _, half := range halves {
-		if from, to := j.bounds(half); j.isWhole(half[from:to]) {
-			return basis[P]{points: half[from:to], end: j.end, differs: true}, true
+		from, to := j.bounds(half)
+		points := half[from:to]
+		if j.isWhole(points) && !j.missesARise(points, merged) && !(ok && j.beginsWithALeap(points, before)) {
+			return basis[P]{points: points, end: j.end, differs: true}, true
 		}
 	}
-	before, ok := j.scrapeBefore(merged[0], halves)
 	if !ok {
 		return basis[P]{}, false
 	}
@@ -223,6 +225,19 @@ func (j junctionWindow[P]) isWhole(points []P) bool {
 		}
 	}
 	return true
+}
+
+// missesARise reports whether a half's points reach less far than the merged ones by their values, whatever their times say.
+// A wrong clock does that.
+func (j junctionWindow[P]) missesARise(points, merged []P) bool {
+	return j.isCounter && (j.valueOf(points[0]) > j.valueOf(merged[0]) || j.valueOf(points[len(points)-1]) < j.valueOf(merged[len(merged)-1]))
+}
+
+// beginsWithALeap reports whether a half's first point is a junction that the merge has left out, and is the first to have
+// a rise since the scrape before the window. The merged points showed that rise late, so it must stay until that point has gone.
+func (j junctionWindow[P]) beginsWithALeap(points []P, before P) bool {
+	first := j.timeOf(points[0])
+	return j.isCounter && first == j.junction.T && first < j.first && j.valueOf(before) < j.valueOf(points[0])
 }
 
 // scrapeBefore returns the last point of any half before the window, so a rise is shown only while the first scrape that

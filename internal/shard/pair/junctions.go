@@ -51,13 +51,20 @@ func (m *Merger) appendLateChange(junctions []model.Junction, n int, t, before, 
 		return junctions
 	}
 	isLate := func(gap int64) bool { return interval <= gap && gap <= interval*3/2 }
-	if before > interval*3/2 && isLate(m.sinceLast(t)) {
+	if before > interval*3/2 && isLate(m.sinceLast(t)) && m.shows(t-m.sinceLast(t)) {
 		junctions = append(junctions, model.Junction{T: t, Interval: interval})
 	}
 	if after > interval*3/2 && isLate(m.untilNext(t)) {
 		junctions = append(junctions, model.Junction{T: t, Interval: interval, Wait: m.untilNext(t)})
 	}
 	return junctions
+}
+
+// shows reports whether the last merge has a point at t. A rate must not begin at one that it left out, since each half may
+// have a counter of its own.
+func (m *Merger) shows(t int64) bool {
+	n := countUntil(m.points, t)
+	return n > 0 && m.points[n-1].T == t
 }
 
 // sinceLast is the time since the last point of any half before t.

@@ -1,0 +1,25 @@
+# Q48: a burst between two close scrapes of a pair was shown for less than an interval
+
+## How it showed
+
+We found it by running a test of [Q40](bug-q40-a-pair-stretches-a-burst.md) with 400 histories in place of 12. The preferred half's last scrape is at 300 s, a counter rises at 302 s, and the other half's first scrape is at 303 s. `increase` over 30 s had the rise for 12 s, where one server has it for 15. So a rule that is evaluated every 15 s could miss it. Of 12,000 bursts near a change of half with true clocks, 71 were shown too briefly in cluster version 6, and 11 in version 7.
+
+## The cause
+
+The merge leaves the point at 303 s out, because `irate` would leap. So the rise is first shown at 318 s. It was last shown at 330 s, when the point at 300 s left the window and the other half's own points took over.
+
+## The fix
+
+A window does not go by a half whose first point is such a junction, and is higher than the scrape before the window. It is led in by that scrape instead, so the rise is shown until 333 s. This begins at cluster version 7, and is for ranges of up to 31 minutes. In a longer one the rise is still shown for up to a quarter of an interval less than by one server, which is part of what is open of Q40.
+
+## The tests
+
+`TestAPairShowsABurstBetweenTwoCloseScrapesForAnInterval` in `internal/query` failed without the fix. None of the 12,000 bursts is now shown too briefly over two or four intervals, with true clocks or wrong ones, and none for longer than its window.
+
+## What it cost
+
+For a moment, such a window has points of both halves at its ends, and so the error of [P32](bug-p32-a-pairs-rate-dips.md) if their clocks differ.
+
+## How it was attacked
+
+No second reader has checked the fix yet.
