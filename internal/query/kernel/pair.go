@@ -216,7 +216,7 @@ func (j junctionWindow[P]) isWhole(points []P) bool {
 		return false
 	}
 	first, last := j.timeOf(points[0]), j.timeOf(points[len(points)-1])
-	if last < j.last || last-first < j.leastSpan() {
+	if first > j.first || last < j.last || last-first < j.leastSpan() {
 		return false
 	}
 	for i := 1; i < len(points); i++ {
@@ -230,7 +230,7 @@ func (j junctionWindow[P]) isWhole(points []P) bool {
 // missesARise reports whether a half's points reach less far than the merged ones by their values, whatever their times say.
 // A wrong clock does that.
 func (j junctionWindow[P]) missesARise(points, merged []P) bool {
-	return j.isCounter && j.valueOf(points[len(points)-1]) < j.valueOf(merged[len(merged)-1])
+	return j.isCounter && (j.valueOf(points[0]) > j.valueOf(merged[0]) || j.valueOf(points[len(points)-1]) < j.valueOf(merged[len(merged)-1]))
 }
 
 // beginsWithALeap reports whether a half's first point is a junction that the merge has left out, and is the first to have
