@@ -547,7 +547,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C1](bug-c1-rush-of-handshakes.md): with TLS, a fleet that reconnected never got in again.
 - [C3](bug-c3-tls-not-in-keep-alive.md): with TLS, a node at its budget of connections failed writes with no fault.
 - [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
-- [C5](bug-c5-slow-replicas-taken-for-a-cut.md): answers were marked incomplete when all nodes were slow.
+- [C5](bug-c5-slow-replicas-taken-for-a-cut.md) **(open)**: answers were marked incomplete when all nodes were slow.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
 - [C7](bug-c7-kept-back-after-a-long-wait.md): a refusal was kept back from a sender that had already waited in the kernel.
 - [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.

@@ -1278,14 +1278,9 @@ It passed four more times of four, all at once on three crowded cores.
 
 ## Replicas that fall silent together
 
-Three tests demanded a marked answer within a second of the moment at which two or three replicas fell silent. Promise Q2 allows four then, and Q1 demands a complete answer if the second returns in that time. Until one returns the two look the same, so the marked test of [C5](bug-c5-slow-replicas-taken-for-a-cut.md) could not pass beside them.
-Each has the same faults as before. It now demands that the first answer is marked once the four seconds are over, and the following ones within a second:
+[An attempt at C5](bug-c5-slow-replicas-taken-for-a-cut.md#what-failed) let three tests wait 4 s for the first marked answer, where they allowed one: `TestACutIsStillMarkedWithinASecond`, `TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond` and `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond`. It also had `TestAWideProbeAsksMajoritiesFirst` wait four times as long before it counts the calls. Its author argued that promise Q2 allows the 4 s.
 
-- `TestACutIsStillMarkedWithinASecond` in `query/probe` became `TestOnlyTheFirstSecondsOfACutDelayAnAnswer`.
-- `TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond` in `query` became `TestAMajorityLostInTheMiddleOfAReadIsWaitedForOnlyOnce`.
-- `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond` asks once more after each pause, and is unchanged for nodes that are killed.
-
-`TestAWideProbeAsksMajoritiesFirst` waits longer before it counts the calls, since an unanswered probe now lasts longer. No second reader has checked these yet.
+A second reader disagreed. The replacements had the same faults and a looser limit, so they were not as strict. All four tests are back as they were, and the attempt is undone.
 
 ## The marks of a recovery
 

@@ -26,4 +26,4 @@ Those machines were losing cores to their host, and two lost packets in a row co
 A node counts as dead once its machine refuses the connection, or it has left probes unanswered for four seconds. That time is the node's and not the query's, so after a real loss only the first four seconds' queries wait.
 A query with a short `timeout` takes its marked answer a second before that ends.
 
-**What was left.** Two replicas that fell silent within four seconds of each other, or a stall of the asked node's own network, still marked answers after 700 ms. They look the same as a cut. Since the fix of [C5](bug-c5-slow-replicas-taken-for-a-cut.md) they are waited for too.
+**What is left.** Two replicas that fall silent within four seconds of each other, or a stall of the asked node's own network, still mark answers after 700 ms. They look the same as a cut.

@@ -84,6 +84,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
+| [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
 | [C6](bug-c6-starved-start.md) | Two ways to keep the rush from the logs. Neither helped | A cheaper start, or opening first the partitions that are awaited |
 | [C34](bug-c34-a-stop-on-slow-disks.md) | A longer wait for the handover. It did not help on the slowest disks | Timeouts that follow the time of a sync |
 | [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |

@@ -72,8 +72,6 @@ type Config struct {
 	Log     Log
 	Store   *shard.Store
 	Replica func(model.Partition) (Replica, bool)
-	// SilentFor, if set, is that of rpc.Network. It spares a query the wait for a node that has long been silent.
-	SilentFor func(rpc.NodeID) time.Duration
 	// Outlooks, if set, finds tenants' outlooks across the cluster. Without it every answer has its tenant's watermark.
 	Outlooks func(context.Context, []*tenant.Tenant) []watermark.Outlook
 	// SureTime, if set, returns a time that has surely come, or 0 if the node has none. Without one, points are hidden
@@ -131,7 +129,7 @@ func New(cfg Config) *Engine {
 	e.promEngine = promengine.NewEngine(promQL)
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{
-		Clock: cfg.Clock, Network: cfg.Network, SilentFor: cfg.SilentFor, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
+		Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
 		RetentionsVersion: cfg.Catalog.RetentionsVersion, AsksRetentions: func() bool { return cfg.ClusterVersion() >= release.BoundRetentions },
 	})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})

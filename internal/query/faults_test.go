@@ -218,10 +218,7 @@ func TestAPanelThatHasOnlyEverTimedOutCountsAsLarge(t *testing.T) {
 	})
 }
 
-// onceSilent is how long an answer may take if it needs a node that has only just fallen silent, which is awaited for four seconds.
-const onceSilent = 4100 * time.Millisecond
-
-func TestAMajorityLostInTheMiddleOfAReadIsWaitedForOnlyOnce(t *testing.T) {
+func TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond(t *testing.T) {
 	for name, third := range map[string]querytest.Fault{"and the third": querytest.PausesOnRead, "the third is behind": querytest.Behind} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w world) {
@@ -230,11 +227,9 @@ func TestAMajorityLostInTheMiddleOfAReadIsWaitedForOnlyOnce(t *testing.T) {
 				for _, n := range w.Nodes[2:4] {
 					n.Set(querytest.PausesOnRead)
 				}
-				for _, within := range []time.Duration{onceSilent, time.Second} {
-					a := w.ask("sum(up)")
-					require.False(w, a.Complete)
-					require.Less(w, a.Stats.Total, within)
-				}
+				a := w.ask("sum(up)")
+				require.False(w, a.Complete)
+				require.Less(w, a.Stats.Total, time.Second)
 			})
 		})
 	}
@@ -244,17 +239,8 @@ func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 	for name, fault := range map[string]querytest.Fault{"killed": querytest.Killed, "paused": querytest.Paused} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(w world) {
-				fail := func(nodes ...*querytest.Node) {
-					for _, n := range nodes {
-						n.Set(fault)
-					}
-					if fault == querytest.Paused {
-						first := w.ask("sum(up)")
-						require.False(w, first.Complete)
-						require.Less(w, first.Stats.Total, onceSilent)
-					}
-				}
-				fail(w.Nodes[2], w.Nodes[3])
+				w.Nodes[2].Set(fault)
+				w.Nodes[3].Set(fault)
 				a := w.ask("sum(up)")
 				want := query.Coverage{Missing: []model.Partition{1, 2, 7, 8}, Watermark: 1000}
 				require.Equal(w, want, a.Coverage)
@@ -266,7 +252,7 @@ func TestWithoutAMajorityTheAnswerIsMarkedWithinASecond(t *testing.T) {
 				require.Equal(w, want, values.Coverage)
 				require.Len(w, values.Items, hosts)
 
-				fail(w.Nodes[4])
+				w.Nodes[4].Set(fault)
 				a = w.ask("sum(up)")
 				require.Equal(w, query.Coverage{Missing: []model.Partition{1, 2, 3, 7, 8, 9}}, a.Coverage)
 				require.Less(w, sumOf(a), float64(hosts))
@@ -288,7 +274,6 @@ func TestAStallWhileAnotherNodeIsDeadCostsNothingButTime(t *testing.T) {
 		deadFor     time.Duration
 	}{
 		"just killed":             {querytest.Killed, querytest.Paused, 0},
-		"just paused":             {querytest.Paused, querytest.Paused, 0},
 		"long silent":             {querytest.Paused, querytest.Paused, time.Minute},
 		"in the middle of a read": {querytest.Killed, querytest.PausesOnRead, 0},
 	} {

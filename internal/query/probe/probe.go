@@ -31,21 +31,22 @@ import (
 const method rpc.Method = "query.probe"
 
 const (
-	// callTimeout bounds how long questions pile up behind a probe to a node that is no longer waited for.
+	// callTimeout bounds how long questions pile up behind a probe that is lost.
 	callTimeout = time.Second
 
 	// A node that takes longer than slowAnswer to answer a probe is a suspect for the next suspectFor. A suspect
 	// is read from only if no other replica is as up to date.
 	slowAnswer = 25 * time.Millisecond
 	suspectFor = 3 * time.Second
+
+	// A node that has answered a probe after more than busyAnswer counts as busy for the next stallLimit.
+	busyAnswer = 100 * time.Millisecond
 )
 
 // Config configures a Prober.
 type Config struct {
 	Clock   clock.Clock
 	Network rpc.Caller
-	// SilentFor, if it is set, tells of a node's silence that began before it was probed.
-	SilentFor func(rpc.NodeID) time.Duration
 	// Replicas names the nodes that probably hold a partition.
 	Replicas func(model.Partition) []rpc.NodeID
 	// Positions reports on this node's own replicas. It must not block.
@@ -62,6 +63,7 @@ type Prober struct {
 	mu       sync.Mutex
 	peers    map[rpc.NodeID]*peer         // only those with a probe on its way, or unanswered
 	suspects map[rpc.NodeID]time.Duration // and until when
+	busy     map[rpc.NodeID]time.Duration // likewise
 }
 
 // peer is the state of the probes to one node.
@@ -81,7 +83,7 @@ type question struct {
 
 // New returns a Prober that answers probes from now on.
 func New(cfg Config) *Prober {
-	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}}
+	p := &Prober{cfg: cfg, peers: map[rpc.NodeID]*peer{}, suspects: map[rpc.NodeID]time.Duration{}, busy: map[rpc.NodeID]time.Duration{}}
 	cfg.Network.Handle(method, p.serve)
 	return p
 }
@@ -118,7 +120,7 @@ func (p *Prober) deadNodes() map[rpc.NodeID]bool {
 	nodes := make(map[rpc.NodeID]bool, len(p.peers))
 	now := p.cfg.Clock.Mono()
 	for node, l := range p.peers {
-		nodes[node] = l.down || now-l.since >= stallLimit || (p.cfg.SilentFor != nil && p.cfg.SilentFor(node) >= stallLimit)
+		nodes[node] = l.down || now-l.since >= stallLimit
 	}
 	return nodes
 }
@@ -187,11 +189,9 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 		p.mu.Lock()
 		questions := l.next
 		l.next = nil
-		// A node that may only be busy keeps its probe, since another would go to the back of its queue.
-		timeout := max(callTimeout, l.since+stallLimit-p.cfg.Clock.Mono())
 		p.mu.Unlock()
 
-		positions, retentions, err := p.call(node, questions, timeout)
+		positions, retentions, err := p.call(node, questions)
 
 		p.mu.Lock()
 		more = len(l.next) > 0
@@ -202,6 +202,9 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 			now := p.cfg.Clock.Mono()
 			if now-l.since > slowAnswer {
 				p.suspects[node] = now + suspectFor
+			}
+			if now-l.since > busyAnswer {
+				p.busy[node] = now + stallLimit
 			}
 			l.since = now
 			if !more {
@@ -221,7 +224,7 @@ func (p *Prober) send(node rpc.NodeID, l *peer) {
 	}
 }
 
-func (p *Prober) call(node rpc.NodeID, questions []question, timeout time.Duration) (_ []quorum.Position, retentions uint64, _ error) {
+func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Position, retentions uint64, _ error) {
 	var groups []uint32
 	for _, a := range questions {
 		groups = append(groups, a.groups...)
@@ -231,6 +234,10 @@ func (p *Prober) call(node rpc.NodeID, questions []question, timeout time.Durati
 	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: slices.Compact(groups), WithRetentionsVersion: asks})
 	if err != nil {
 		return nil, 0, err
+	}
+	timeout := callTimeout
+	if p.isBusy(node) {
+		timeout = stallLimit // Asking again would only go to the back of its queue.
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
@@ -245,6 +252,12 @@ func (p *Prober) call(node rpc.NodeID, questions []question, timeout time.Durati
 	}
 	positions, err := quorum.DecodePositions(in.Rest())
 	return sorted(positions), retentions, cmp.Or(in.Err(), err)
+}
+
+func (p *Prober) isBusy(node rpc.NodeID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cfg.Clock.Mono() < p.busy[node]
 }
 
 func sorted(positions []quorum.Position) []quorum.Position {

@@ -19,8 +19,8 @@ const (
 	rounds        = 14
 )
 
-// A machine often stands still for a second, and in an overload all do. At first that looks just like a cut in
-// the network. So a probe goes on for the nodes that its majorities need, until they have been silent for stallLimit.
+// While one replica is dead, the majority needs both of the others, and a machine often stands still for a second.
+// So a probe goes on for a node that has stalled, until that has been silent for stallLimit.
 const stallLimit = 4 * time.Second
 
 // The time of a probe grows with the number of nodes that it asks. So beyond manyNodes it first asks only a bare
@@ -52,7 +52,7 @@ type answer struct {
 }
 
 // Probe returns as soon as a majority has answered for each partition. If none does, it returns well within a second,
-// unless it lacks only nodes that have just stalled. It fails only if ctx ends.
+// unless it lacks only a node that has just stalled. It fails only if ctx ends.
 func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Result, error) {
 	groups := make([]uint32, len(partitions))
 	for i, partition := range partitions {
@@ -82,7 +82,8 @@ func (p *Prober) Probe(ctx context.Context, partitions []model.Partition) (*Resu
 	return s, nil
 }
 
-// isWorthWaiting reports whether each missing majority lacks only stalled nodes, and the caller has time to spare.
+// isWorthWaiting reports whether each missing majority lacks only one stalled node, and the caller has time to spare.
+// Where several have fallen silent together, the network has more likely been cut.
 func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool {
 	if deadline, ok := ctx.Deadline(); round >= int(stallLimit/retryInterval) || (ok && time.Until(deadline) < callTimeout) {
 		return false
@@ -95,13 +96,19 @@ func (p *Prober) isWorthWaiting(ctx context.Context, s *Result, round int) bool 
 		if voters == nil {
 			voters = s.replicas(model.Partition(g))
 		}
-		possible := 0
+		heard, awaited, busy := 0, 0, 0
 		for _, node := range voters {
-			if s.tracker.Heard(node, g) || (!dead[node] && !s.hasAnswered(node)) {
-				possible++
+			if s.tracker.Heard(node, g) {
+				heard++
+			} else if !dead[node] && !s.hasAnswered(node) {
+				awaited++
+				if p.isBusy(node) {
+					busy++
+				}
 			}
 		}
-		if possible <= len(voters)/2 {
+		// Nodes that were answering slowly just before are busy, and not cut off.
+		if heard+busy <= len(voters)/2 && (awaited != 1 || heard < len(voters)/2) {
 			return false
 		}
 	}
