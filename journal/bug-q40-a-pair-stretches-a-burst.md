@@ -49,7 +49,7 @@ The table is from 240 bursts, each near a change of half in one of 60 random rol
 
 ## What it cost
 
-- A series that goes to the engine, to a remote read or across a resharding takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more. A query that was close to its limit of memory can so be refused at a change of half, even if it has no rate.
+- A series that goes to the engine in a query with one of the three functions, or across a resharding, takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more. Such a query that was close to its limit of memory can so be refused at a change of half. At first remote reads and the engine's other queries paid too, and a remote read that had needed 4 MiB needed 11. Their requests now ask for no junctions, which `TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf` checks for the first.
 - Every read of a pair goes through its stored points once more. `BenchmarkPairs` took 21 to 28 ms for a graph where it had taken 16 to 21, and 10 to 12 for a rule where it had taken 9 to 11. That is three alternating runs on a busy machine.
 - The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and in these histories never for as long as the window. Version 6 showed it for up to 0.7 of an interval longer. That is the open bug [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md).
 - A remote reader gets only the merged points, and computes from those as before.

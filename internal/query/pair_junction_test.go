@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math"
@@ -11,11 +12,14 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -344,4 +348,23 @@ func TestAPairShowsABurstNoLongerThanOneServerDoes(t *testing.T) {
 		longest = max(longest, secondsOfABurst(t, 60, burstAt, scrapeTimes(15, 4, 900)))
 	}
 	require.LessOrEqual(t, longest, 45, "the seconds of the burst")
+}
+
+// The merged points need 4 MiB. With each half's own, which serve only rates, they would need 11.
+func TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf(t *testing.T) {
+	p := newPairedNode(t)
+	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Memory: 7 << 20})
+	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
+	for host := range 50 {
+		p.send("n", fmt.Sprint(host), p.preferred, risingCounter, scrapeTimes(1, 0, 1700)...)
+		p.send("n", fmt.Sprint(host), p.other, risingCounter, scrapeTimes(1, 0.3, 1800)...)
+	}
+	selectors, err := query.ParseSelectors([]string{"n"})
+	require.NoError(t, err)
+	all := []query.Selection{{Matchers: selectors[0], MinT: epoch, MaxT: afterEpoch(1800)}}
+	_, err = p.Nodes[0].Points(t.Context(), "t", all, query.Options{}, func(_ context.Context, selected [][]storage.Series, _ func(int64) error) error {
+		assert.Len(t, selected[0], 50)
+		return nil
+	})
+	require.NoError(t, err)
 }

@@ -72,6 +72,8 @@ func (r *read) evaluateWithEngine(ctx context.Context, text string, s span, push
 		return nil, nil, err
 	}
 	r.stats.Path = Raw
+	r.takesNoRate = !q.TakesARate
+	defer func() { r.takesNoRate = false }()
 	data, warnings, err := r.fetchSelections(ctx, q.Selections, s.lookback)
 	if err != nil {
 		return nil, nil, err

@@ -63,6 +63,8 @@ type read struct {
 	returnPermit   func() // nil without one
 
 	tenant *tenant.Tenant // nil if there is none, or the catalog can't say
+	// takesNoRate is set while the points that are fetched go into no rate, increase or delta.
+	takesNoRate bool
 	// retention and sureTime are 0 until the read reaches back far enough for them to matter. See confirmRetention.
 	retention   time.Duration
 	sureTime    int64
@@ -403,6 +405,7 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		LaggingByTask: r.laggingByTask,
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
 	}
+	q.WithoutJunctions = r.takesNoRate
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
 	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel

@@ -91,6 +91,8 @@ func NewEngine(p parser.Parser) *Engine {
 type Query struct {
 	// Selections are in the order in which the data for them must be given.
 	Selections []Selection
+	// TakesARate says that the query has rate, increase or delta anywhere, in a plan or not.
+	TakesARate bool
 
 	request Request
 	query   promql.Query
@@ -112,6 +114,7 @@ func (e *Engine) Prepare(ctx context.Context, r Request) (*Query, error) {
 	if err != nil {
 		return nil, err
 	}
+	q.TakesARate = takesARate(q.statement().Expr)
 	plans := map[*parser.VectorSelector]Selection{}
 	planner := plan.NewPlanner(ctx)
 	planOf := planner.Plan

@@ -44,3 +44,13 @@ func acrossTakeovers(name string) promql.FunctionCall {
 		return out, notes
 	}
 }
+
+func takesARate(expr parser.Expr) (found bool) {
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		if call, ok := n.(*parser.Call); ok {
+			found = found || call.Func.Name == "rate" || call.Func.Name == "increase" || call.Func.Name == "delta"
+		}
+		return nil
+	})
+	return found
+}

@@ -120,9 +120,11 @@ type ScanRequest struct {
 	// Unless it is 0, a time that has surely come, by which points expire even if a partition's clock is behind it. Earlier releases ignore it.
 	SureTime int64 `protobuf:"varint,60,opt,name=sure_time,json=sureTime,proto3" json:"sure_time,omitempty"`
 	// Unless it is 0, a hash that tells the rule, or batch of rules, from others with the same selectors. It may be set from cluster version 5 on.
-	Asker         uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Asker uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
+	// Whether nothing takes a rate of the points, so that they need no junctions. Earlier releases have none, and ignore it.
+	WithoutJunctions bool `protobuf:"varint,87,opt,name=without_junctions,json=withoutJunctions,proto3" json:"without_junctions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -314,6 +316,13 @@ func (x *ScanRequest) GetAsker() uint64 {
 		return x.Asker
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetWithoutJunctions() bool {
+	if x != nil {
+		return x.WithoutJunctions
+	}
+	return false
 }
 
 // A ScanReply is the header of a node's answer. The results follow it.
@@ -598,7 +607,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xe0\x05\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\x8d\x06\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -633,7 +642,8 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"generation\x18) \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\tsure_time\x18< \x01(\x03R\bsureTime\x12\x14\n" +
-	"\x05asker\x18F \x01(\x06R\x05askerB\r\n" +
+	"\x05asker\x18F \x01(\x06R\x05asker\x12+\n" +
+	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctionsB\r\n" +
 	"\v_generation\"\xe5\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +

@@ -89,7 +89,7 @@ func (x *execution) withholdTakeovers(samples *shard.Samples) {
 }
 
 func (x *execution) withholdJunctions(samples *shard.Samples) {
-	if len(samples.Junctions) > 0 && !x.cfg.UsesJunctions() {
+	if len(samples.Junctions) > 0 && (x.WithoutJunctions || !x.cfg.UsesJunctions()) {
 		samples.ForgetJunctions()
 	}
 }

@@ -69,6 +69,8 @@ type Request struct {
 	ReplicaLabel string
 	// Asker, unless it is 0, tells a rule from others with the same selectors. See release.NamedScans.
 	Asker uint64
+	// WithoutJunctions says that nothing takes a rate of the points, which saves carrying the halves of pairs with them.
+	WithoutJunctions bool
 
 	// layout is the tenant's as the serving node knows it. It has no spans if the node does not.
 	layout tenant.Layout
@@ -131,7 +133,7 @@ func (q *Request) Encode() ([]byte, error) {
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
 		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
-		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker,
+		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: q.WithoutJunctions,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
 		Tasks: codec.AppendList(make([]byte, 0, 128*len(q.Tasks)), q.Tasks, appendTask),
 	}
@@ -157,7 +159,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
 		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
-		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker,
+		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, WithoutJunctions: m.WithoutJunctions,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),
 	}
