@@ -29,4 +29,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader read it for voters in another order, for two leaders, and for a node whose catalog is old, whose list is marked anyway. A list has a second count, which had the same hole if a move replaces two voters. That is [P65](bug-p65-former-voters-outnumber-the-silent.md). No real nodes were run.

@@ -77,3 +77,16 @@ func TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList(t *testing.T) {
 	assert.True(t, confirm(leader, progress{from: 3}), "a voter of the same build")
 	assert.True(t, confirm(leader, progress{from: 3, Membership: &membership{Index: 9, Voters: leader.Voters}}), "a voter of this build")
 }
+
+// This is promise R13. Nodes 4 and 5 have taken the places of nodes 2 and 3, which have heard only of the promotions.
+func TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList(t *testing.T) {
+	type ids = []rpc.NodeID
+	outdated := &membership{Index: 5, Voters: ids{1, 2, 3, 4, 5}}
+	p := poll{replicas: outdated.Voters}
+	p.add(progress{from: 2, Membership: outdated})
+	p.add(progress{from: 1, Leading: true, Voters: ids{1, 4, 5}})
+	p.add(progress{from: 3, Membership: outdated})
+	assert.False(t, p.best.confirmed, "a list from one of three voters is not marked")
+	p.add(progress{from: 4})
+	assert.True(t, p.best.confirmed, "two of the three have answered")
+}

@@ -168,6 +168,7 @@ type poll struct {
 	answers  []progress
 	newest   *membership  // of those that the answers have
 	named    []rpc.NodeID // the Voters that a leader has named
+	undated  []rpc.NodeID // the same from an earlier build, which does not say whether they are newer than newest
 	led      bool
 }
 
@@ -180,6 +181,9 @@ func (p *poll) add(answer progress) {
 	p.led = p.led || answer.Leading
 	if answer.Voters != nil {
 		p.named = answer.Voters
+		if answer.Membership == nil {
+			p.undated = answer.Voters
+		}
 	}
 	switch m := answer.Membership; {
 	case m != nil && (p.newest == nil || m.Index >= p.newest.Index):
@@ -201,6 +205,7 @@ func (p *poll) votersOutnumberSilent() bool {
 		switch {
 		case a.NoVote:
 		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
+		case p.undated != nil && !slices.Contains(p.undated, a.from):
 		case a.Membership != nil && a.Membership.Starting && len(p.replicas) > len(p.newest.Voters):
 		default:
 			votes++

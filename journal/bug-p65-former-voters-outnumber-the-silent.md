@@ -1,0 +1,32 @@
+# P65: during an upgrade, a deposed leader and two former voters could confirm a list
+
+The fix of [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md) had left this, and it broke promise R13. Pages do not depend on the lists.
+
+## How it showed
+
+A second reader found it by reading, and it has not been seen on real nodes. A move replaces two of three voters, which hear only that the newcomers were promoted. The leader, which still runs an earlier build, is then cut off together with them.
+Their list had no warning, though the two other voters had gone on without them.
+
+## The cause
+
+A list is confirmed by either of two counts, and P64 mended one. The other asks whether the voters that have answered outnumber the silent replicas. It too took the former voters' word, since an earlier build's leader does not say where in the log its voters changed. So three of five seemed to have answered.
+
+## The fix
+
+That count leaves out each replica that an earlier build's leader does not name.
+
+## The tests
+
+`TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` in `ruler` fails without the fix. It also demands that one more present voter confirms the list. Its answers are made by hand.
+
+## What it cost
+
+While a deposed leader of an earlier build still answers during a move, the voters that it has not heard of are left out of that count. A list may then be marked though most voters have answered.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it.
