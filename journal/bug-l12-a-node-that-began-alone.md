@@ -1,6 +1,6 @@
 # L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket. It is also open for [a restored process that never sees its peers file](#a-restored-process-that-is-killed-at-once).
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
 
 ## How it showed
 
@@ -86,6 +86,22 @@ A copy of the disk from a time of doubt waits for the operator, where it could h
 The node made a new note each time that the file was back, grew to three during a doubt, and rejoined by itself from a copy that was taken after one. A forbidden file was not tried, since the run was as root.
 The second checker's stories `alone` and `grow` kept every promise with seed 9641.
 
-**What is still open.** If the file is missing or forbidden for as long as the restored process runs, and back at the next start, its writes are discarded. `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` shows that, and is marked as expected to fail.
-We tried by hand to ignore the file at that start, and go by the end of the log alone. That test then passed, but a node no longer rejoined by itself from a copy of its running disk, which is what a snapshot of a volume gives.
-A lone node could write a peers file that names nobody, and doubt once that is missing. That was not built.
+## A restored process that never sees its peers file
+
+If the file was missing or forbidden for as long as the restored process ran, and back at the next start, its writes were still discarded. To that process, a folder for state that was out of reach looked like that of a node which has never had peers.
+
+**What failed first.** We tried by hand to ignore the file at that start, and go by the end of the log alone. A node then no longer rejoined by itself from a copy of its running disk, which is what a snapshot of a volume gives.
+To ask whether the disk is a prefix of the cluster's log would take a record of every write, since a copy can end anywhere and the log is compacted. Its length proves nothing, as the restored process may have written less than the real one.
+
+**The fix.** Before its first write, a lone node leaves a random mark in its folder for state, and saves that on its disk too. When the node gets peers, the mark moves into the peers file. So whoever finds the mark again has not missed that file.
+A process that finds another mark before a write, or none, makes a new note. And at a start, the peers file vouches only for a disk that has its mark. That covers a process which has never seen the real folder. Any other disk is judged by the end of its log.
+
+**The tests.** `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` has lost its mark, and [has two cases now](changed-fault-tests.md#a-restored-process-and-the-mark-of-its-folder). Both fail if marks are not compared, as do `TestAProcessWhoseFolderForStateHasGoneHasANewNoteBeforeItTakesAWrite` and `TestAProcessWhosePeersFileAloneHasGoneHasANewNoteBeforeItTakesAWrite` in `internal/server`.
+`TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine` passes unchanged. None restores real memory.
+
+**What it cost.** A node that has never had peers now leaves a small file outside its data folder too, and nothing deletes that. Each request that changes data on a single node reads it, beside the try to open the peers file. If the folder hangs, a run's first write waits 2 s as well.
+A copy of a running disk waits for the operator if an earlier build wrote it, or if the node could not use its folder for state then.
+
+**What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. The same goes for a process of an earlier build, on a disk that has a mark from this one.
+
+**How it was attacked.** No second reader has attacked it.

@@ -1346,6 +1346,12 @@ Without the fix it fails unless the periodic read falls between those steps, so 
 A second reader agrees only in part. The new test is sound, and failed four times of four without the read. But the old one was not wrong: a process that never sees the file keeps its note, just as that test has it, and its acknowledged write is still discarded.
 So the old test is back, unchanged and with its mark, as `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites`.
 
+## A restored process and the mark of its folder
+
+`TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` lost its mark with a fix of [L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file). A lone node now writes to its folder for state, so the real folder could no longer be renamed into that place. It is now put there by a link, as a mount would cover what is below it.
+The first case has the old steps and the old demand. In a second, the process sees its folder until it is restored. Both fail if marks are not compared.
+The two tests that share its helper now start the process with the folder for state from before the growth, where it had none. With none, the fix would let them pass whatever the process did. Two tests in `internal/server` set the mark that their node would have. No second reader has checked this yet.
+
 ## A copy and the records of deletions
 
 `TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.

@@ -42,6 +42,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 |---|---|---|
 | [L19](bug-l19-volume-saved-as-a-node-left.md) | A machine that was rolled back, and a power cut | A sync outside the volume for each write. One hung folder stopped all writes |
 | [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) | The same with one replica, and a restart | Waiting for a member. A node that had only restarted no longer served |
+| [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start | |
 | [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
@@ -103,7 +104,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [D59](bug-d59-a-block-in-doubt.md) | A block for the next version of an ID that was left in doubt | Ending the doubt after a day. No bucket promises a bound on its listing's lag |
 | [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvage after a new ID, when the listing lags and `latest` is unreadable | Recording the old ID's numbers, to salvage later. It is a new format for three faults at once, and the answers are marked |
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that lags | A conditional write, which the interface to a bucket lacks |
-| [L12](bug-l12-a-node-that-began-alone.md) | The writes of a restored process that never sees its peers file. For a grown first node on a new machine and without its flags, no fix is possible | A peers file that names nobody, whose absence would then be a sign. Ignoring the file at the next start was tried by hand, and kept a copy of a running disk from rejoining |
 | [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place removes the record of a deletion from after it was taken. For an earlier deletion no fix is possible | Removing only the records that the catalog remembers having forgotten. Any other, such as one from before a recovery, would keep its selectors in the bucket for good |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
@@ -114,5 +114,6 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Late data.** A new load balancer is followed late, or not at all, if thousands of strangers check a node while each of its tenants writes there from thousands of other addresses ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
+- **Restored memory.** A lone process that is restored with an old folder for state loses its writes, if the newer folder is back at its next start ([L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

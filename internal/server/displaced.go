@@ -33,9 +33,12 @@ type loneWrites struct {
 	// doubted says that the disk has a note which no catalog gets, since this process may have been restored.
 	doubted atomic.Bool
 	peers   peersReader
+	// mark is that of the folder for state, as it was when the note was made.
+	mark atomic.Uint64
 	// end is the note of how the last earlier run with such writes ended, or 0.
 	end int64
-	// sameMachine says that the peers file names members which the disk has forgotten, so only the disk has been put back.
+	// sameMachine says that the peers file names members which the disk has forgotten, and that the disk's last writes
+	// were taken in sight of that file's folder. So only the disk has been put back.
 	sameMachine bool
 }
 
@@ -73,18 +76,22 @@ func (n *node) recordLoneWrite() error {
 	if n.lone.taken.Load() {
 		return nil
 	}
-	return n.noteLoneWrites()
+	return n.noteLoneWrites(n.peersInTime().mark)
 }
 
 // newNote returns a note of lone writes. It is a time, but only its identity counts.
 func newNote() int64 { return time.Now().UnixMilli() }
 
-// noteLoneWrites makes a new note. The caller holds n.lone.mu.
-func (n *node) noteLoneWrites() error {
+// noteLoneWrites makes a new note, which holds while the folder for state has a mark. The caller holds n.lone.mu.
+func (n *node) noteLoneWrites(mark uint64) error {
 	note := newNote()
 	if err := n.dir.SaveWroteAlone(note); err != nil {
 		return err
 	}
+	if err := n.dir.SaveStateMark(mark); err != nil {
+		return err
+	}
+	n.lone.mark.Store(mark)
 	if n.catalog.Versions().Current >= release.NotedLoneWrites {
 		ctx, cancel := context.WithTimeout(context.Background(), noteTimeout)
 		defer cancel()

@@ -63,6 +63,7 @@ func writingAlone(t *testing.T) *node {
 	n.dir = datadir.Dir{FS: vfs.OS(n.cfg.Data)}
 	require.NoError(t, n.dir.FS.MkdirAll("node"))
 	require.NoError(t, n.dir.SaveWroteAlone(knownNote))
+	n.lone.mark.Store(readPeers(n.cfg.Data, n.self.Peer).mark)
 	n.lone.taken.Store(true)
 	return n
 }
@@ -100,6 +101,24 @@ func TestAPeersFileThatHangsStopsNoWriteAndLosesNone(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond, "a copy of this disk would wait for the operator")
 }
 
+func TestAProcessWhoseFolderForStateHasGoneHasANewNoteBeforeItTakesAWrite(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	for name, folder := range map[string]string{"an empty mount point": t.TempDir(), "one that cannot be used": file} {
+		t.Run(name, func(t *testing.T) {
+			n := writingAlone(t)
+			t.Setenv("XDG_STATE_HOME", folder)
+			require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+		})
+	}
+}
+
+func TestAProcessWhosePeersFileAloneHasGoneHasANewNoteBeforeItTakesAWrite(t *testing.T) {
+	n := writingAlone(t)
+	require.NoError(t, os.Remove(leavePeersFile(t, n.cfg.Data, 1, 1, 2).PeersFile()))
+	require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+}
+
 // With another note, a copy of the disk would wait for the operator.
 func TestANodeThatHasNeverHadPeersKeepsItsNote(t *testing.T) {
 	n := writingAlone(t)
@@ -108,5 +127,6 @@ func TestANodeThatHasNeverHadPeersKeepsItsNote(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(file, nil, 0o600))
 	t.Setenv("XDG_STATE_HOME", file)
+	n.lone.mark.Store(0) // It has never had one.
 	require.EqualValues(t, knownNote, noteAtAWrite(t, n), "its folder for state cannot be made")
 }

@@ -15,7 +15,8 @@ import (
 
 // A process that ran alone may be restored with its memory and its disk after its cluster has grown, while its folder for state
 // is not. It then takes writes under a note that the cluster knows. After a restart, that would look as if only the disk had been
-// put back, and the disk would be discarded. Only the restored process can tell, by members in its peers file that it has never known.
+// put back, and the disk would be discarded. Only the restored process can tell, by members in its peers file that it has never known,
+// or by the loss of its datadir.State.Mark, which shows that it cannot see that file.
 
 const (
 	// peersTimeout is how long a write waits for a read of the peers file.
@@ -30,14 +31,26 @@ func (n *node) checkForRestoredMemory() error {
 	if n.lone.doubted.Load() {
 		return nil
 	}
-	select {
-	case read := <-n.lone.peers.read(n.cfg.Data, n.self.Peer):
-		if read.err == nil && !n.hasForgotten(read.peers) {
-			return nil
-		}
-	case <-time.After(peersTimeout):
+	if read := n.peersInTime(); read.err == nil && read.mark == n.lone.mark.Load() && !n.hasForgotten(read.peers) {
+		return nil
 	}
 	return n.doubtLoneWrites()
+}
+
+func (n *node) peersInTime() peersRead {
+	select {
+	case read := <-n.lone.peers.read(n.cfg.Data, n.self.Peer):
+		return read
+	case <-time.After(peersTimeout):
+		return peersRead{err: context.DeadlineExceeded}
+	}
+}
+
+// wroteInSightOfState reports whether the process that took the disk's last lone writes looked into the present folder for state.
+// If it could not, or looked into another, it may have been restored without knowing.
+func (n *node) wroteInSightOfState() bool {
+	mark := n.dir.StateMark()
+	return mark != 0 && mark == readPeers(n.cfg.Data, n.self.Peer).mark
 }
 
 func (n *node) doubtLoneWrites() error {
@@ -55,11 +68,11 @@ func (n *node) doubtLoneWrites() error {
 }
 
 // endDoubt makes another note for the catalog, since a process that was saved during the doubt must keep one that is unknown.
-func (n *node) endDoubt() {
+func (n *node) endDoubt(mark uint64) {
 	n.lone.mu.Lock()
 	defer n.lone.mu.Unlock()
 	n.lone.doubted.Store(false)
-	_ = n.noteLoneWrites() // After an error, the disk would only be kept where it could have been discarded.
+	_ = n.noteLoneWrites(mark) // After an error, the disk would only be kept where it could have been discarded.
 }
 
 // watchForRestoredMemory tells the operator of a restored process, and ends a doubt once the peers file shows that there is none.
@@ -73,7 +86,7 @@ func (n *node) watchForRestoredMemory(ctx context.Context) error {
 		case read.err != nil:
 		case !n.hasForgotten(read.peers):
 			if running && n.lone.doubted.Load() {
-				n.endDoubt()
+				n.endDoubt(read.mark)
 			}
 		case n.doubtLoneWrites() == nil:
 			n.cfg.Logger.Warn("this process seems to have been restored from before its cluster grew, and will keep its disk for the operator; "+
@@ -123,6 +136,7 @@ type peersReader struct {
 type peersRead struct {
 	file  string
 	peers datadir.Peers
+	mark  uint64
 	err   error
 }
 
@@ -140,7 +154,7 @@ func (r *peersReader) read(data, address string) <-chan peersRead {
 	return result
 }
 
-// readPeers finds no peers for a node that has no folder for state, or that may not use it.
+// readPeers finds no peers and no mark for a node that has no folder for state, or that may not use it.
 func readPeers(data, address string) peersRead {
 	state, err := datadir.StateOf(data, address)
 	if err != nil {
@@ -150,5 +164,8 @@ func readPeers(data, address string) peersRead {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
 		return peersRead{}
 	}
-	return peersRead{state.PeersFile(), peers, err}
+	if err != nil {
+		return peersRead{err: err}
+	}
+	return peersRead{file: state.PeersFile(), peers: peers, mark: state.Mark(peers)}
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -27,6 +26,8 @@ type grownCluster struct {
 	others []*localcluster.Node
 	// oldDisk is a copy of the first node's data folder from when it was alone.
 	oldDisk string
+	// oldState is a copy of its folder for state from the same time.
+	oldState string
 }
 
 func growFromOne(t *testing.T, args ...string) grownCluster {
@@ -35,6 +36,9 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 	c.feed.write(t, c.first.URL)
 	c.first.Kill()
 	require.NoError(t, c.first.SaveDisk(c.oldDisk))
+	c.oldState = t.TempDir()
+	require.NoError(t, os.MkdirAll(c.first.StateDir(), 0o700))
+	require.NoError(t, os.CopyFS(c.oldState, os.DirFS(c.first.StateDir())))
 	dropFlags(c.first, "--join", "--expect")
 	require.NoError(t, c.first.Restart(patiently(t)))
 	c.feed.write(t, c.first.URL)
@@ -291,8 +295,8 @@ func requireStrayWritesKept(t *testing.T, noted func(beforeGrowth int64) int64) 
 
 func TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites(t *testing.T) {
 	t.Parallel()
-	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
-		showState()
+	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, state string) {
+		mountState(t, n, state)
 		awaitLog(t, n, "seems to have been restored")
 		n.Kill()
 	})
@@ -300,8 +304,8 @@ func TestAProcessThatWasRestoredWithoutItsFolderForStateKeepsItsWrites(t *testin
 
 func TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites(t *testing.T) {
 	t.Parallel()
-	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
-		showState()
+	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, state string) {
+		mountState(t, n, state)
 		(&feed{tenant: "a"}).write(t, n.URL)
 		n.Kill()
 	})
@@ -310,22 +314,35 @@ func TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites(t *testing.T) {
 // The folder for state is out of reach for as long as the process runs, as when its mount is late.
 func TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
-		return
-	}
-	requireRestoredProcessKeepsWrites(t, func(n *localcluster.Node, showState func()) {
-		n.Kill()
-		showState()
+	t.Run("it has never seen the folder", func(t *testing.T) {
+		t.Parallel()
+		c := growFromOne(t)
+		c.oldState = t.TempDir()
+		requireRestoredProcessKeepsWrites(t, c, func(n *localcluster.Node, _ string) { n.Kill() })
+	})
+	t.Run("it saw the folder before it was saved", func(t *testing.T) {
+		t.Parallel()
+		requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) {
+			mountState(t, n, t.TempDir())
+			(&feed{tenant: "a"}).write(t, n.URL)
+			n.Kill()
+		})
 	})
 }
 
+// mountState puts a folder in the place of a node's folder for state, in one step.
+func mountState(t *testing.T, n *localcluster.Node, folder string) {
+	require.NoError(t, os.Symlink(folder, n.StateDir()+".next"))
+	require.NoError(t, os.Rename(n.StateDir()+".next", n.StateDir()))
+}
+
 // requireRestoredProcessKeepsWrites has the first node take a write on its old disk, under a note that its cluster knows. A restored
-// process has read its peers file long before, so that is hidden at first. end must kill the node, and bring the file back.
-func requireRestoredProcessKeepsWrites(t *testing.T, end func(n *localcluster.Node, showState func())) {
-	c := growFromOne(t)
+// process has started long before, so it finds the old folder for state at first. end is given the present one, and must kill the node.
+func requireRestoredProcessKeepsWrites(t *testing.T, c grownCluster, end func(n *localcluster.Node, state string)) {
 	c.Kill()
 	hidden := filepath.Join(t.TempDir(), "state")
 	require.NoError(t, os.Rename(c.first.StateDir(), hidden))
+	mountState(t, c.first, c.oldState)
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
 	dir := datadir.Dir{FS: vfs.OS(c.first.Data)}
 	beforeGrowth, err := dir.WroteAlone()
@@ -333,7 +350,8 @@ func requireRestoredProcessKeepsWrites(t *testing.T, end func(n *localcluster.No
 	require.NoError(t, c.first.Restart(patiently(t)))
 	(&feed{tenant: "a"}).write(t, c.first.URL)
 	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
-	end(c.first, func() { require.NoError(t, os.Rename(hidden, c.first.StateDir())) })
+	end(c.first, hidden)
+	mountState(t, c.first, hidden)
 	for _, n := range c.Nodes {
 		require.NoError(t, n.Start())
 	}

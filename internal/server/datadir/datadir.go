@@ -37,6 +37,7 @@ const (
 	lostFile       = nodeDir + "/lost"
 	originsFile    = nodeDir + "/origins"
 	wroteAloneFile = nodeDir + "/wrote-alone"
+	stateMarkFile  = nodeDir + "/state-mark"
 	loneEndFile    = nodeDir + "/wrote-alone-end"
 	displacedFile  = nodeDir + "/displaced"
 	bucketFile     = nodeDir + "/bucket"
@@ -220,6 +221,17 @@ func (d Dir) SaveWroteAlone(at int64) error {
 	}
 	return d.save(wroteAloneFile, at)
 }
+
+// StateMark returns the State.Mark that the node saw before each write of the run that WroteAlone names, or 0 if that is not known.
+func (d Dir) StateMark() (mark uint64) {
+	if d.load(stateMarkFile, &mark) != nil {
+		return 0
+	}
+	return mark
+}
+
+// SaveStateMark sets what StateMark returns.
+func (d Dir) SaveStateMark(mark uint64) error { return d.save(stateMarkFile, mark) }
 
 // EndOfLoneWrites returns a second note for the run that WroteAlone names, which stands for all that the log held when that run
 // ended, or 0 if there was no such run. The first call after that run must come before the log is opened again. Its result is kept.

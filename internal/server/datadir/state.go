@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,6 +32,8 @@ type Peers struct {
 	Members map[rpc.NodeID]string `json:"members"`
 	// OutOfSight has the addresses of members that seem to share this machine, but ran while their folders could not be seen.
 	OutOfSight []string `json:"out_of_sight,omitempty"`
+	// Mark is the State.Mark, if there was one when the file was saved.
+	Mark uint64 `json:"mark,omitempty"`
 }
 
 // State is what a node keeps outside its data folder, since an empty or old folder cannot say that it is one. Its files
@@ -40,7 +43,7 @@ type State struct {
 	host, data, address string
 }
 
-const peersKind, progressKind = "peers", "progress"
+const peersKind, progressKind, markKind = "peers", "progress", "mark"
 
 // StateOf returns the State of a data folder and a peer address. It is in the user's folder for state.
 func StateOf(data, address string) (State, error) {
@@ -91,10 +94,35 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 		return err
 	}
 	p := Peers{Host: s.host, Data: s.data, Volume: volumeOf(s.data), Address: s.address, Cluster: cluster, Version: version, Members: members}
-	if was, err := s.Peers(); err == nil && was.Cluster.ID == cluster.ID {
+	was, err := s.Peers()
+	if err == nil && was.Cluster.ID == cluster.ID {
 		p.OutOfSight = was.OutOfSight
 	}
-	return s.dir().save(s.name(peersKind), p)
+	p.Mark = s.savedMark(was)
+	if err := s.dir().save(s.name(peersKind), p); err != nil {
+		return err
+	}
+	return s.dir().FS.RemoveAll(s.name(markKind))
+}
+
+// Mark returns a random number that stays in the folder for state, given the Peers that were read there. It makes one if there
+// is none, and returns 0 if it cannot. The number moves into the peers file, so whoever finds it again has not missed that file.
+func (s State) Mark(read Peers) uint64 {
+	if mark := s.savedMark(read); mark != 0 {
+		return mark
+	}
+	mark := rand.Uint64() | 1
+	if s.dir().FS.MkdirAll(".") != nil || s.dir().save(s.name(markKind), mark) != nil {
+		return 0
+	}
+	return mark
+}
+
+func (s State) savedMark(read Peers) (mark uint64) {
+	if read.Mark != 0 || s.dir().load(s.name(markKind), &mark) != nil {
+		return read.Mark
+	}
+	return mark
 }
 
 // volumeOf returns the topmost folder of a path that is on the same file system as its end, or "" if one cannot be examined.
