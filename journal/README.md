@@ -285,6 +285,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z25](bug-z25-a-restore-confirms-retentions.md): a restore after a recovery let a forgotten retention destroy history.
 - [Z26](bug-z26-an-old-disk-tells-a-retention.md): a voter with an old disk could tell a query an old retention.
 - [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md): a leader with an old limit evicted exemplars that had been acknowledged.
+- [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md): one large entry of exemplars stopped other tenants' writes on a thin link.
 
 ### Late data
 
@@ -470,7 +471,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D34](bug-d34-acknowledged-exemplars-were-dropped.md): an acknowledged request lost the exemplars that were not stored within a second.
 - [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md): exemplars that waited for their partition took memory that nobody counted.
 - [D36](bug-d36-a-wrong-clock-dropped-exemplars.md): a node with a wrong clock acknowledged exemplars and dropped them.
-- [D37](bug-d37-exemplars-behind-slow-commits.md): where commits were slow, a sender with exemplars was stuck though plain writes succeeded.
+- [D37](bug-d37-exemplars-behind-slow-commits.md) **(open)**: where commits were slow, a sender with exemplars was stuck though plain writes succeeded. It still is with over a MiB of them.
 - [D38](bug-d38-exemplars-kept-a-request-out-of-a-full-node.md): the memory for its exemplars kept a request out of a full node.
 - [D39](bug-d39-hung-transfers-took-every-place.md): transfers from a node whose reads hung kept a replica from being filled by a healthy one.
 - [D40](bug-d40-an-old-point-hid-a-wrong-clock.md): a node with a wrong clock still dropped an exemplar that came with an old point.

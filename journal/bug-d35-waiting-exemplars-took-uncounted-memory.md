@@ -18,7 +18,7 @@ A request reserves the memory for those copies when it has been decoded, as part
 
 ## What it cost
 
-A request with exemplars reserves up to 3 MiB more, or since [D37](bug-d37-exemplars-behind-slow-commits.md) three times `exemplar_bytes`, so fewer large ones are under way at once. Others are not affected.
+A request with exemplars reserves up to 3 MiB more, so fewer large ones are under way at once. Others are not affected.
 
 ## What failed first
 

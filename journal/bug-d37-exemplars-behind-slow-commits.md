@@ -1,6 +1,6 @@
 # D37: where commits are slow, a sender with exemplars is stuck though plain writes succeed
 
-The fix of [D34](bug-d34-acknowledged-exemplars-were-dropped.md) caused it, and no release had it.
+It is narrowed, and still open. The fix of [D34](bug-d34-acknowledged-exemplars-were-dropped.md) caused it, and no release had it.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ D34's second reader put 900 ms of delay on every link. A point alone could get t
 
 ## The cause
 
-There were three. An attempt to store exemplars was given up after 3 s, so a longer commit never counted. Exemplars were stored after the points, within the same 9 s. And each MiB of them, which is about 3,000, was a commit of its own, so a request with 4 MiB was stuck while commits took over 2 s.
+There are two. An attempt to store exemplars was given up after 3 s, so a longer commit never counted. And exemplars are stored after the points, within the same 9 s.
 
 ## The fix
 
@@ -20,26 +20,26 @@ And exemplars wait for the points only while that leaves them the 8 s that point
 
 Starting both at once would have been simpler. But then every retry of a tenant that is over a limit would write its exemplars to the log, and push out those of stored points.
 
-All of a request's exemplars now go into one entry. They are no more than `exemplar_bytes`, which is at most what an entry can hold. Sending several entries at once would have lost their order.
+## What is left
 
-The request reserves the memory for that, as [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md) demands. If its tenant's share has no room for all of it, the entries are only as large as was reserved, or a MiB, and come in a row. So no more memory goes uncounted than before, and such a request gets through a node that is short of memory, or slow commits, but not both at once. It then gets 503, and holds the watermark.
+Each MiB of one request's exemplars, which is about 3,000, is a commit of its own, and those come in a row. So a request with 2 MiB is stuck while commits take over 4 s, and one with 4 MiB while they take over 2 s. It gets 503 and holds the watermark, so nothing is lost and nobody is paged. Smaller requests get through, and so does any if `exemplar_bytes` is 1 MiB or less.
+
+The entries could be sent at once. We have not built that. They would be stored in any order, so that a newer exemplar could make room for an older one. And a waiting request would hold up to three times `exemplar_bytes` where it holds 3 MiB, which is more than the fix of [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md) can count.
 
 ## The tests
 
 `TestExemplarsAreStoredIfAnyLeaderAnswersInTime` in `partition/exemplars` fails in its three slow cases without the fix. `TestExemplarsGetThroughWhereCommitsAreSlowAndPointsDo` in `intake` was the marked test, and passes unchanged. `TestARequestIsRefusedUnlessTheExemplarsBesideItsSlowPointsAreStored` also fails if exemplars always go second. `TestARequestThatIsRefusedForItsPointsWaitsForNoExemplars` guards the other side.
-`TestManyExemplarsAreStoredWhereCommitsAreSlow` in `partition/exemplars` was the marked test for the third cause. It now hands over the reservation as an intake does, and asserts what it did. `TestAllTheExemplarsThatATenantKeepsGetThroughWhereCommitsAreSlow` in `intake` gets 503 with entries of a MiB, and `TestAnEntryIsNoLargerThanTheLogTakesOrThereIsMemoryFor` guards the bounds.
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` in `partition/exemplars` shows what is left, and is marked as expected to fail.
 
-Storing them beside the points, and one entry for all, were not played with real processes. For the first part, those gave no clean comparison. In most of our runs with 600 ms or more on every link, the partition soon lost its leader and plain writes were refused too, with the fix and without. With 3.1 s of delay on all that one intake sent, a request with an exemplar got 204 after 6.2 s. Then that intake refused all writes, since it had not been heard.
+Storing them beside the points was not played with real processes. For the first part, those gave no clean comparison. In most of our runs with 600 ms or more on every link, the partition soon lost its leader and plain writes were refused too, with the fix and without. With 3.1 s of delay on all that one intake sent, a request with an exemplar got 204 after 6.2 s. Then that intake refused all writes, since it had not been heard.
 
 ## What it cost
 
 A request may have three attempts waiting at a replica, where it had one. A request that is refused after over a second may have stored its exemplars, as it may some of its points. Its retry stores none twice.
 
-A request with many exemplars reserves up to three times `exemplar_bytes`, where it reserved 3 MiB. And its partition applies them in one go. In three runs that took 9 to 11 ms for the default of 4 MiB, and 110 to 143 ms for the largest setting.
-
 ## What failed first
 
-Nothing.
+191ec900 put all of a request's exemplars into one entry, and reserved the memory for that. The marked test passed. But on a thin link that entry never got through, where several small ones had, and other tenants' writes got 503 behind it. That was [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md), which is worse, so we took it back.
 
 ## How it was attacked
 
@@ -47,5 +47,3 @@ A second reader undid the first part and saw the three slow cases fail. They ran
 
 Another reader undid the storing beside the points, and saw two tests fail. They ran the tests of exemplars 30 times under the race detector, and read the cancellation. It ends only the exemplars' own context, the answer always waits for their goroutine, and the points' refusal goes before theirs.
 Two goroutines may look at the sender's connection at once, which only peeks. The exemplars keep the tenant from before a resharding, which never changes their partition. They found nothing, and did not run real processes.
-
-With the single entry the three floods of exemplars still pass. We also ran the flood of writes once with 3,800 exemplars of 900 bytes in each request, and the node stayed at 227 MiB. No second reader has attacked it yet.

@@ -1321,7 +1321,9 @@ For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader chang
 
 ## Exemplars in one entry
 
-`TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bug-d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were. No second reader has checked this yet.
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bug-d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were.
+
+A second reader found it as strict as before. But the fix was taken back for [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md), so the test has its old form and its mark again, and the two tests of the single entry are gone.
 
 ## An edit of which no revision is kept
 

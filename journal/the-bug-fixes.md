@@ -89,6 +89,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [C6](bug-c6-starved-start.md) | Two ways to keep the rush from the logs. Neither helped | A cheaper start, or opening first the partitions that are awaited |
 | [C34](bug-c34-a-stop-on-slow-disks.md) | A longer wait for the handover. It did not help on the slowest disks | Timeouts that follow the time of a sync |
 | [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |
+| [D37](bug-d37-exemplars-behind-slow-commits.md) | One entry for all of a request's exemplars. On a thin link it stopped other tenants' writes | Sending entries of a MiB at once, which loses their order |
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
 | [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | Each half's points from further off, which a resharding divides |

@@ -61,9 +61,8 @@ type cluster struct {
 	clock       steppedClock
 	machine     watchedMachine
 
-	exemplars   discardExemplars
-	slowCommits atomic.Int64 // how much longer than commitTime any entry takes
-	slowPoints  atomic.Int64 // how much longer than commitTime an entry of points takes
+	exemplars  discardExemplars
+	slowPoints atomic.Int64 // how much longer than commitTime an entry of points takes
 
 	mu       sync.Mutex
 	leaders  [partitions]rpc.NodeID
@@ -185,7 +184,7 @@ func (n *node) Propose(g multiraft.Group, entry []byte, done func(any, error)) {
 		done(nil, &multiraft.NotLeader{Leader: status.Leader})
 		return
 	}
-	takes := commitTime + time.Duration(c.slowCommits.Load())
+	takes := commitTime
 	if entry[1] == kindWrite {
 		takes += time.Duration(c.slowPoints.Load())
 	}
@@ -395,14 +394,14 @@ type discardExemplars struct {
 	service         *exemplars.Service
 }
 
-func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar, memory int) (int, error) {
+func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (int, error) {
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
 	if !clock.Sleep(ctx, d.takes) {
 		return 0, ctx.Err()
 	}
 	if d.service != nil {
-		return d.service.Store(ctx, t, all, memory)
+		return d.service.Store(ctx, t, all)
 	}
 	d.stored.Add(int64(len(all)))
 	return len(all), nil

@@ -18,8 +18,7 @@ import (
 // ExemplarStore takes the exemplars that requests carry.
 type ExemplarStore interface {
 	// Store stores those that the tenant keeps and counts them, or fails by the end of ctx. It keeps nothing of its argument.
-	// memory is what has been set aside for that.
-	Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar, memory int) (int, error)
+	Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (int, error)
 }
 
 // storeWithExemplars calls storePoints, and stores the request's exemplars unless that fails.
@@ -79,7 +78,7 @@ func (in *Intake) storeExemplars(ctx context.Context, b *decode.Builder, r *requ
 	if in.writer.clusterVersion() >= release.WriteAges {
 		calling = rpc.WithBeginning(calling, time.Now().Add(r.reached-in.clock.Mono()))
 	}
-	stored, err := in.exemplars.Store(calling, r.tenant, b.Exemplars, r.exemplarMemory)
+	stored, err := in.exemplars.Store(calling, r.tenant, b.Exemplars)
 	if err != nil {
 		return 0, limits.Refuse(limits.Unavailable, time.Second, "the request's exemplars could not be stored in partition %d; send it again: %v", r.tenant.Layout.First(), err)
 	}

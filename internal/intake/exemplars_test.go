@@ -159,20 +159,3 @@ func TestANewLeaderThatMissedALargerLimitEvictsNoExemplars(t *testing.T) {
 		require.Len(t, found, 8)
 	})
 }
-
-func TestAllTheExemplarsThatATenantKeepsGetThroughWhereCommitsAreSlow(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.keepExemplars()
-		team := c.configure("team", func(s *tenant.Settings) { s.MaxPointsPerSecond = 0 })
-		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "traced"}, {Name: "a", Value: strings.Repeat("a", 1800)}}}
-		for i := range 2000 {
-			s.Exemplars = append(s.Exemplars, prompb.Exemplar{Timestamp: time.Now().UnixMilli(), Value: float64(i)})
-		}
-		c.slowCommits.Store(int64(2500 * time.Millisecond))
-		c.post("team", []prompb.TimeSeries{s}).is(t, 204, "")
-		found, _ := c.exemplars.service.Lookup(t.Context(), team, nil, 0, time.Now().UnixMilli())
-		require.Equal(t, len(s.Exemplars), len(found))
-		c.slowCommits.Store(0)
-		time.Sleep(5 * time.Second) // The slow commits end.
-	})
-}

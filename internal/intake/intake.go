@@ -101,8 +101,6 @@ type request struct {
 	watch heartbeat.Request
 	// newMetadata counts the metadata entries that must be replicated. Each counts as a point against the rate limit.
 	newMetadata int
-	// exemplarMemory is the part of its reservation that is for the messages with its exemplars.
-	exemplarMemory int
 	// deadline is when it must have its answer, by the monotonic clock.
 	deadline time.Duration
 	// reached is when it is first known to have been on this machine, by the same clock.
@@ -493,8 +491,7 @@ func (in *Intake) decode(plain []byte, j *job, r *request) error {
 		// The messages that will carry them must not keep the request out for good, so they count for no more than half of
 		// what it leaves of a share. It then holds half a share, and so only a few requests at a time are counted short.
 		left := int(budget.Share(in.memory.Writes.Size(), 0)) - needed
-		r.exemplarMemory = min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, left/2))
-		needed += r.exemplarMemory
+		needed += min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, left/2))
 	}
 	return j.resize(needed)
 }

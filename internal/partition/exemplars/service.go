@@ -21,11 +21,8 @@ const (
 	methodStore  rpc.Method = "exemplars.store"
 	methodLookup rpc.Method = "exemplars.lookup"
 
-	// fullEntryBytes is where an entry ends and the next begins, if a request has no memory for a larger one.
+	// fullEntryBytes is where an entry ends and the next begins, which bounds the time that applying one takes.
 	fullEntryBytes = 1 << 20
-	// copies of an entry are held while it waits: itself, the request that wraps it, and that of the attempt before, which
-	// may not have left the node.
-	copies = 3
 	// syncTimeout is short, because a sender is waiting, and nothing is lost if the catalog does not answer.
 	syncTimeout   = 250 * time.Millisecond
 	lookupTimeout = 2 * time.Second
@@ -64,9 +61,7 @@ func NewService(cfg Config) *Service {
 
 // Store stores the last of some exemplars, as many as the tenant keeps, and returns their number once a majority has them.
 // It tries until ctx ends. After an error any of them may have been stored.
-//
-// memory is how much of MemoryToStore the caller has set aside. With all of it they take one commit, and with less several in a row.
-func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar, memory int) (stored int, _ error) {
+func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemplar) (stored int, _ error) {
 	first := len(all)
 	for room := t.Settings.ExemplarBytes; first > 0; first-- {
 		if room -= sizeOf(all[first-1]); room < 0 {
@@ -75,7 +70,7 @@ func (s *Service) Store(ctx context.Context, t *tenant.Tenant, all []model.Exemp
 	}
 	for rest := all[first:]; len(rest) > 0; {
 		entry := &exemplarspb.Entry{Tenant: []byte(t.ID), MaxBytes: int64(t.Settings.ExemplarBytes)}
-		for bytes := 0; len(rest) > 0 && bytes < max(fullEntryBytes, memory/copies); rest = rest[1:] {
+		for bytes := 0; len(rest) > 0 && bytes < fullEntryBytes; rest = rest[1:] {
 			e := rest[0]
 			bytes += sizeOf(e)
 			entry.Exemplars = append(entry.Exemplars, &exemplarspb.Exemplar{Series: e.Series, Labels: e.Labels, Time: e.T, Value: math.Float64bits(e.V)})
@@ -97,12 +92,14 @@ func mostAge(ctx context.Context) int64 {
 	return 0
 }
 
-// MemoryToStore is about how much memory Store holds while it waits for one commit of them all. That can be far more than the exemplars take, since
+// MemoryToStore is about how much memory Store holds while it waits. That can be far more than the exemplars take, since
 // they share the labels of their series and an entry repeats them.
 func MemoryToStore(t *tenant.Tenant, all []model.Exemplar) int {
+	// The entry, the request that wraps it, and that of the attempt before, which may not have left the node.
+	const copies = 3
 	bytes := 0
 	for _, e := range all {
-		if bytes += sizeOf(e); bytes >= t.Settings.ExemplarBytes {
+		if bytes += sizeOf(e); bytes >= fullEntryBytes {
 			break
 		}
 	}

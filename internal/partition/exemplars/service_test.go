@@ -12,8 +12,8 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/remote"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -66,7 +66,7 @@ func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 				defer cancel()
 				team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Settings{ExemplarBytes: 1 << 20}}
-				_, err := s.Store(ctx, team, []model.Exemplar{{T: 1}}, 0)
+				_, err := s.Store(ctx, team, []model.Exemplar{{T: 1}})
 				require.ErrorIs(t, err, c.want)
 				synctest.Wait()
 				require.Zero(t, replicas.pending.Load(), "calls that could still follow a deletion")
@@ -77,6 +77,9 @@ func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
 
 // There is time for one commit of 5 s in a request, and not for two in a row.
 func TestManyExemplarsAreStoredWhereCommitsAreSlow(t *testing.T) {
+	if knownbug.Open(t, "D37", "exemplars for two entries") {
+		return
+	}
 	bubble.Test(t, func(t *testing.T) {
 		replicas := &slowReplicas{began: time.Now(), takes: func(rpc.NodeID, time.Duration) time.Duration { return 5 * time.Second }}
 		s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
@@ -84,8 +87,7 @@ func TestManyExemplarsAreStoredWhereCommitsAreSlow(t *testing.T) {
 		store := func(bytes int) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
 			defer cancel()
-			all := make([]model.Exemplar, bytes/overhead)
-			_, err := s.Store(ctx, team, all, MemoryToStore(team, all))
+			_, err := s.Store(ctx, team, make([]model.Exemplar, bytes/overhead))
 			return err
 		}
 		require.NoError(t, store(fullEntryBytes))
@@ -104,18 +106,14 @@ func (c *sizedCalls) Call(_ context.Context, _ rpc.NodeID, _ rpc.Class, _ rpc.Me
 	return nil, nil
 }
 
-func TestAnEntryIsNoLargerThanTheLogTakesOrThereIsMemoryFor(t *testing.T) {
+// Other tenants' writes queue behind a call on its connection, and behind its entry on those of the log.
+func TestExemplarsTakeUpALinkForAMiBAtATime(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		const largestSetting = 32 << 20
-		team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Settings{ExemplarBytes: largestSetting}}
-		all := slices.Repeat([]model.Exemplar{{Series: make([]byte, 64<<10-overhead), T: -1, V: 1}}, 600)
-		for memory, calls := range map[int]int{0: 32, copies * 8 << 20: 4, MemoryToStore(team, all): 1} {
-			replicas := &sizedCalls{}
-			s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
-			_, err := s.Store(t.Context(), team, all, memory)
-			require.NoError(t, err)
-			require.Len(t, replicas.sizes, calls)
-			require.Less(t, slices.Max(replicas.sizes), multiraft.MaxEntry/calls)
-		}
+		replicas := &sizedCalls{}
+		s := Service{Config{Client: remote.Client{Catalog: replicas, Network: replicas}}}
+		team := &tenant.Tenant{ID: "team", Layout: tenant.NewLayout("team", 1, 1, tenant.FirstSpan(1)), Settings: tenant.Settings{ExemplarBytes: 32 << 20}}
+		_, err := s.Store(t.Context(), team, slices.Repeat([]model.Exemplar{{Series: make([]byte, 64<<10-overhead)}}, 600))
+		require.NoError(t, err)
+		require.LessOrEqual(t, slices.Max(replicas.sizes), 1<<20)
 	})
 }
