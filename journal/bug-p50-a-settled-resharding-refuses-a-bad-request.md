@@ -37,4 +37,4 @@ Nothing.
 
 ## How it was attacked
 
-We read the other uses of the revision. The cache of answers has the shard size in its own key, and a batch's stamp and the binding of a retention need only a version that had the settings. No second reader has attacked it.
+We read the other uses of the revision. The cache of answers has the shard size in its own key, and a batch's stamp and the binding of a retention need only a version that had the settings. A second reader read the same uses, and found nothing.

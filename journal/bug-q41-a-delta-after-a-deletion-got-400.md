@@ -30,4 +30,6 @@ The first fix took the ID only after reading back, so it remembered a delta that
 
 ## How it was attacked
 
-A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). They also found, by reading, the deletion that comes before the reading back. The fix for that has not been attacked yet.
+A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). They also found, by reading, the deletion that comes before the reading back.
+
+Another reader weighed the fix for that, by reading. It lengthens the time in which a deletion lets two equal deltas count once, from the gap between their requests to the requests themselves. That loses an acknowledged delta, but is the case that [Y9](bug-y9-deltas-of-one-series.md) has open, and its known issue now says so. Deltas of different values are refused as before.

@@ -33,4 +33,6 @@ The first fix made changes wait only for a call that had been overtaken, and for
 
 We ran deletions from six clients against three real nodes, one of them behind a delay of 160 ms, with writes that hung up at that node. See [L5](bug-l5-late-copies.md).
 
-A second reader ran eight near callers against three far ones with the first fix, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s. The second fix has not been attacked yet.
+A second reader ran eight near callers against three far ones with the first fix, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s.
+
+Another reader read the second fix. A change waits only for the questions that are open as it comes, and those run side by side, so it waits 5 s at most. A link that is cut brings no new calls, so it holds changes up once. They found nothing, and played no such link.

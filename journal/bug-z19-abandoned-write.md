@@ -23,7 +23,7 @@ We weighed two other ways. Dropping the points and answering 204 would order the
 
 ## What cannot be told apart
 
-A write may also wait in the proxy itself, and reach a node only after the call. In one history its client had given it up before deleting. In the other, the client deleted the points and then sent them again. The same bytes arrive at the same moment, and promise D2 says that the second must be kept. So that is a later write, as [the page on deleting](../docs/deleting.md#series) says. So is one whose end reaches a paused node after the call, since the kernel dates only the last bytes.
+A write may also wait in the proxy itself, and reach a node only after the call. In one history its client had given it up before deleting. In the other, the client deleted the points and then sent them again. The same bytes arrive at the same moment, and promise D2 says that the second must be kept. So that is a later write, as [the page on deleting](../docs/deleting.md#series) says. So is one whose sender is still sending to a paused node after the call, since the kernel dates only the last bytes. One that had filled the socket is dated since [Z32](bug-z32-a-large-write-at-a-paused-node.md).
 
 ## The tests
 
@@ -42,7 +42,7 @@ From cluster version 7 on:
 - A deletion of series takes 250 ms and a round trip longer.
 - A batch takes a byte or two more, and its leader one lookup under a read lock. Just after a deletion, and on a new connection, a batch of that tenant can take one or two more round trips and a search of the index.
 - A live write that is held up for over 250 ms gets 503 if a deletion of some of its points is called meanwhile. So can one that follows the 204 at once, at a node whose round trip to the leader is longer than that.
-- A replica remembers 8 KiB of each tenant's deletions, which is about 50 short ones. For older ones, and for those that a snapshot has brought, it refuses a write from before them whatever its series. So after a restart, a tenant that has ever deleted series can get 503 for the writes that had been waiting.
+- A replica remembers 8 KiB of each tenant's deletions, which is about 50 short ones, or since [Z33](bug-z33-long-deletions-shut-out-other-series.md) a MiB of those of the last 9 s. For older ones, and for those that a snapshot has brought, it refuses a write from before them whatever its series. So after a restart, a tenant that has ever deleted series can get 503 for the writes that had been waiting.
 - A snapshot names those tenants.
 
 We did not measure the speed.
@@ -57,4 +57,7 @@ Reading the first fix found the proxy. A write's exemplars were sent after its p
 
 A second reader abandoned writes of 1, 500 and 20,000 points, plain and chunked, at a real node that was paused or cut off. No deleted point came back in those twelve cases, where four did before the fix. A client that closes only its sending side got 503, as it did from 18c2b0d, but its points are no longer stored.
 
-With the fix for the proxy we ran the fault runs that delete series, which are seeds 11 and 25 and the upgrade, and the second checker's `storm` with seed 700519. Each kept its promises. None of them has such a proxy, so they show only that the fix broke nothing there. No second reader has attacked it yet.
+With the fix for the proxy we ran the fault runs that delete series, which are seeds 11 and 25 and the upgrade, and the second checker's `storm` with seed 700519. Each kept its promises. None of them has such a proxy, so they show only that the fix broke nothing there.
+
+A second reader found [Z32](bug-z32-a-large-write-at-a-paused-node.md), [Z33](bug-z33-long-deletions-shut-out-other-series.md) and [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), and ran `shard` and `server` under the race detector. On real nodes they wrote at once after each of six deletions, through a node with a delay to its peers. No write was refused with 50, 160 or 200 ms. With 400 ms five were, and each passed when it was sent again.
+They only read what happens at a new leader, after a restart and between versions, and found nothing there. A new leader takes no write before it has applied the deletions in its log, and rules' own writes have no age.

@@ -28,4 +28,4 @@ The first fix left out the new leader, which could evict by the old limit for on
 
 ## How it was attacked
 
-A second reader read the first fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test. The wait of a new leader has not been attacked, or played with real processes.
+A second reader read the first fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test. Another read the wait of a new leader, found nothing, and saw both tests pass. That wait has not been played with real processes.

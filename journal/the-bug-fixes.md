@@ -109,6 +109,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder that moves while its series are left out, and whose successor fails | Holding the readers for five minutes after each such move. That loses pages whenever a full tenant drops a recorder |
+| [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A slow write of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. A wrong guess at the times would lose an acknowledged point |
 
 ### Remainders that no test shows
 

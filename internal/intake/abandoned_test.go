@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -151,6 +153,45 @@ func TestAStreamOfDeletionsShutsOutNoFarWriteOfOtherSeries(t *testing.T) {
 		for range 5 {
 			c.post("team", hosts("heat", 0, 20, time.Now(), 1)).is(t, 204, "")
 		}
+	})
+}
+
+// A job that cleans up deletes a long list of hosts at a time.
+func TestAStreamOfLongDeletionsShutsOutNoFarWriteOfOtherSeries(t *testing.T) {
+	writeDuringDeletions(t, strings.Repeat("x", 10<<10), func(t *testing.T, c *cluster) {
+		for range 2 {
+			c.post("team", hosts("heat", 0, 20, time.Now(), 1)).is(t, 204, "")
+		}
+	})
+}
+
+func TestAStreamOfDeletionsShutsOutNoFarWriteOfTheirOwnSeries(t *testing.T) {
+	if knownbug.Open(t, "Z34", "every try was refused") {
+		return
+	}
+	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+		point := hosts("load", 0, 1, time.Now(), 1)
+		for began := time.Now(); c.post("team", point).Code != 204; time.Sleep(time.Second) {
+			require.Less(t, time.Since(began), 10*time.Second, "every try was refused")
+		}
+	})
+}
+
+// writeDuringDeletions deletes a metric again and again, while writes take 600 ms to reach their leader.
+func writeDuringDeletions(t *testing.T, metric string, write func(*testing.T, *cluster)) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.leadAll(2)
+		c.nodes[1].delay.Store(int64(600 * time.Millisecond))
+		ctx, stop := context.WithCancel(t.Context())
+		var deleter sync.WaitGroup
+		defer deleter.Wait()
+		defer stop()
+		deleter.Go(func() {
+			for id := uint64(1); ctx.Err() == nil; id++ {
+				c.deleteSeries(shard.Deletion{ID: id, Tenant: "team", MaxT: math.MaxInt64}, "__name__", metric)
+			}
+		})
+		write(t, c)
 	})
 }
 

@@ -107,13 +107,21 @@ type request struct {
 	reached time.Duration
 }
 
+// leastSocketBytes is how much of a body a socket is sure to take while nobody reads it.
+const leastSocketBytes = 16 << 10
+
 // Accept stores a request's valid points. The error tells the sender what to do:
 //   - nil means that a majority of replicas has every point.
 //   - A *limits.Refusal that is not Final means that the whole request must be sent again.
 //   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	began := in.clock.Mono()
-	written, err := in.accept(ctx, &request{Request: r, reached: began})
+	reached := began
+	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.
+	if r.Age != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
+		reached -= r.Age(ctx)
+	}
+	written, err := in.accept(ctx, &request{Request: r, reached: reached})
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)
 	return written, err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unique"
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
@@ -26,6 +27,9 @@ const (
 	deletionGrace = 250 * time.Millisecond
 	// maxDatedBytes is the room for one tenant's dated deletions, which is enough for about 50 short ones.
 	maxDatedBytes, datedOverhead = 8 << 10, 100
+	// maxRecentBytes is the room for those that are younger than recentFor, which is as long as a running node keeps a request.
+	// They can overtake a sender's every retry, so they must be told apart.
+	maxRecentBytes, recentFor = 1 << 20, 9 * time.Second
 )
 
 // A datedDeletion is a deletion of series, with a time by which its client had called it.
@@ -33,9 +37,12 @@ type datedDeletion struct {
 	id         uint64
 	calledBy   time.Time
 	minT, maxT int64
-	// encoded is nil if this stands for some that there was no room for, or that a snapshot has brought. It then names every series.
-	encoded []byte
+	// encoded is shared by the node's replicas. It is unknown if this stands for some that there was no room for, or that a
+	// snapshot has brought. It then names every series.
+	encoded unique.Handle[string]
 }
+
+var unknown = unique.Make("")
 
 // datedDeletions has each tenant's deletions in the order of their times. No list is changed in place.
 type datedDeletions struct {
@@ -46,7 +53,7 @@ type datedDeletions struct {
 // note must be called at least deletionGrace after the client's call, as it is wherever the deletion is applied.
 func (ds *datedDeletions) note(d shard.Deletion) {
 	d.Serials = nil
-	ds.add(d.Tenant, datedDeletion{id: d.ID, minT: d.MinT, maxT: d.MaxT, encoded: d.Encode()})
+	ds.add(d.Tenant, datedDeletion{id: d.ID, minT: d.MinT, maxT: d.MaxT, encoded: unique.Make(string(d.Encode()))})
 }
 
 func (ds *datedDeletions) add(tenant string, dated datedDeletion) {
@@ -64,20 +71,31 @@ func (ds *datedDeletions) add(tenant string, dated datedDeletion) {
 		ds.tenants = map[string][]datedDeletion{}
 	}
 	ds.tenants[tenant] = mergeOldest(append(slices.Clip(all), dated))
+	time.AfterFunc(recentFor, func() {
+		ds.mu.Lock()
+		defer ds.mu.Unlock()
+		if all, ok := ds.tenants[tenant]; ok {
+			ds.tenants[tenant] = mergeOldest(all)
+		}
+	})
 }
 
 // mergeOldest replaces the deletions for which there is no room by one that names at least as much.
 func mergeOldest(all []datedDeletion) []datedDeletion {
 	first := len(all)
-	for room := maxDatedBytes; first > 0; first-- {
-		if room -= datedOverhead + len(all[first-1].encoded); room < 0 {
+	for bytes := 0; first > 0; first-- {
+		d, room := all[first-1], maxDatedBytes
+		if time.Since(d.calledBy) < recentFor {
+			room = maxRecentBytes
+		}
+		if bytes += datedOverhead + len(d.encoded.Value()); bytes > room {
 			break
 		}
 	}
 	if first == 0 {
 		return all
 	}
-	merged := datedDeletion{id: all[first-1].id, calledBy: all[first-1].calledBy, minT: math.MaxInt64, maxT: math.MinInt64}
+	merged := datedDeletion{id: all[first-1].id, calledBy: all[first-1].calledBy, minT: math.MaxInt64, maxT: math.MinInt64, encoded: unknown}
 	for _, d := range all[:first] {
 		merged.minT, merged.maxT = min(merged.minT, d.minT), max(merged.maxT, d.maxT)
 	}
@@ -103,7 +121,7 @@ func (r *Replica) snapshotDeleters() (names [][]byte) {
 func (r *Replica) restoreDeleters(names [][]byte) {
 	for _, id := range names {
 		r.deleters[string(id)] = true
-		r.datedDeletions.add(string(id), datedDeletion{id: r.opening, minT: math.MinInt64, maxT: math.MaxInt64})
+		r.datedDeletions.add(string(id), datedDeletion{id: r.opening, minT: math.MinInt64, maxT: math.MaxInt64, encoded: unknown})
 	}
 }
 
@@ -145,10 +163,10 @@ func (o Overtakers) CalledBy() time.Time { return o[0].calledBy }
 // WouldDelete reports whether any of some deletions names a point of a batch. It may take long.
 func (r *Replica) WouldDelete(ctx context.Context, o Overtakers, batch []model.Series) (bool, error) {
 	for _, dated := range o {
-		if dated.encoded == nil {
+		if dated.encoded == unknown {
 			return true, nil
 		}
-		d, err := shard.DecodeDeletion(dated.encoded)
+		d, err := shard.DecodeDeletion([]byte(dated.encoded.Value()))
 		if err != nil {
 			return false, err
 		}

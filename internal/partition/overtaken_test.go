@@ -78,3 +78,17 @@ func TestDeletionsThatThereIsNoRoomToRememberOvertakeAllEarlierWrites(t *testing
 		require.False(t, s.refuses(t, "load", 5, between))
 	})
 }
+
+func TestABurstOfDeletionsTakesBoundedRoomAndGivesItBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const length = 40 << 10
+		s := empty(t)
+		remembered := func() int { return len(s.Overtakers("team", 0, 0, time.Time{})) }
+		for id := range uint64(30) {
+			s.deleteMetric(t, 1+id, strings.Repeat("x", length))
+		}
+		require.Equal(t, maxRecentBytes/length+1, remembered())
+		time.Sleep(recentFor + time.Second)
+		require.Equal(t, 1, remembered())
+	})
+}

@@ -133,6 +133,27 @@ func TestAWriteThatAProxyKeepsOpenBringsNoDeletedPointBack(t *testing.T) {
 	}
 }
 
+// The paused node's socket has no room for all of the write, so its end arrives after the deletion.
+func TestALargeWriteThatAProxyKeepsOpenBringsNoDeletedPointBack(t *testing.T) {
+	t.Parallel()
+	leader, slow, _ := startOnePartition(t)
+	m := team{t, leader.URL, "a"}
+	team{t, slow.URL, "a"}.must("POST", "/api/v2/write", "kept value=1")
+	point := fmt.Sprint("deleted value=1 ", time.Now().UnixNano())
+	slow.Pause()
+	held := make(chan answer, 1)
+	go func() {
+		held <- team{t, slow.URL, "a"}.call("POST", "/api/v2/write", point+strings.Repeat("\n# padding", 100_000))
+	}()
+	time.Sleep(time.Second)
+
+	m.must("POST", "/api/v2/write", point)
+	m.must("POST", "/api/v1/admin/tsdb/delete_series?match[]=deleted_value", "")
+	slow.Resume()
+	assert.Equal(t, http.StatusServiceUnavailable, (<-held).status)
+	assert.NotContains(t, m.must("GET", "/api/v1/query?query=deleted_value", "").body, "deleted_value", "the deleted point is back")
+}
+
 // A write waits at a node until its client hangs up, and is repeated at another. Its points are deleted, and then the first node goes on.
 func TestAWriteThatItsClientGaveUpBringsNoDeletedPointBack(t *testing.T) {
 	t.Parallel()
