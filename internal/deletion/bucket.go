@@ -152,9 +152,9 @@ func (s *Service) remember(ctx context.Context, cluster uint64, d catalog.Recent
 // Once both have none, it leaves the bucket alone until the catalog changes.
 func (s *Service) MirrorRecent(ctx context.Context) error {
 	c := s.cfg.Catalog
-	current := func(ctx context.Context) (catalog.Snapshot, error) {
+	current := func(ctx context.Context) ([]catalog.RecentDeletion, error) {
 		err := c.Sync(ctx)
-		return c.Snapshot(), err
+		return c.RecentDeletions(), err
 	}
 	for emptyAt := uint64(0); clock.Sleep(ctx, forgetEvery); {
 		version := c.Version()
@@ -173,14 +173,14 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 
 // mirror makes one turn of MirrorRecent, and reports whether there was nothing on either side.
 func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, mayDelete func() bool,
-	current func(context.Context) (catalog.Snapshot, error),
+	current func(context.Context) ([]catalog.RecentDeletion, error),
 ) (empty bool, _ error) {
 	// The bucket is read first. A deletion reaches the catalog before it, so one that the catalog then lacks has been forgotten.
 	ids, err := list(ctx, b, cluster)
 	if err != nil {
 		return false, err
 	}
-	known, err := current(ctx)
+	recent, err := current(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -188,7 +188,7 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, m
 	for _, id := range ids {
 		surplus[id] = true
 	}
-	for _, d := range known.RecentDeletions {
+	for _, d := range recent {
 		if !surplus[d.ID] {
 			if err := put(ctx, b, cluster, Object{d, self}); err != nil {
 				return false, err
@@ -201,12 +201,9 @@ func mirror(ctx context.Context, b bucket.Bucket, cluster uint64, self Writer, m
 		if !mayDelete() {
 			break
 		}
-		if d, err := get(ctx, b, objectOf(cluster, id)); err == nil && !known.HasKept(d.Number) {
-			continue
-		}
 		if err := b.Delete(ctx, objectOf(cluster, id)); err != nil {
 			return false, err
 		}
 	}
-	return len(ids)+len(known.RecentDeletions) == 0, nil
+	return len(ids)+len(recent) == 0, nil
 }

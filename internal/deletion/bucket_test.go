@@ -32,10 +32,7 @@ func TestTheBucketComesToHaveTheDeletionsOfTheCatalog(t *testing.T) {
 	b, ctx := bucket.InFolder(vfs.OS(t.TempDir())), t.Context()
 	leader, other := Writer{1, "one:9401"}, Writer{2, "two:9401"}
 	turn := func(current func() ([]catalog.RecentDeletion, error)) []Object {
-		_, _ = mirror(ctx, b, cluster, leader, func() bool { return true }, func(context.Context) (catalog.Snapshot, error) {
-			recent, err := current()
-			return catalog.Snapshot{RecentDeletions: recent}, err
-		})
+		_, _ = mirror(ctx, b, cluster, leader, func() bool { return true }, func(context.Context) ([]catalog.RecentDeletion, error) { return current() })
 		all, err := Remembered(ctx, b, cluster)
 		require.NoError(t, err)
 		return all
@@ -62,7 +59,7 @@ func leadFor(t *testing.T, b bucket.Bucket, leader Writer, recent ...catalog.Rec
 	for range 2 * time.Minute / blockstore.ClaimInterval {
 		exclusive, _ := claim.Renew(t.Context())
 		_, err := mirror(t.Context(), b, cluster, leader, func() bool { return exclusive },
-			func(context.Context) (catalog.Snapshot, error) { return catalog.Snapshot{RecentDeletions: recent}, nil })
+			func(context.Context) ([]catalog.RecentDeletion, error) { return recent, nil })
 		require.NoError(t, err)
 		time.Sleep(blockstore.ClaimInterval)
 	}
@@ -88,15 +85,6 @@ func TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket(t *testing.T)
 	}
 	bubble.Test(t, func(t *testing.T) {
 		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
-		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
-		require.Contains(t, leadFor(t, b, made.By), made, "what a recovery of the original finds")
-	})
-}
-
-func TestACopyInTheSamePlaceLeavesADeletionFromAfterItWasTaken(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		b, made := bucket.InFolder(vfstest.NewMemory()), Object{deletionNumbered(1), Writer{1, "original:9401"}}
-		made.Number = catalog.DeletionNumber{Process: 8, Count: 1}
 		require.Equal(t, []Object{made}, leadFor(t, b, made.By, made.RecentDeletion))
 		require.Contains(t, leadFor(t, b, made.By), made, "what a recovery of the original finds")
 	})

@@ -70,9 +70,6 @@ type Service struct {
 	puts chan struct{}
 	// bucketHangs says that a copy has taken too long, and that none has arrived since.
 	bucketHangs atomic.Bool
-	// process and count make a catalog.DeletionNumber.
-	process uint64
-	count   atomic.Uint64
 }
 
 // A request is for one partition. It deletes Series, which is an encoded shard.Deletion, or without that the whole Tenant.
@@ -96,7 +93,7 @@ type reply struct {
 
 // New returns a Service, which answers other nodes at once.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, puts: make(chan struct{}, maxPuts), process: rand.Uint64()}
+	s := &Service{cfg: cfg, puts: make(chan struct{}, maxPuts)}
 	rpc.HandleJSON(cfg.Network, method, s.serve)
 	return s
 }

@@ -25,8 +25,6 @@ func (s *Service) note(ctx context.Context, d catalog.RecentDeletion) error {
 			d.Tenant, d.Version = "", 0 // The old format has those only for the deletion of a tenant.
 		}
 		return s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &d})
-	case version >= release.NumberedDeletions:
-		d.Number = catalog.DeletionNumber{Process: s.process, Count: s.count.Add(1)}
 	}
 	if err := s.cfg.Catalog.Apply(ctx, catalog.Change{KeepDeletion: &d}); err != nil {
 		return err

@@ -145,8 +145,6 @@ const (
 	RecentDeletions Version = 3
 	// LastingDeletions has the catalog refuse a deletion for which it has no room, where it used to forget the oldest. The bucket gets a copy of each.
 	LastingDeletions Version = 5
-	// NumberedDeletions has the catalog remember which deletions it has ever kept, so that it removes no others from the bucket.
-	NumberedDeletions Version = 7
 	// WitnessedBlocks lets a replica ask another whether it has seen a block in its bucket.
 	WitnessedBlocks Version = 4
 	// RescuedBlocks lets a leader have the other replicas save what they have of a block that it is about to give up.

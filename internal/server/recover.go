@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
-	"github.com/harborlight/tidemark/internal/deletion"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
@@ -71,10 +70,9 @@ type Recovery struct {
 
 // A survivor is the data folder of a stopped node.
 type survivor struct {
-	inBucket []deletion.Object
-	dir      datadir.Dir
-	logs     vfs.FS
-	report   recovery.Report
+	dir    datadir.Dir
+	logs   vfs.FS
+	report recovery.Report
 	// saved is its copy of the catalog, and logged what its replica of the catalog's log comes to, if it has one.
 	saved, logged catalog.Snapshot
 }
@@ -292,9 +290,6 @@ func (s *survivor) restartCatalog(c recovery.Choice, plan recovery.Plan) ([]byte
 	from, err := from.WithDeletions(plan.Forgotten(from))
 	if err != nil {
 		return nil, err
-	}
-	for _, d := range s.inBucket {
-		from.Adopt(d.Number) // The operator has decided about it, so its record can go.
 	}
 	restarted := from.Restarted(s.report.Node)
 	if err := s.dir.SaveCatalog(restarted); err != nil {

@@ -91,7 +91,6 @@ func (s *survivor) planWithBucket(q RecoveryRequest) (_ recovery.Plan, offered [
 		return plan, nil, fmt.Errorf("cannot ask this node's bucket for the deletions that the node has missed: %w; give this command the node's "+
 			"credentials, or add --without-bucket and make those deletions again", err)
 	}
-	s.inBucket = remembered
 	known, members := map[uint64]bool{}, map[deletion.Writer]bool{}
 	for _, r := range append([]recovery.Report{s.report}, q.Reports...) {
 		for _, d := range r.RecentDeletions {

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -178,49 +177,6 @@ func TestRecoverLetsTheOperatorTellItsDeletionsFromThoseOfACopyAtTheSameAddresse
 	sh.run(t, command+" --repeat-deletions="+own[1], 0, "is made again only if a survivor knows of it, or you choose it", "the deleted tenant is back")
 	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions="+own[1])
 	require.Zero(t, countPoints(t, left, "own", "cpu.load"), "deleted points are back")
-	for _, id := range []string{"a", "b"} {
-		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
-	}
-}
-
-// The nodes themselves stand in for a copy at the same addresses, which deletes a tenant. The original then runs again for longer
-// than its claim needs. A recovery after that is told to repeat all deletions, since the rehearsal is long over.
-func TestARehearsalThatIsLongOverCostsARecoveryNoPoints(t *testing.T) {
-	t.Parallel()
-	root, saved := t.TempDir(), t.TempDir()
-	c := clustertest.Start(t, localcluster.Config{Nodes: 3, Partitions: 1, Args: func(int) []string { return []string{"--bucket", "file://" + root} }})
-	left, lost := c.Nodes[0], c.Nodes[1:]
-	writeThrough(t, left, lost[0], "a", "b")
-	require.NoError(t, c.WaitReady(patiently(t)))
-	c.Stop()
-	for _, n := range c.Nodes {
-		require.NoError(t, n.SaveDisk(filepath.Join(saved, n.Name)))
-		require.NoError(t, n.Start())
-	}
-	require.NoError(t, c.WaitReady(patiently(t)))
-	left.Stop()
-	rehearsal := team{t: t, id: "a", url: lost[0].URL}
-	eventually(t, func(t *assert.CollectT) {
-		require.Equal(t, http.StatusNoContent, rehearsal.call("POST", deleteLoad, "").status)
-	})
-	rehearsal.must("DELETE", "/admin/tenants/b", "")
-	c.Kill()
-
-	loseMachines(t, c)
-	for _, n := range c.Nodes {
-		require.NoError(t, n.RestoreDisk(filepath.Join(saved, n.Name)))
-		require.NoError(t, n.Start())
-	}
-	require.NoError(t, c.WaitReady(patiently(t)))
-	require.Equal(t, feedSeries, countPoints(t, left, "b", "cpu.load"))
-	assert.Eventually(t, func() bool {
-		records, _ := filepath.Glob(root + "/*/deletions/*")
-		return len(records) == 0
-	}, 70*time.Second, time.Second, "the copy's selectors stay in the bucket")
-	c.Kill()
-
-	t.Log(shell{node: left}.run(t, "recover --data "+left.Data+" --lost "+lost[0].ID()+","+lost[1].ID(), 0))
-	recoverWithout(t, lost, c.Nodes[:1], "--repeat-deletions=all")
 	for _, id := range []string{"a", "b"} {
 		assert.Equal(t, feedSeries, countPoints(t, left, id, "cpu.load"), "points of %s, which only the copy has deleted", id)
 	}

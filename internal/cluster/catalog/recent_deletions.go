@@ -22,31 +22,6 @@ type RecentDeletion struct {
 	Version uint64 `json:"version,omitempty"`
 	// Committed has, for each partition, a place in its log that was reached with the deletion, before the client was answered.
 	Committed map[model.Partition]LogPosition `json:"committed"`
-	// Number needs release.NumberedDeletions.
-	Number DeletionNumber `json:"number,omitzero"`
-}
-
-// A DeletionNumber has a random ID of the process that made a deletion, and the count of its deletions by then.
-type DeletionNumber struct {
-	Process uint64 `json:"process"`
-	Count   uint64 `json:"count"`
-}
-
-// keptProcesses bounds Snapshot.LastDeletions. Like recentDeletionBytes, it must not change.
-const keptProcesses = 1024
-
-// HasKept reports whether a deletion is from this catalog's own past, or has no number that could tell.
-func (s Snapshot) HasKept(n DeletionNumber) bool {
-	covers := func(last DeletionNumber) bool { return last.Process == n.Process && last.Count >= n.Count }
-	return n == DeletionNumber{} || slices.ContainsFunc(s.LastDeletions, covers)
-}
-
-// Adopt makes a deletion one that the catalog HasKept.
-func (s *Snapshot) Adopt(n DeletionNumber) {
-	if !s.HasKept(n) {
-		others := slices.DeleteFunc(slices.Clone(s.LastDeletions), func(last DeletionNumber) bool { return last.Process == n.Process })
-		s.LastDeletions = append(others[max(0, len(others)+1-keptProcesses):], n)
-	}
 }
 
 // A LogPosition is a place in a partition's log.
@@ -73,7 +48,6 @@ func (s *state) keepDeletion(d RecentDeletion) error {
 		}
 	}
 	s.RecentDeletions = append(others, d)
-	s.Adopt(d.Number)
 	return nil
 }
 

@@ -31,8 +31,6 @@ type Snapshot struct {
 	Deleted map[string]DeletedTenant `json:"deleted,omitempty"`
 	// RecentDeletions are those of series that some replica may lack, the oldest first.
 	RecentDeletions []RecentDeletion `json:"recent_deletions,omitempty"`
-	// LastDeletions has the highest number that each of the latest processes has given a deletion, the oldest first.
-	LastDeletions []DeletionNumber `json:"last_deletions,omitempty"`
 	// RuleGroups holds each tenant's groups, sorted by namespace and name.
 	RuleGroups   map[string][]*RuleGroup `json:"rule_groups"`
 	RulesVersion uint64                  `json:"rules_version"`
