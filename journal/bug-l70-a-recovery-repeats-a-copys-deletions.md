@@ -40,8 +40,20 @@ A recovery in that time offers them to the operator, but repeats none that its r
 `TestACopyInTheSamePlaceLeavesTheOriginalsDeletionsInTheBucket` is marked as expected to fail. Take a cluster that is stopped while one node lacks a deletion, and a copy of all its disks that starts at the same addresses and paths.
 The copy's node catches up, and the copy removes the record, which the original still needs. If the original had been started instead, it would have had the same disks, sent the same messages and seen the same bucket. It must remove the record, since what a tenant has deleted is not to stay in the bucket.
 
-That argument does not cover a deletion that the original made after the copy was taken. A catalog that remembered which deletions it has forgotten could leave such a record alone.
-We did not build that. It is a new format, and a cluster that has really gone back to old disks would keep those records for good, and offer them at each recovery.
+That argument does not cover a deletion that the original made after the copy was taken, so we tried to keep those.
+
+## What failed
+
+The commit "deletion: remove from the bucket only the records that this catalog has kept (an attempt at L70)" numbered each process's deletions. The catalog remembered the last number of each, and its leader left alone any record beyond those. A recovery adopted the records that it had read, so that they could go.
+That worked in a test of `internal/deletion`, where a copy left a later deletion alone. `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` still passed.
+
+But the original then leaves the copy's records alone too, for good. That commit has `TestARehearsalThatIsLongOverCostsARecoveryNoPoints`, on real processes. A copy at the same addresses deletes one tenant's series and another whole tenant. The original then runs again, and is later recovered with `--repeat-deletions=all`.
+With the attempt, both records were still in the bucket after 70 s. `recover` offered them with its usual warning and no sign of a copy, and both tenants lost points that nobody had deleted there. Without it, the original removed the records and kept every point. Each was run once.
+
+The bug brings deleted points back, and only if the original is lost before it has run again. The attempt can destroy acknowledged points, in a recovery long after anybody remembers the rehearsal, though only if the operator chooses them. It also keeps the copy's selectors in the bucket until then. We judged that worse, and reverted it in the next commit.
+
+No other rule can tell the two apart. Take two sets of the same disks. One runs, deletes while a node is down, and stops. The other then starts at the same addresses, and finds a record that its catalog has never had.
+If it is the copy it must leave that record, and if it is the original it should remove it. Only the operator knows which set is to go on. A command by which the operator says so was not built.
 
 ## How it was attacked
 

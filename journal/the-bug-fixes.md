@@ -76,6 +76,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 
 | Bug | What was built, and what it broke | Not built |
 |---|---|---|
+| [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | Removing only the records that the catalog has once kept. A copy's records then outlasted its rehearsal, and a later recovery that repeated them lost points | A command by which the operator says which cluster is the copy |
 | [F8](bug-f8-roll-call-left-out-senders.md) | Remembering slow series for longer. It only moved the limit, and a finished job held its tenant | A tenant's word on how seldom it writes |
 | [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) | One tenant's silence as a sign. A stranger could then hold all | |
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
@@ -105,7 +106,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [D59](bug-d59-a-block-in-doubt.md) | A block for the next version of an ID that was left in doubt | Ending the doubt after a day. No bucket promises a bound on its listing's lag |
 | [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvage after a new ID, when the listing lags and `latest` is unreadable | Recording the old ID's numbers, to salvage later. It is a new format for three faults at once, and the answers are marked |
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that lags | A conditional write, which the interface to a bucket lacks |
-| [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md) | A copy in the original's place removes the record of a deletion from after it was taken. For an earlier deletion no fix is possible | Removing only the records that the catalog remembers having forgotten. Any other, such as one from before a recovery, would keep its selectors in the bucket for good |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder that moves while its series are left out, and whose successor fails | Holding the readers for five minutes after each such move. That loses pages whenever a full tenant drops a recorder |
