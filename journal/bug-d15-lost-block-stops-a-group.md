@@ -45,7 +45,7 @@ Step 4 is the hard one, since edits, rewinds and recording ahead all take a grou
 but for the one that a deleted rule still pages after an outage of the bucket.
 
 `TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` was marked too. `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss` plays eight expressions on random hosts with the loss and without, and demands the same pages. It passed for 60 seeds, and CI runs four.
-Without the comparison, it and three other tests fail. `TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` fails without the second comparison. No test needs the first, which is for a write that lands late, nor the fresh view that each takes.
+Without the comparison, it and three other tests fail. `TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` fails without the second comparison. The test of [W87](bug-w87-an-early-total-reads-an-older-view.md) needs the first, which is for a write that lands late, and the fresh views between the queries.
 `TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock` passes on three real nodes.
 
 ## What it cost
@@ -70,4 +70,5 @@ On three real nodes it also did nothing for a group that needed the block from i
 
 A second reader saw the tests fail without the fix, and found that it made false pages: an old threshold judged what a new expression recorded ([W31](bug-w31-an-old-threshold-judges-a-new-expression.md)),
 and readers took a recorder's hole for data ([W32](bug-w32-the-hole-of-a-lost-block-pages.md)). Both were shown with a simulated lost block, and not on real nodes.
-No second reader has yet attacked the early totals in their present form.
+The early totals paged falsely in two more ways, both in simulation and both fixed: for a hole that a recorder reads ([W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md)), and from a replica that is behind ([W87](bug-w87-an-early-total-reads-an-older-view.md)).
+Edits, restarts and `for` were only read beyond the tests above. The comparison counts points, so by reading it is deceived if one recorded series is missing while the input of another is deleted, in the same windows.

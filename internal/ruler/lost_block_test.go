@@ -3,10 +3,12 @@ package ruler
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
@@ -304,5 +306,60 @@ func TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss(t *testing.T) {
 			})
 		}
 		assert.ElementsMatch(t, pages[0], pages[1], "seed %d", seed)
+	}
+}
+
+// The total is always 10, but some queries of an early pass do not see one of its recorded series. A replica that is behind can
+// answer any query whose view was taken before the last one.
+func TestATotalBesideALostBlockDoesNotPageForPointsThatItsOwnQueryLacks(t *testing.T) {
+	for name, lacks := range map[string]func(isTotal, followsTotal, newView bool) bool{
+		"a write lands after the total's query":   func(_, followsTotal, _ bool) bool { return !followsTotal },
+		"only one replica has applied a write":    func(isTotal, _, newView bool) bool { return isTotal && !newView },
+		"only one replica has applied a deletion": func(isTotal, followsTotal, newView bool) bool { return isTotal || (followsTotal && newView) },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			const total = `sum(each) < 5`
+			w := newWorld(t, "http://a")
+			w.send(`heat{host="a"} 0-600=1` + "\n" + `heat{host="b"} 0-600=9`)
+			w.loadRules(weeklyAlert + `, {record: each, expr: heat}, {alert: False, expr: '` + total + `', for: 1m}`)
+			w.runTo(60)
+			w.fail("block", true)
+			w.runTo(250)
+			series := string(model.FromStrings("__name__", "each", "host", "b"))
+			var points []promql.FPoint
+			var last string
+			var views int64
+			w.beforeQuery.Store(new(func(expr string) {
+				w.lock.Lock()
+				defer w.lock.Unlock()
+				points = slices.Concat(points, w.recorded[series])
+				delete(w.recorded, series)
+				if !lacks(expr == total, last == total, w.views.Load() > views) {
+					w.recorded[series], points = points, nil
+				}
+				last, views = expr, w.views.Load()
+			}))
+			assert.Empty(t, w.runTo(300), "a false page: %s", name)
+		})
+	}
+}
+
+// The rule of holed is deleted after it has left a hole from 1,000 s to 1,600 s. Through its offset, the recorder comes to that at 7,000 s.
+func TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-9000=1` + "\n" + `costly{host="a"} 0-1150=1 1150-1400=9 1400-9000=1`)
+			w.loadSlowly("g", holeRecorders)
+			w.makeHole(1000)
+			w.runTo(2500)
+			w.loadSlowly("g", wholeRecorder)
+			w.runTo(6300)
+			w.loadSlowly("reader", weeklyAlert+`, {record: before, expr: holed offset 100m > 5}, {alert: False, expr: costly offset 100m > 5 unless before}`)
+			pages := w.runTo(6800)
+			w.fail("block", lost)
+			assert.NotContains(t, pages+w.runTo(8000), "False", "a false page, with a lost block: %v", lost)
+		})
 	}
 }

@@ -83,7 +83,10 @@ func (w *world) find(matchers []*labels.Matcher) (found promql.Matrix) {
 	return found
 }
 
-func (w *world) View(context.Context, string) (*query.View, error) { return nil, nil }
+func (w *world) View(context.Context, string) (*query.View, error) {
+	w.views.Add(1)
+	return &query.View{}, nil
+}
 
 func (w *world) RunWhole(_ context.Context, _ string, work func()) error {
 	work()

@@ -66,6 +66,7 @@ type world struct {
 	// ahead is how far the partitions' clocks are ahead of the truth.
 	ahead   atomic.Int64
 	queries atomic.Int64
+	views   atomic.Int64
 	// beforeQuery, if it is set, is told of each query that is asked by itself.
 	beforeQuery atomic.Pointer[func(expr string)]
 

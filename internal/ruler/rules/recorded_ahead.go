@@ -61,7 +61,6 @@ func (e *replay) lastWhole(ctx context.Context, s span) (int64, error) {
 		if err != nil {
 			return 0, fault{err} // It is a scalar, or has become too long.
 		}
-		e.store.Refresh()
 		differences, _, err := e.store.QueryRange(ctx, expr, s.first, s.last, interval, e.sinceBase())
 		if err != nil {
 			return 0, err
@@ -76,12 +75,17 @@ func (e *replay) lastWhole(ctx context.Context, s span) (int64, error) {
 // queryWhole is queryAround, but leaves out the windows from the first in which a recorder's points are not all stored.
 // Its result is nil if that is all of them.
 func (e *replay) queryWhole(ctx context.Context, s span) (found *result, err error) {
+	if len(e.recorders) == 0 {
+		return e.queryAround(ctx, s, new(maxQueriesAround))
+	}
 	if s.last, err = e.lastWhole(ctx, s); err != nil || s.last < s.first {
 		return nil, err
 	}
+	e.store.Refresh() // The rule must see every write that the comparison saw.
 	if found, err = e.queryAround(ctx, s, new(maxQueriesAround)); err != nil {
 		return nil, err
 	}
+	e.store.Refresh() // The comparison must see every deletion that the rule saw.
 	if s.last, err = e.lastWhole(ctx, s); err != nil || s.last < s.first {
 		return nil, err
 	}

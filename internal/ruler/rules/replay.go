@@ -315,8 +315,13 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 			own[r.Key] = gap
 		}
 	}
+	// The recorders have yet to note the gap that a hole in their own input will give them.
+	reads := e.rule.reads
+	for _, recorder := range e.recorders {
+		reads = slices.Concat(reads, recorder.reads)
+	}
 	for _, o := range slices.Concat(gaps, e.DroppedGaps, e.Graph.ShortOutputs(e.State.ID, own)) {
-		for _, s := range e.rule.reads {
+		for _, s := range reads {
 			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && (o.affects(s, first) || o.flawIn(s, first) != flawless) {
 				return fault{errGapAhead}
 			}

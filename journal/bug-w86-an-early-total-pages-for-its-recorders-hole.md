@@ -1,0 +1,27 @@
+# W86: a total beside a lost block paged for a hole that its recorder read
+
+## How it showed
+
+In an attack on [D15's early totals](bug-d15-lost-block-stops-a-group.md), in simulation. A recording rule had left a hole, and was then deleted. A second recorder read its metric with an offset, and an alert joined what that one recorded.
+While their group waited for a block, the alert fired for the hole. Without the loss it is suspended there, and never fires.
+
+## The cause
+
+A recorder that reads a hole gets a gap of its own, but only from the group's own windows. The early pass asked whether the alert reads a gap, and it did not yet. The comparison passed too, since the recorder's expression had no result in the hole and nothing was stored.
+A recorder that reads another rule is never trusted so, but the deleted rule no longer counted as one.
+
+## The fix
+
+Before it commits a transition, such an alert also checks for gaps what its recorders read.
+
+## The tests
+
+`TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads`, in `internal/ruler`, fails without the fix.
+
+## What it cost
+
+Such an alert waits for its group, as it did before the early totals.
+
+## How it was attacked
+
+No second reader has attacked this fix yet.
