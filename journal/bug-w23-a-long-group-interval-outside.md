@@ -13,7 +13,7 @@ The ruler did not know an outside Alertmanager's routes, and assumed the default
 Just before it resolves a page that has been shown for less time than it really fired, the dispatcher reads the Alertmanager's `/api/v2/status`. The longest `group_wait` or `group_interval` of any route, and 10 s, is then the bound, if that is over the default.
 
 At first, one question that failed meant the defaults. Now a question that gets no answer, or 429, 500, 502, 503 or 504, is asked again every 10 s for a minute, and the page is left firing meanwhile.
-From cluster version 7, a leader that posts through another node reads the status through that one too. And the routes are read for the very plan that is then sent: by reading, a page that came due during the commit between them was resolved without a question.
+From cluster version 7, a leader that posts through another node reads the status through that one too. And the routes are read for the very plan that is then sent: a page that came due during the commit between them was resolved without a question.
 
 ## The tests
 
@@ -21,6 +21,7 @@ From cluster version 7, a leader that posts through another node reads the statu
 `TestALatePageOutlastsALongGroupIntervalOfAnOutsideAlertmanager` was marked as expected to fail. It had no Alertmanager to ask, so it is now given the interval. Neither runs a real Alertmanager. The status of one was read once by hand, and gave the 15 minutes of its route.
 
 `TestALatePageIsNotCutShortBecauseOneQuestionForTheRoutesFailed` and `TestALatePageOutlastsALongGroupIntervalThoughItsLeaderIsCutOffFromAlertmanager` fail without the further questions, and without the relay.
+`TestALatePageThatComesDueDuringACommitIsNotCutShort` fails if the routes are read before the commit.
 
 ## What it cost
 
@@ -37,6 +38,8 @@ Alertmanager pages for it, only because data was late. `TestAPageThatBeganLateDo
 
 A second reader saw the first test fail when the routes are ignored. They broke the fix in two ways: with a renamed group, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md),
 and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-not-repeated.md). They did not run a real Alertmanager either.
+A question that hung then took its time from the next post, which is [W89](bug-w89-a-question-uses-up-a-posts-time.md). That reader agrees with the argument below.
+The minute of further questions is the same choice on a smaller scale: by reading, an alert can outlast its silence by that minute where the status is never answered.
 
 ## What is left
 

@@ -59,6 +59,7 @@ Having the successor repeat its page once the resolution has arrived was weighed
 A second reader saw five tests fail without the fix. `TestARuleThatKeepsMovingLeavesItsAlertAsItIsAtEveryAlertmanager` then moved a flapping alert's rule again and again, with holds, elections, restarts and outages of two Alertmanagers.
 No alert was left firing or left resolved, and every revision was finished. On three real nodes, `TestARuleThatMovesTwiceInAHoldIsNotResolvedWhileItFires` gets one resolution, at the true time, and fails with the program from before the fix.
 They broke it with a long `group_interval`, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md). A tenant's own pager as the destination was only read.
+The ordering let later pages keep an earlier one waiting for longer than 15 s, which is [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md).
 
 ## What is left
 
@@ -68,3 +69,4 @@ No fix is possible for that. In one history the request was lost, and the succes
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
 
 By reading, the successor can also fail to know whom to ask. That takes a change of its leader, or its being made, during that one request, and besides either a catalog that lags on one of the two nodes or a resolution that comes over 10 minutes after another destination's. No test shows that.
+The argument above does not cover it: a page could ask every partition, at the cost of a call to each before every page. That has not been built.

@@ -140,8 +140,10 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
-			if state.askAgainAt > mono {
-				next = min(next, state.askAgainAt-mono)
+			for _, at := range state.askAgainAt {
+				if at > mono {
+					next = min(next, at-mono)
+				}
 			}
 			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
@@ -215,6 +217,11 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 	p := state.planFor(pages, to, now, planned)
 	if d.learnRoutes(ctx, r, state, p.resolved) {
 		p = state.planFor(pages, to, now, planned)
+		// A post's time runs from the last commit, and the question may have taken much of it.
+		confirmed = d.Clock.Mono()
+		if err := d.Log.Commit(ctx); err != nil {
+			return err
+		}
 	}
 	notifications := d.news(r, state, p)
 	if repeat {

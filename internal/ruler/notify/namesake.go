@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -69,26 +70,26 @@ func namesakeOf(page *rulestate.Page, to uint64) Namesake {
 
 // A namesakeTimer knows the pages that have lately had to wait for a namesake.
 type namesakeTimer struct {
-	waiting    map[uint64]bool
-	askAgainAt time.Duration
+	// askAgainAt has a time for each, so that pages which keep coming do not put off the earlier ones.
+	askAgainAt map[uint64]time.Duration
 	// nextSince is when this leader first saw that each page was to be sent next.
 	nextSince map[uint64]time.Duration
 }
 
 func (t *namesakeTimer) wait(page uint64, until time.Duration) {
-	if t.waiting == nil {
-		t.waiting = map[uint64]bool{}
+	if t.askAgainAt == nil {
+		t.askAgainAt = map[uint64]time.Duration{}
 	}
-	t.waiting[page], t.askAgainAt = true, until
+	t.askAgainAt[page] = until
 }
 
 // notWaiting leaves out the pages that it is too soon to ask about again.
 func (t *namesakeTimer) notWaiting(pages []*rulestate.Page, mono time.Duration) []*rulestate.Page {
-	if mono >= t.askAgainAt {
-		t.waiting = nil
+	maps.DeleteFunc(t.askAgainAt, func(_ uint64, at time.Duration) bool { return at <= mono })
+	if len(t.askAgainAt) == 0 {
 		return pages
 	}
-	return slices.DeleteFunc(slices.Clone(pages), func(page *rulestate.Page) bool { return t.waiting[page.ID] })
+	return slices.DeleteFunc(slices.Clone(pages), func(page *rulestate.Page) bool { return t.askAgainAt[page.ID] != 0 })
 }
 
 // spareNamesakes takes out of a batch the resolutions that would end another group's page. It returns those that are left to such a page.

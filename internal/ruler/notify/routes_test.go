@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"log/slog"
@@ -254,4 +255,75 @@ func TestALatePageOutlastsALongGroupIntervalThoughItsLeaderIsCutOffFromAlertmana
 		require.Greater(t, r.resolved[0]-r.firing[0], 15*time.Minute, "it is resolved before its group's turn")
 		require.Less(t, r.resolved[0]-r.firing[0], 16*time.Minute)
 	})
+}
+
+// A sluggish Alertmanager takes eight seconds for alerts, and never answers a question.
+type sluggish struct{ *recorder }
+
+func (s sluggish) RoundTrip(r *http.Request) (*http.Response, error) {
+	var taken <-chan time.Time
+	if r.Method == http.MethodPost {
+		taken = time.After(8 * time.Second)
+	}
+	select {
+	case <-taken:
+		return s.recorder.RoundTrip(r)
+	case <-r.Context().Done():
+		return nil, r.Context().Err()
+	}
+}
+
+func TestAQuestionThatHangsTakesNoTimeFromThePostThatFollows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		sendLatePage(t, r, sluggish{r})
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Less(t, r.resolved[0]-r.firing[0], maxShown+2*time.Minute)
+	})
+}
+
+// A slowLog takes some time for each commit.
+type slowLog struct {
+	*recorder
+	takes time.Duration
+}
+
+func (l slowLog) Commit(ctx context.Context, ops ...rulestate.Op) error {
+	if !clock.Sleep(ctx, l.takes) {
+		return ctx.Err()
+	}
+	return l.recorder.Commit(ctx, ops...)
+}
+
+// Another alert begins to fire at each moment around the end of the default turn, so the late page comes due during one of its commits.
+func TestALatePageThatComesDueDuringACommitIsNotCutShort(t *testing.T) {
+	for opened := maxShown - 5*time.Second; opened < maxShown+10*time.Second; opened += time.Second {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			now := func() int64 { return time.Now().UnixMilli() }
+			start, end := now()-time.Hour.Milliseconds(), now()-(40*time.Minute).Milliseconds()
+			late, other := model.FromStrings("alertname", "A"), model.FromStrings("alertname", "B")
+			_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: end, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: late, FiredAt: start}}}}},
+				rulestate.Advance{Group: 1, Revision: 1, Window: end, Next: end + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{late}}}})
+			d := NewDispatcher(DispatcherConfig{
+				Client: clientOf(configured{r, "route: {group_interval: 15m}"}), State: r.state, Log: slowLog{r, 3 * time.Second},
+				Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now, Expr: func(rulestate.RuleID) string { return "" },
+			})
+			go d.Run(t.Context())
+			time.Sleep(opened)
+			_ = r.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: end + 1, Next: end + 2, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{{Labels: other, FiredAt: end + 1}}}}})
+			d.Wake()
+			time.Sleep(20 * time.Minute)
+
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			require.NotEmpty(t, r.resolved)
+			assert.Greater(t, r.resolved[0]-r.firing[0], 15*time.Minute, "the other alert began after %v", opened)
+		})
+	}
 }

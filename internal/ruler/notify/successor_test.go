@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -96,5 +97,38 @@ func overtakeResolution(t *testing.T, straggle time.Duration) {
 		for _, resolved := range alertmanager.resolved {
 			require.Less(t, resolved, fired, "the successor's page is ended")
 		}
+	})
+}
+
+// Another alert begins to fire every second, while the partition that may have their namesakes leaves each question unanswered.
+func TestAPageIsNotKeptWaitingByLaterOnesThatWaitToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		now := func() int64 { return time.Now().UnixMilli() }
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		d := NewDispatcher(DispatcherConfig{
+			Client: clientOf(configured{recorder: r}), State: r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler), Now: now,
+			Expr: func(rulestate.RuleID) string { return "" },
+			Resolutions: func(_ context.Context, _ string, _ uint64, opening []*rulestate.Page) (found []Namesake) {
+				time.Sleep(2 * time.Second)
+				for _, page := range opening {
+					found = append(found, Namesake{Labels: page.Labels})
+				}
+				return found
+			},
+		})
+		go d.Run(t.Context())
+		_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: now(), Next: now(), Rules: []rulestate.RuleKey{1}})
+		for host := range 120 {
+			alert := rulestate.Alert{Labels: model.FromStrings("alertname", "A", "host", strconv.Itoa(host)), FiredAt: now()}
+			_ = r.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: now(), Next: now() + 1000, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}}})
+			d.Wake()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.firing)
+		require.Less(t, r.firing[0], LongestOnItsWay+5*time.Second)
 	})
 }
