@@ -15,7 +15,7 @@ It was acknowledged and listed as `pending`, and its alerts paged. The senders o
 ## The fix
 
 While a node's machine is over 5 s ahead of the node's time, a silence that begins within 5 s of what the machine shows begins at once. The client has made the same step, so it means the present. The silence ends when it says.
-The machine's clock is taken as it was when the request's headers arrived, so it does not matter how long the request waits for its body, or for its turn at the node. And the UI no longer names a start, just as `tidemark silence` names none.
+The machine's clock is also taken as it was when the request's headers arrived, so it does not matter how long the request waits for its body, or for its turn at the node. And the UI no longer names a start, just as `tidemark silence` names none.
 
 Beginning every silence at once that the machine takes to have begun would let one wrong clock start tomorrow's maintenance window today.
 
@@ -42,6 +42,8 @@ A second reader took the fix out, and its test failed because the silenced alert
 
 `tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
 Two narrow cases remain. A request that is over 5 s on its way is `pending` as before. And if one machine alone is an hour ahead, a silence that it is sent for an hour from now, to within 5 s, mutes at once.
+
+Going by the headers alone failed a client that reads its clock after it has sent them, which is [C49](bug-c49-a-silence-whose-start-follows-its-headers.md). That reader agrees with the argument below, and only read the UI's change.
 
 ## What is left
 

@@ -179,35 +179,37 @@ func TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce(t *testing.T) {
 	assert.Empty(t, hook.distinct("firing Muted"), "the silenced alert paged")
 }
 
-// The request's headers arrive at once, and its body eight seconds later.
+// The request's headers arrive at once, and its body eight seconds later. The client reads its clock before that wait, or after it.
 func TestASilenceThatWaitsAtItsNodeAfterAStepOfAllClocksBeginsAtOnce(t *testing.T) {
 	t.Parallel()
-	const step = time.Hour
+	const step, wait = time.Hour, 8 * time.Second
 	c := clustertest.Start(t, localcluster.Config{Nodes: 1, Partitions: 2})
 	m := team{t, c.Nodes[0].URL, "a"}
 	m.configure(startWebhook(t).URL, true)
 	m.silence("Other") // It waits until the node has compared its clock.
 	stepClock(t, c.Nodes[0], step, time.Hour)
-	var made struct{ SilenceID string }
-	eventually(t, func(t *assert.CollectT) {
-		body, sender := io.Pipe()
-		begins := time.Now().Add(step)
-		go func() {
-			fmt.Fprintf(sender, `{"matchers": [{"name": "alertname", "value": "Muted"}], "startsAt": %q, `, begins.Format(time.RFC3339Nano))
-			time.Sleep(8 * time.Second)
-			fmt.Fprintf(sender, `"endsAt": %q}`, begins.Add(time.Hour).Format(time.RFC3339))
-			sender.Close()
-		}()
-		request, err := http.NewRequest("POST", m.url+"/alertmanager/api/v2/silences", body)
-		require.NoError(t, err)
-		request.Header.Set("X-Scope-OrgID", m.id)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		require.Equal(t, http.StatusOK, response.StatusCode)
-		require.NoError(t, json.NewDecoder(response.Body).Decode(&made))
-	})
-	assert.Contains(t, m.must("GET", "/alertmanager/api/v2/silence/"+made.SilenceID, "").body, `"active"`, "the silence is left pending")
+	for _, readAfter := range []time.Duration{0, wait} {
+		var made struct{ SilenceID string }
+		eventually(t, func(t *assert.CollectT) {
+			body, sender := io.Pipe()
+			begins := time.Now().Add(step + readAfter)
+			go func() {
+				fmt.Fprint(sender, `{"matchers": [{"name": "alertname", "value": "Muted"}], `)
+				time.Sleep(wait)
+				fmt.Fprintf(sender, `"startsAt": %q, "endsAt": %q}`, begins.Format(time.RFC3339Nano), begins.Add(time.Hour).Format(time.RFC3339))
+				sender.Close()
+			}()
+			request, err := http.NewRequest("POST", m.url+"/alertmanager/api/v2/silences", body)
+			require.NoError(t, err)
+			request.Header.Set("X-Scope-OrgID", m.id)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			defer response.Body.Close()
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			require.NoError(t, json.NewDecoder(response.Body).Decode(&made))
+		})
+		assert.Contains(t, m.must("GET", "/alertmanager/api/v2/silence/"+made.SilenceID, "").body, `"active"`, "the silence is left pending: its clock was read after %v", readAfter)
+	}
 }
 
 // The step is the fault clock-behind of tidemark-lab. The node believes it, because its sender is catching up with a backlog.

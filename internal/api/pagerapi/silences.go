@@ -160,9 +160,9 @@ func (a api) postSilence(r *request) error {
 	if err != nil {
 		return err
 	}
-	// amtool begins a silence at once by naming its own time. After a step forwards that is ahead of now. It is
-	// compared with what the machine showed when the request arrived, since that may have waited for its turn or its body.
-	if a.SteppedTo(s.StartsAt + time.Since(r.arrived).Milliseconds()) {
+	// amtool begins a silence at once by naming its own time. After a step forwards that is ahead of now. The request may have
+	// waited for its turn or its body, and its client may have read the clock before that wait or after it.
+	if a.SteppedTo(s.StartsAt) || a.SteppedTo(s.StartsAt+time.Since(r.arrived).Milliseconds()) {
 		s.StartsAt = now
 	}
 	var old *pagerstate.Silence
