@@ -434,6 +434,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W81](bug-w81-a-failing-recorder-moves.md) **(open)**: a failing recorder moved, and its readers paged for the series that had been left out. They still can if only its successor fails.
 - [W82](bug-w82-endless-edits-hold-a-reader.md): before an upgrade was finalized, endless edits of a group held the readers of its alerts.
 - [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md): a merged gap held all its readers for the longest interval of its parts.
+- [W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md): a total beside a lost block paged for a hole that its recorder read.
+- [W87](bug-w87-an-early-total-reads-an-older-view.md): a total beside a lost block could read less than was checked for it.
+- [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
+- [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
 
 ### Storage, backups and imports
 
@@ -543,6 +547,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [K32](bug-k32-a-run-of-failures-holds-for-good.md): a steady trickle of failed requests held a tenant's alerts for as long as it lasted.
 - [K33](bug-k33-a-restart-forgets-points-of-a-step.md): a restart during the trial of a step made queries short again.
 - [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) **(open)**: a silence that was made after a step of all clocks muted nothing. One that is slow to arrive still begins late.
+- [C49](bug-c49-a-silence-whose-start-follows-its-headers.md): after a step, a silence was left pending if its client read the clock after sending the headers.
 - [N15](bug-n15-date-set-back-in-the-pager.md): when a wrong date was set back, resolved alerts paged again and expired silences muted.
 - [S3](bug-s3-wrong-date-deletes-history.md): a node that started once with a wrong date deleted its history.
 

@@ -1310,7 +1310,8 @@ Each run is judged as strictly as before. But the stage as a whole puts less loa
 ## A successor that asks for resolutions
 
 `TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` lost its mark with the fix of [W27](bug-w27-a-renamed-group-resolves-its-successor.md). Its successor's dispatcher is now given the new question, as a scheduler gives it.
-Its times and assertions are the same, and it fails if the dispatcher does not ask. It shares its steps with the marked test of what is left. No second reader has checked this yet.
+Its times and assertions are the same, and it fails if the dispatcher does not ask. It shares its steps with the marked test of what is left.
+A second reader agrees. They saw it fail without the question, and the marked test fail for the ended page.
 
 ## Merged gaps
 
@@ -1368,7 +1369,8 @@ A second reader agrees. One turn would pass only because a new claim allows noth
 ## A total that still cannot be evaluated early
 
 Since [D15](bug-d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` fires while its group waits for a block. Two tests of `internal/ruler/lost_block_test.go` used it to show whether the group waits, so theirs is now `sum(each @ end()) > 5`, which has the same values and is never evaluated early.
-The marked test keeps the plain sum, and has lost its mark. No time or assertion has changed. No second reader has checked this yet.
+The marked test keeps the plain sum, and has lost its mark. No time or assertion has changed.
+A second reader agrees. With the plain sum, an early pass could page where those tests mean to show that the group goes on. In a group's own window, `@ end()` is that window.
 
 ## A change of bucket outlasts a restart
 

@@ -55,7 +55,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
 | [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
-| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that arrives after its timeout | |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
@@ -106,6 +105,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | [D59](bug-d59-a-block-in-doubt.md) | A block for the next version of an ID that was left in doubt | Ending the doubt after a day. No bucket promises a bound on its listing's lag |
 | [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvage after a new ID, when the listing lags and `latest` is unreadable | Recording the old ID's numbers, to salvage later. It is a new format for three faults at once, and the answers are marked |
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that lags | A conditional write, which the interface to a bucket lacks |
+| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder that moves while its series are left out, and whose successor fails | Holding the readers for five minutes after each such move. That loses pages whenever a full tenant drops a recorder |
