@@ -46,7 +46,7 @@ but for the one that a deleted rule still pages after an outage of the bucket.
 
 `TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` was marked too. `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss` plays eight expressions on random hosts with the loss and without, and demands the same pages. It passed for 60 seeds, and CI runs four.
 Without the comparison, it and three other tests fail. `TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` fails without the second comparison. The test of [W87](bug-w87-an-early-total-reads-an-older-view.md) needs the first, which is for a write that lands late, and the fresh views between the queries.
-`TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock` passes on three real nodes.
+`TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock` passes on three real nodes. Without the early totals it was still waiting for its page when it was stopped, after almost four minutes.
 
 ## What it cost
 

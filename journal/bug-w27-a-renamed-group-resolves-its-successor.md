@@ -60,6 +60,7 @@ A second reader saw five tests fail without the fix. `TestARuleThatKeepsMovingLe
 No alert was left firing or left resolved, and every revision was finished. On three real nodes, `TestARuleThatMovesTwiceInAHoldIsNotResolvedWhileItFires` gets one resolution, at the true time, and fails with the program from before the fix.
 They broke it with a long `group_interval`, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md). A tenant's own pager as the destination was only read.
 The ordering let later pages keep an earlier one waiting for longer than 15 s, which is [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md).
+Once, by hand, a firing alert's group was renamed eight times while three real nodes were upgraded from version 6 one by one, and finalized. Each deletion resolved it once, and each successor paged within about 3 s and was not ended. No request was slow in that run.
 
 ## What is left
 
