@@ -26,3 +26,8 @@ Old blocks are merged with new ones by the same rule as those are with each othe
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+Another reader gave the random test of merges an upgrade, between its 2nd and its 21st period, and ran 6,000 seeds. After each merge they checked that the list reads the first value of every time, and that each value from after the upgrade is the first since then, or since its block's first period.
+No seed had a wrong value, against 872 without the fix. No merge had too many series, and merging always ended. That model was not kept, and no real nodes were used.

@@ -1,20 +1,33 @@
-# D60: a recovered partition that has left its ID in doubt salvages nothing
+# D60: a recovered partition that had left its ID in doubt salvaged nothing
 
-**This bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
+**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). Such a partition now salvages its blocks, unless it has purged a deletion meanwhile.
 
-## How it shows
+## How it showed
 
-A partition goes on from an old replica, whose blocks the lost replicas had merged and deleted. The listing lags, and the object `latest` cannot be read, both for a minute or two. The leader gives the list a new ID, and that list still names the deleted blocks, also once the listing has caught up.
-Answers that need them are marked incomplete. Their points stay in the later blocks, from which a restore brings them back. This was played in one process, and has not been seen on real nodes.
+A partition goes on from an old replica, whose blocks the lost replicas had merged and deleted. The listing lags, and the object `latest` cannot be read, both for a minute or two. The leader gives the list a new ID, and that list still named the deleted blocks, also once the listing had caught up.
+Answers that needed them were marked incomplete. Their points stayed in the later blocks, from which a restore brings them back. This was played in one process, and has not been seen on real nodes.
 
 ## The cause
 
-Points are salvaged from a later list only as the list gets its new ID, since until then the numbers of series and tenants mean the same in both. At that moment the leader could not find the later list.
+Points were salvaged from a later list only as the list got its new ID, since until then the numbers of series and tenants mean the same in both. At that moment the leader could not find the later list.
 
-## The test
+## The fix
 
-`TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags` in `internal/shard` is marked as expected to fail.
+A doubted predecessor records its highest serial number, in the form that [D59](bug-d59-a-block-in-doubt.md#the-fix) describes. At each step the leader looks for a later list under that ID, and salvages from it up to that number. The tenants need no record, since only those of the missing blocks are read. A failure holds up no other work on blocks.
 
-## What could be tried
+## The tests
 
-Nothing has been built. The leader could keep its ID while the bucket lacks one of its blocks, but a block that is really lost would then bring P63 back. A doubted predecessor could record its highest serial number and its tenants, so that the points could be salvaged later.
+These are in `internal/shard`.
+
+- `TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags` was the marked test, and passes unchanged.
+- `TestPointsThatAreSalvagedAfterADoubtGoToTheirOwnSeries` has given the lost replicas' numbers to other series and tenants. It fails with the list's present serial number in place of the recorded one.
+- `TestASalvageAfterADoubtBringsBackNoDeletedPoints` has a deletion that is still to be purged, and one that has been.
+
+## What it cost
+
+A partition with a doubted predecessor lists its folder at each step, and so every ten seconds while it is idle. That ends when it has no block of an earlier ID left, or purges a deletion. If the later list's blocks are lost too, each step tries them again.
+
+## What failed first, and what is left
+
+The list forgets a deletion once that is purged, and the later list's blocks may still have its points. So nothing is salvaged after any purge. We tried it without that condition: the partition was whole again, but `TestASalvageAfterADoubtBringsBackNoDeletedPoints` failed, since its purged deletion was undone. A marked answer is the lesser harm.
+`TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged` is marked as expected to fail. To keep every deletion for as long as the doubt lasts would mend it, but a doubt never ends, and that was not built.

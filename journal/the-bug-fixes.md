@@ -47,6 +47,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
 | [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
+| [D59](bug-d59-a-block-in-doubt.md) | Without `latest`, an upload that the log never accepted, and a lost log's block whose list the listing lacks | |
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
@@ -83,6 +84,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early by what their recorders remembered. It paged falsely after a deletion. Comparing what is stored has since mended a group's own totals | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
+| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvaging after a doubt though a deletion has been purged. It undid the deletion | Keeping every deletion for as long as the doubt lasts |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
@@ -102,9 +104,7 @@ These have neither a failed attempt nor a proof for all that is left.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
-| [D59](bug-d59-a-block-in-doubt.md) | A block for the next version of an ID that was left in doubt | Ending the doubt after a day. No bucket promises a bound on its listing's lag |
-| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvage after a new ID, when the listing lags and `latest` is unreadable | Recording the old ID's numbers, to salvage later. It is a new format for three faults at once, and the answers are marked |
-| [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that lags | A conditional write, which the interface to a bucket lacks |
+| [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |

@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -38,6 +38,7 @@ func (sh *Shard) listBucket(ctx context.Context) ([]string, error) {
 		}
 	}
 	objects = append(objects, latest...)
+	objects = append(objects, sh.unlistedSuccessor(ctx, objects)...)
 	return append(objects, sh.unlistedBlocks(ctx, objects)...), ctx.Err()
 }
 
@@ -58,6 +59,27 @@ func (sh *Shard) unlistedList(ctx context.Context, listed []string) ([]string, e
 		return nil, nil
 	}
 	return names, nil
+}
+
+// unlistedSuccessor returns the name of the list after the logged one, if that can be read and no later list is among the listed objects.
+// A stale leader may have set the pointer back, but cannot have removed that list.
+func (sh *Shard) unlistedSuccessor(ctx context.Context, listed []string) []string {
+	logged, _ := sh.lists()
+	if _, later := logged.LatestSuccessor(listed); later || sh.hasChosenID(logged) {
+		return nil
+	}
+	name := (&block.List{ID: logged.ID, Version: logged.Version + 1}).ObjectName()
+	if _, err := sh.blocks.ReadRecord(ctx, name); err != nil {
+		return nil
+	}
+	return []string{name}
+}
+
+// mayReplacePointer reports whether a leader may write a pointer that it has failed to read. One that got no answer may be cut off,
+// and have lost its place meanwhile, so it first tries again for as long as any other leader would.
+func (sh *Shard) mayReplacePointer(list *block.List, failure error) bool {
+	answered := errors.Is(failure, bucket.ErrRefused) || errors.Is(failure, fs.ErrPermission) || errors.Is(failure, bucket.ErrDamaged)
+	return sh.hasChosenID(list) && (answered || sh.pointerFailures.Load() >= maxPointerFailures)
 }
 
 // hasChosenID reports whether no other log can have gone on with a list's ID. A log goes back only while its replicas are closed.
@@ -84,8 +106,9 @@ func (c *compaction) leaveInDoubt(logged *block.List) error {
 	c.follow(logged)
 	c.next.ID = rand.Uint64()
 	c.next.Predecessors = c.lineage(logged)
-	if c.store.cfg.ClusterVersion() >= release.DoubtedPredecessors {
-		c.next.Predecessors[len(c.next.Predecessors)-1].Doubted = true
+	if n := len(logged.Predecessors); len(c.next.Predecessors) > n {
+		c.next.Predecessors[n].Doubted = true
+		c.next.Predecessors[n].Serial = logged.Serial
 	}
 	if err := c.publish(nil); err != nil {
 		return err

@@ -17,12 +17,13 @@ import (
 // from the bucket. Their points are in the blocks of the last list that those replicas saved. That list cannot simply be
 // adopted: it also has series and tenants that came later, under numbers which this log gives to others. So the points are
 // copied into new blocks. That must happen as the list gets its new ID, since until then all its numbers mean the same in both.
+// A list that has left its ID in doubt records how far they did, and is salvaged once the later list shows.
 
 // salvage publishes the served list under a new ID, with new blocks in place of those that a later list has replaced and
 // the bucket lacks. It reports false if there are none, or if their points are lost. If the log has gone back, there must be no
 // predecessors: the later blocks are then no garbage, since they have points that only a restore brings back.
 func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, _ error) {
-	later, gone, err := c.findReplaced()
+	later, gone, err := c.findReplaced(c.served.List)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -30,8 +31,6 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 	if err != nil {
 		return false, err
 	}
-	source, inputs := c.salvageSource(later, gone)
-	defer inputs.release()
 	next := *c.served.List
 	next.ID = rand.Uint64()
 	next.Version = c.next.Version
@@ -41,6 +40,30 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 		// Under the logged ID the new blocks are collected in their time, whether or not the log accepts the new one.
 		c.namedFor = &block.List{ID: logged.ID, Version: next.Version}
 	}
+	return c.copyFrom(later, c.served.List, gone)
+}
+
+// salvageAfterDoubt is salvage for a list that got its new ID before the bucket showed a later one.
+func (c *compaction) salvageAfterDoubt() (published bool, _ error) {
+	for _, shared := range c.served.LeftInDoubt() {
+		later, gone, err := c.findReplaced(shared)
+		if err != nil {
+			return false, err
+		}
+		if len(gone) > 0 {
+			if c.next.IsOvertaken(c.objects) {
+				return false, errOvertaken
+			}
+			return c.copyFrom(later, shared, gone)
+		}
+	}
+	return false, nil
+}
+
+// copyFrom publishes c.next with new blocks in place of those that are gone. Shared is the last list that both logs had.
+func (c *compaction) copyFrom(later, shared *block.List, gone []*block.Meta) (published bool, _ error) {
+	source, inputs := c.salvageSource(later, shared, gone)
+	defer inputs.release()
 	c.checked = true // It may have none of the served blocks, but the later list shows that this is the partition's bucket.
 	built, err := c.build("salvage", source)
 	if err != nil {
@@ -70,9 +93,9 @@ func (c *compaction) confirmLatest() (*block.List, error) {
 	return logged, nil
 }
 
-// findReplaced returns the last list that was saved under the served one's ID, and the served blocks that it has replaced
+// findReplaced returns the last list that was saved under the shared one's ID, and the served blocks that it has replaced
 // and the bucket lacks.
-func (c *compaction) findReplaced() (later *block.List, gone []*block.Meta, err error) {
+func (c *compaction) findReplaced(shared *block.List) (later *block.List, gone []*block.Meta, err error) {
 	if !c.served.InBucket {
 		return nil, nil, nil
 	}
@@ -81,7 +104,7 @@ func (c *compaction) findReplaced() (later *block.List, gone []*block.Meta, err 
 		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
 	gone = slices.DeleteFunc(slices.Clone(c.served.Blocks), func(m *block.Meta) bool { return m.LossRecord || c.isListed(m) })
-	name, found := c.served.LatestSuccessor(c.objects)
+	name, found := shared.LatestSuccessor(c.objects)
 	if len(gone) == 0 || !found {
 		return nil, nil, nil
 	}
@@ -90,7 +113,7 @@ func (c *compaction) findReplaced() (later *block.List, gone []*block.Meta, err 
 		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
 	saved, err := DecodeSavedList(data)
-	if err != nil || !saved.Blocks.MayReplace(c.served.List) {
+	if err != nil || !saved.Blocks.MayReplace(shared) {
 		return nil, nil, nil // The blocks stay listed, so answers that need them stay incomplete.
 	}
 	return saved.Blocks, slices.DeleteFunc(gone, func(m *block.Meta) bool { return !saved.Blocks.HasReplaced(m.Name) }), nil
@@ -101,6 +124,8 @@ type salvageSource struct {
 	*blockSource
 	// spans has, by tenant's number, the time that those blocks cover.
 	spans map[uint32]timeSpan
+	// serial is the highest that stands for the same series in both logs.
+	serial uint64
 }
 
 type timeSpan struct{ minT, maxT int64 }
@@ -121,7 +146,7 @@ func spansOf(blocks []*block.Meta) map[uint32]timeSpan {
 }
 
 // salvageSource also returns the blocks that it reads, which must be released.
-func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salvageSource, *history) {
+func (c *compaction) salvageSource(later, shared *block.List, gone []*block.Meta) (*salvageSource, *history) {
 	spans := spansOf(gone)
 	var inputs block.List
 	for _, m := range later.Blocks {
@@ -130,14 +155,14 @@ func (c *compaction) salvageSource(later *block.List, gone []*block.Meta) (*salv
 			return wanted && m.Overlaps(s.Tenant, span.minT, span.maxT)
 		}
 		if !m.LossRecord && slices.ContainsFunc(m.Tenants, overlaps) {
-			// After the last period that is sealed here, the two logs may have different deletions under the same numbers.
+			// After the last period that both have sealed, the two logs may have different deletions under the same numbers.
 			input := *m
-			input.Purged = min(m.Purged, c.served.Sealed)
+			input.Purged = min(m.Purged, shared.Sealed)
 			inputs.Blocks = append(inputs.Blocks, &input)
 		}
 	}
 	h := c.acquire(&inputs)
-	return &salvageSource{blockSource: c.sourceOf(h.blocks, gone), spans: spans}, h
+	return &salvageSource{blockSource: c.sourceOf(h.blocks, gone), spans: spans, serial: shared.Serial}, h
 }
 
 func (s *salvageSource) list(ctx context.Context, t *tenant, into *seriesList) error {
@@ -150,7 +175,7 @@ func (s *salvageSource) list(ctx context.Context, t *tenant, into *seriesList) e
 func (s *salvageSource) read(ctx context.Context, t *tenant, series *listedSeries, minT, maxT int64, into *chunk.Points) error {
 	span := s.spans[t.number]
 	minT, maxT = max(minT, span.minT), min(maxT, span.maxT)
-	if series.Key.Serial() > s.served.Serial || minT > maxT {
+	if series.Key.Serial() > s.serial || minT > maxT {
 		return nil
 	}
 	if err := s.blockSource.read(ctx, t, series, minT, maxT, into); err != nil {

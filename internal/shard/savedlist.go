@@ -58,7 +58,7 @@ func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]u
 	}
 	// While the listing lags, only the pointer tells a log that has gone back that it must take a new ID.
 	latest, err := sh.unlistedList(ctx, nil)
-	if err != nil && !sh.hasChosenID(served.List) {
+	if err != nil && !sh.mayReplacePointer(served.List, err) {
 		return err
 	}
 	if _, later := served.LatestSuccessor(latest); later {

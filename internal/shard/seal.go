@@ -127,6 +127,13 @@ func (c *compaction) step() (bool, error) {
 			return true, err
 		}
 	}
+	// It works on a copy, so that a failure holds up nothing else.
+	salvager := *c
+	salvager.next = new(*c.next)
+	published, salvageErr := salvager.salvageAfterDoubt()
+	if published {
+		return true, salvageErr
+	}
 	if left := block.Unexpired(c.next.Blocks, c.retentions); len(left) < len(c.next.Blocks) {
 		c.next.Blocks = left
 		return true, c.publish(nil)
@@ -140,7 +147,7 @@ func (c *compaction) step() (bool, error) {
 	}
 	// Merging comes before purging, of which there is always more to do while deletions keep coming.
 	// One damaged block must not keep the other windows from being merged.
-	var failures []error
+	failures := []error{salvageErr}
 	for _, inputs := range c.policy.Plan(slices.DeleteFunc(slices.Clone(c.next.Blocks), isLossRecord), c.now, c.retentions) {
 		built, err := c.rebuild(inputs)
 		if err == nil {
@@ -342,6 +349,11 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 	}
 	garbage, err := served.Garbage(objects)
 	sh.lacksBlocks = err != nil
+	// If the log has gone back and found that out late, the later list may name blocks of versions that this one has reached.
+	logged, _ := sh.lists()
+	if _, later := logged.LatestSuccessor(objects); later {
+		return nil, err
+	}
 	return garbage, err
 }
 

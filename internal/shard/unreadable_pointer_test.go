@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
@@ -63,7 +65,7 @@ func keepTrying(t *testing.T, r ...bucketUser) {
 }
 
 func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *testing.T) {
-	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
+	for _, version := range []release.Version{6, 7} {
 		b := &badSector{Bucket: emptyBucket()}
 		r := replicasOn(t, b, b)
 		sealPeriod(t, 1, r...)
@@ -76,7 +78,7 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 		require.EqualValues(t, 2, leader.served.Sealed)
 		require.Equal(t, []string{leader.served.ObjectName()}, pointedAt(t, leader))
 		require.Len(t, leader.served.Predecessors, 1)
-		require.Equal(t, version == release.DoubtedPredecessors, leader.served.Predecessors[0].Doubted)
+		require.True(t, leader.served.Predecessors[0].Doubted)
 		require.NoError(t, r[0].Adopt(t.Context()))
 		require.Equal(t, leader.served.Version, r[0].served.Version)
 
@@ -93,14 +95,11 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 }
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead(t *testing.T) {
-	goBackWithoutThePointer(t, release.DoubtedPredecessors)
+	goBackWithoutThePointer(t, 7)
 }
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
-	if knownbug.Open(t, "D59", "the only copy of the later points") {
-		return
-	}
-	goBackWithoutThePointer(t, release.DoubtedPredecessors-1)
+	goBackWithoutThePointer(t, 6)
 }
 
 // goBackWithoutThePointer has the listing catch up one object at a time, and show the later block before the list that names it.
@@ -142,9 +141,6 @@ func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeRead(t *t
 }
 
 func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags(t *testing.T) {
-	if knownbug.Open(t, "D60", "the list names a block that is gone") {
-		return
-	}
 	salvageWithoutThePointer(t, true)
 }
 
@@ -231,9 +227,6 @@ func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRea
 
 // The first leader chose the list's ID, and saves its list when the second has saved a later one. The third replica's log goes back.
 func TestAStaleLeaderThatCannotReadThePointerDoesNotHideTheLaterList(t *testing.T) {
-	if knownbug.Open(t, "D61", "the only copy of the later points") {
-		return
-	}
 	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: block.LatestListPointer, err: context.DeadlineExceeded}
 	lagging := &laggingBucket{Bucket: flaky}
 	r := replicasOn(t, lagging, lagging, lagging)
@@ -253,4 +246,184 @@ func TestAStaleLeaderThatCannotReadThePointerDoesNotHideTheLaterList(t *testing.
 	garbage, err := old.Garbage(t.Context())
 	require.NoError(t, err)
 	require.NotContains(t, garbage, leader.served.Blocks[1].Name, "the only copy of the later points")
+}
+
+// A slowPointer holds back a write of the pointer while hold is set, as a bucket may carry out a request late.
+type slowPointer struct {
+	bucket.Bucket
+	hold bool
+	late func() error
+}
+
+func (b *slowPointer) Put(ctx context.Context, name string, r io.Reader, size int64) error {
+	if !b.hold || path.Base(name) != block.LatestListPointer {
+		return b.Bucket.Put(ctx, name, r, size)
+	}
+	data, err := io.ReadAll(r)
+	b.late = func() error { return b.Bucket.Put(ctx, name, bytes.NewReader(data), size) }
+	return err
+}
+
+type staleSave struct {
+	// lastPeriod is how far the next leader seals. It saves only its last list.
+	lastPeriod uint64
+	// arrivesLate has an earlier write of the pointer arrive after that. Otherwise the stale leader saves with a read that times out.
+	arrivesLate bool
+	// listIsListed has the listing show the later list as soon as the later block.
+	listIsListed bool
+}
+
+// saveAsAStaleLeader has the first replica lose its place to the second. The third one's log then goes back.
+func saveAsAStaleLeader(t *testing.T, how staleSave) {
+	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: block.LatestListPointer, err: context.DeadlineExceeded}
+	slow := &slowPointer{Bucket: flaky, hold: true}
+	lagging := &laggingBucket{Bucket: slow}
+	r := replicasOn(t, lagging, lagging, lagging)
+	stale, leader, old := r[0], r[1], r[2]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	tryToSave(t, stale)
+	slow.hold = false
+	lagging.freeze(t)
+	for period := uint64(2); period <= how.lastPeriod; period++ {
+		sealPeriod(t, period, leader)
+	}
+	require.NoError(t, leader.SaveList(t.Context(), nil))
+	if how.arrivesLate {
+		require.NoError(t, slow.late())
+	} else {
+		flaky.failing.Store(true)
+		tryToSave(t, stale)
+		flaky.failing.Store(false)
+	}
+
+	endPeriod(2, start+10, old)
+	settleBlocks(t, old.Shard, start)
+	later, folder := leader.served.Blocks[1].Name, blockstore.PartitionFolder(0, 0)
+	lagging.frozen[folder] = append(lagging.frozen[folder], later)
+	if how.listIsListed {
+		lagging.frozen = nil
+	}
+	garbage, err := old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, later, "the only copy of the later points")
+}
+
+func TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone(t *testing.T) {
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 4})
+}
+
+func TestALateWriteOfThePointerDoesNotHideTheNextList(t *testing.T) {
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 2, arrivesLate: true})
+}
+
+func TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList(t *testing.T) {
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, arrivesLate: true, listIsListed: true})
+}
+
+func TestALateWriteOfThePointerDoesNotHideAListThatSkippedVersions(t *testing.T) {
+	if knownbug.Open(t, "D61", "the only copy of the later points") {
+		return
+	}
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, arrivesLate: true})
+}
+
+func TestTheLeaderThatChoseTheIDReplacesAPointerThatKeepsFailing(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	r := replicasOn(t, b)
+	sealPeriod(t, 1, r...)
+	b.bad.Store(true)
+	keepTrying(t, r...)
+	require.Equal(t, []string{r[0].served.ObjectName()}, pointedAt(t, r[0]))
+}
+
+// missAMergeInDoubt returns a replica that has left its ID in doubt, and has since given the numbers of the lost
+// replicas' series and tenant to others. Its listing lags until catchUp is called.
+func missAMergeInDoubt(t *testing.T) (_ survivor, catchUp func()) {
+	b := &badSector{Bucket: emptyBucket()}
+	lagging := &laggingBucket{Bucket: b}
+	r := replicasOn(t, b, lagging)
+	others, old := r[0], r[1]
+	for i, at := range []int64{longAgo, longAgo + 10} {
+		for _, each := range r {
+			appendNamed(each.Shard, "red", at, "kept", "gone")
+			each.Cut(uint64(i + 1))
+		}
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	require.NoError(t, old.Adopt(t.Context()))
+	lagging.freeze(t)
+	appendNamed(others.Shard, "red", longAgo+5, "lost")
+	appendNamed(others.Shard, "red", longAgo+6, "kept")
+	appendNamed(others.Shard, "blue", longAgo+5, "lost")
+	others.Cut(3)
+	settleBlocks(t, others.Shard, start)
+	require.NoError(t, others.SaveList(t.Context(), nil))
+	for _, input := range old.served.blocks {
+		require.NoError(t, others.blocks.DeleteObject(t.Context(), input.Name))
+		input.bytes.DropLocal()
+	}
+
+	b.bad.Store(true)
+	appendNamed(old.Shard, "red", longAgo+7, "new")
+	appendNamed(old.Shard, "green", longAgo+7, "new")
+	old.Cut(3)
+	keepTrying(t, old)
+	require.EqualValues(t, 3, old.served.Sealed)
+	return survivor{Shard: old.Shard, merged: others.served}, func() {
+		keepTrying(t, old)
+		lagging.frozen = nil
+		keepTrying(t, old)
+	}
+}
+
+func TestPointsThatAreSalvagedAfterADoubtGoToTheirOwnSeries(t *testing.T) {
+	s, catchUp := missAMergeInDoubt(t)
+	catchUp()
+	require.Equal(t, []int64{longAgo, longAgo + 6, longAgo + 10}, s.times(t, "red", "kept"))
+	for _, tenant := range []string{"red", "green"} {
+		require.Equal(t, []int64{longAgo + 7}, s.times(t, tenant, "new"))
+		require.Empty(t, s.times(t, tenant, "lost"))
+	}
+	garbage, err := s.Garbage(t.Context())
+	require.NoError(t, err)
+	for _, m := range s.merged.Blocks {
+		require.NotContains(t, garbage, m.Name, "it has points that only a restore brings back")
+	}
+}
+
+func (s survivor) deleteNamed(tenant, name string, minT, maxT int64) {
+	s.Delete(&Deletion{Tenant: tenant, Selectors: [][]*labels.Matcher{everything(tenant, "name", name).Matchers}, MinT: minT, MaxT: maxT})
+	s.Cut(s.period.number)
+}
+
+func TestASalvageAfterADoubtBringsBackNoDeletedPoints(t *testing.T) {
+	s, catchUp := missAMergeInDoubt(t)
+	s.deleteNamed("red", "gone", longAgo, longAgo+10)
+	catchUp()
+	require.Empty(t, s.times(t, "red", "gone"))
+	require.Len(t, s.times(t, "red", "kept"), 3)
+
+	// This deletion lies between the missing blocks, and so is purged without them.
+	s, catchUp = missAMergeInDoubt(t)
+	s.deleteNamed("red", "kept", longAgo+6, longAgo+6)
+	catchUp()
+	require.NotZero(t, s.served.Purged)
+	between := everything("red", "name", "kept")
+	between.MinT, between.MaxT = longAgo+6, longAgo+6
+	got, err := query(t, s.store, between)
+	require.NoError(t, err)
+	require.Empty(t, got)
+}
+
+func TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged(t *testing.T) {
+	if knownbug.Open(t, "D60", "the bucket lacks 2") {
+		return
+	}
+	s, catchUp := missAMergeInDoubt(t)
+	s.deleteNamed("green", "new", longAgo, start)
+	catchUp()
+	_, err := s.Garbage(t.Context())
+	require.NoError(t, err)
 }

@@ -1,12 +1,57 @@
 package block
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/shard/block/blockpb"
+)
 
 // A Predecessor describes the last list that the log accepted under an earlier ID.
 type Predecessor struct {
 	ID, Version, Sealed, Purged uint64
 	// Doubted says that the leader could not tell whether another log had gone on under the ID.
 	Doubted bool
+	// Serial is recorded only with a doubt.
+	Serial uint64
+}
+
+// encodePredecessors writes a doubted one with a version that is one too low, and then its serial number under the ID 0, which has
+// no objects. A release that knows of no doubt can read that, and deletes nothing of a later version either.
+func encodePredecessors(predecessors []Predecessor) (messages []*blockpb.Predecessor) {
+	for _, p := range predecessors {
+		m := &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged}
+		messages = append(messages, m)
+		if p.Doubted {
+			m.Version--
+			messages = append(messages, &blockpb.Predecessor{Version: p.Serial})
+		}
+	}
+	return messages
+}
+
+func decodePredecessors(messages []*blockpb.Predecessor) (predecessors []Predecessor) {
+	for i, m := range messages {
+		if m.Id == 0 {
+			continue
+		}
+		p := Predecessor{ID: m.Id, Version: m.Version, Sealed: m.Sealed, Purged: m.Purged}
+		if i+1 < len(messages) && messages[i+1].Id == 0 {
+			p.Version, p.Doubted, p.Serial = m.Version+1, true, messages[i+1].Version
+		}
+		predecessors = append(predecessors, p)
+	}
+	return predecessors
+}
+
+// LeftInDoubt returns the doubted predecessors, without their blocks, from whose successors l may take points.
+// That ends once l has purged a deletion of its own, since those may still have the deleted points.
+func (l *List) LeftInDoubt() (lists []*List) {
+	for _, p := range l.Predecessors {
+		if p.Doubted && p.Purged == l.Purged && slices.ContainsFunc(l.Blocks, func(m *Meta) bool { return !hasID(m.Name, l.ID) }) {
+			lists = append(lists, &List{ID: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Serial: p.Serial})
+		}
+	}
+	return lists
 }
 
 // Lineage returns the Predecessors for a list that follows l in the log under another ID.
