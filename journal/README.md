@@ -315,7 +315,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
 - [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
-- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
+- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) **(open)**: strangers at many addresses kept a load balancer from being followed.
 - [F26](bug-f26-a-quiet-route-was-missed-too-late.md): a load balancer that had lost a quiet node was missed too late.
 - [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md): a node that stayed gone kept an earlier loss waiting for a dead host.
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
@@ -350,6 +350,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
 - [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) **(open)**: pods that checked a node and ended held their tenant for good.
 - [H29](bug-h29-a-stranger-checks-through-the-balancer.md) **(open)**: a stranger who checks through the load balancer can make its route seem lost.
+- [H30](bug-h30-a-tenant-with-many-routes-is-late.md) **(open)**: a tenant that checks and writes from over 256 addresses is minutes late, though nothing has failed.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.

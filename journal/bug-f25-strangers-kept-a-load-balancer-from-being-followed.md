@@ -1,5 +1,7 @@
 # F25: strangers kept a load balancer from being followed
 
+**This bug is still open** in the case under "What is left".
+
 ## How it showed
 
 The second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) followed the first 256 addresses that checked a node. Its page named that limit. A second reader found that it needs no race with the node's start: a load balancer gets a new address whenever its pod is replaced, and a check every 70 s keeps a place for good.
@@ -32,13 +34,13 @@ Meanwhile its routes that have ended leave their places at once.
 ## What it cost
 
 A tenant with over 256 addresses that keep checking one node and writing to it has its alerts about missing data delayed for as long as that lasts, though nothing has failed. In the simulation they were 4 minutes and 25 s late.
-That is the delay of [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md), and has the same remedy: let only load balancers and supervisors check `/-/ready`. The hold's `detail` names this cause.
+That breaks a promise, and is [H30](bug-h30-a-tenant-with-many-routes-is-late.md). It is the delay of [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md), and has the same remedy: let only load balancers and supervisors check `/-/ready`. The hold's `detail` names this cause.
 
 A node follows up to 256 addresses for each tenant, in place of 256 in all. A write from an address that is not followed costs one more look into a map. Neither was timed.
 
 ## What is left
 
-The list of writers begins afresh every three and a half minutes. A load balancer stays out of it if, each time, 4,096 other addresses of each of its tenants write before it does. That matters only while 4,096 strangers also check between each of its checks and its next write. No test shows this.
+The list of writers begins afresh every three and a half minutes. A load balancer stays out of it if, each time, 4,096 other addresses of each of its tenants write before it does. That matters only while 4,096 strangers also check between each of its checks and its next write. `TestATenantsOwnAddressesDoNotHelpStrangersToKeepItsLoadBalancerOut` shows that its loss then gives no sign, and is marked as expected to fail.
 To hold a tenant then too would let strangers delay any large tenant whose hosts' addresses reach the nodes.
 
 ## What failed first
@@ -48,3 +50,5 @@ At first a route that had ended kept its place for ten minutes, so the tenant wa
 ## How it was attacked
 
 A second reader of the first step had all tenants share the 256 places again, and the first test failed. With 5,120 routes of 20 tenants, ending one interval took 64 ms on an overloaded machine. It happens twice a second, under a lock that each write takes. That needs as many addresses that both check and write, and was left as it is.
+
+A reader of the second step looked for a way to make another tenant overflow its places. By reading, a place is charged only to the tenant whose write added it, so that takes checks from over 256 of the victim's own addresses. That case, and the healthy tenant's, are [H30](bug-h30-a-tenant-with-many-routes-is-late.md). They kept the fix, since the old bug was a false page.

@@ -8,7 +8,7 @@ The author of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md)'s first fix 
 In 5 of 16 such runs of ten minutes the intake took itself for deserted, once each. That holds every tenant's alerts about missing data for one horizon, even with `--external-url`. It was not run on real processes.
 
 A tenant need not wait for chance. In the simulation, one wrote to a node all the time and checked it, and stopped both for 6 s of every 48. The only other tenant wrote seldom, and was up to 49 s late most of the time. The holds did not add up.
-`TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther` fails in 1 of its first 12 seeds, the eighth, which CI does not play. An intake that has not restarted counts as having been out of service there, so we take it for this bug, but did not trace it.
+`TestATenantThatStopsWithItsOwnHealthChecksHoldsNoOther` fails in 1 of its first 12 seeds, the eighth, which CI does not play. We traced it to this bug. The honest tenant writes twice a second to one of three nodes, and no write met the second node from 268.5 s to 275 s. That was just as the other tenant stopped its writes and checks. The load balancer's checks went on, but that node saw a checker stop together with all writes, and took itself for deserted. The test is unchanged.
 
 ## The cause
 

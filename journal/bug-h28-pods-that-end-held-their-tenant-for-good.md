@@ -47,3 +47,5 @@ Nothing, for the fix. For the delay we tried two changes, against the marked tes
 
 A second reader undid the fix, and the first test failed in both its seeds.
 A leader corrects the start of a hold for an intake's fast clock only if the hold is unread, and this one no longer is. So the only intake of two or three nodes was started 40 s and 11 minutes ahead. It was not ready, and the watermark stood, so no harm showed. A ready intake with such a clock was not brought about.
+
+Another reader checked the proof by reading, and it held. How the connections end does not tell the two apart either, since a proxy's pod closes them as an agent's does.

@@ -40,3 +40,5 @@ These ideas were not built, since each has such a second history:
 | Ignore checks that have an `X-Forwarded-For`, or an unknown `User-Agent` | Where the load balancer's own checks pass through a second proxy. A stranger can also copy any `User-Agent`, and a TCP load balancer adds no header |
 
 As for [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md), it would take evidence from outside, such as a token on the checks.
+
+A second reader checked the proof by reading, and found no part that it leaves out.

@@ -38,3 +38,5 @@ The second test gave the scheduler nothing by which to tell its tenant from the 
 We tried a flood whose share of the series grows as it goes, which is now the guard.
 
 A second reader had a tenant send a real node 400 writes a second, pause for 80 s, and later come back 50 s after a restart. No write got 503. That shows little, since the old program refused none at this load either, though it stored 13% fewer in the half minute after the late return.
+
+Another reader gave a flood a share of the series before it first reached a saturated node, as the balancer now can. In the scheduler's model, it stored 127 MB in its first half minute with no share, 1,004 MB with 30%, and 2,852 MB with 90%. A small neighbour never waited for admission. From the third half minute on, the flood got 96 MB in each case, so the surge did not become usual. That is the cost named above. The model does not show what the surge does to the latency of real neighbours, and that was not measured.

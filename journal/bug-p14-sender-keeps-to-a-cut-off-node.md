@@ -18,7 +18,7 @@ The wait is the one from [F2](bug-f2-waits-ended-on-a-timer.md). For series that
 A leader that had restarted since the loss had no lifeline, and took the firewall's refusal for the node's end. Now it goes by a refusal only if it has found the node lost itself, in its own term.
 An earlier leader that recorded the loss, and did not call the node gone, knew better. So the log already had the evidence, and no format has changed.
 
-A leader that had started just before it recorded the loss still went by the refusal, though another node had a lifeline. From cluster version 7 it asks up to eight other intakes first (`heartbeat/witness.go`).
+A leader that had started just before it recorded the loss still went by the refusal, though another node had a lifeline. From cluster version 7 it asks all other members first (`heartbeat/witness.go`).
 If one says that the node may be running, the leader remembers that until one has seen the process end, since that witness may restart too.
 
 We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too.
@@ -32,11 +32,12 @@ To wait in both is what we first built, and it [lost pages](bug-f18-a-host-that-
 The same holds for a node that only seems to have ended, since it refuses connections and no lifeline says otherwise. That takes one of these:
 
 - a proxy between the nodes that closes their connections, and refuses new ones;
-- a firewall that rejects, if neither the leader that finds the node lost nor any intake that answers it has ever reached the node directly, as when all the others start while it is up.
+- a firewall that rejects, if neither the leader that finds the node lost nor any node that answers it has ever reached the node directly, as when all the others start while it is up.
 
 A proxy does to each connection just what the machine of a killed process does. And a leader that has never reached the node sees only a refusal, whether it has ended or not. Both are the two histories above again.
 We tried having such a leader never go by a refusal. Then a host that died as all nodes were killed, one of them for good, had not paged when `TestAHostThatDiesWithANodeThatNobodySawEndPages` ended, four minutes later.
-Nodes without the intake role are not asked, and nor are more than eight. That matters only if all those that are asked have started since the firewall came up, or do not answer.
+
+One part could still be mended. If the only node with a lifeline does not answer within 2.5 s, the leader goes by the refusal, and does not ask again. To wait for that node would lose pages whenever it is down too. But if it answers within the horizon, its word could take the end back. The log has no entry for that, and none was built. `TestAWitnessThatAnswersLateIsStillHeard` is marked as failing.
 
 A sender that gets round the node at first, and keeps to it only later, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).
 
@@ -44,7 +45,7 @@ A sender that gets round the node at first, and keeps to it only later, is [F17]
 
 `TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now, as does `TestSendersThatKeepToANodeBehindAFirewallAreAwaited`.
 `TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart` has an early watermark in both seeds without the rule for leaders that have restarted, and passes with it. That rule was not played behind a real firewall. For the other side, we killed three real nodes as a host died, and started two again. The host paged in all three runs.
-`TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByALeaderThatNeverReachedIt` has an early watermark in 9 of 12 seeds without the witnesses, and in none with them. `TestAHostThatDiesWithANodeThatItsLeaderNeverReachedPages` guards the other side. Neither was played behind a real firewall.
+`TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByALeaderThatNeverReachedIt` has an early watermark in 9 of 12 seeds without the witnesses, and in none with them. `TestAHostThatDiesWithANodeThatItsLeaderNeverReachedPages` guards the other side. `TestAnyMemberCanSayThatARefusingIntakeMayBeRunning` in `heartbeat` has 13 nodes, each of which is the only witness in turn.
 `TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited` is marked as failing. The scenarios in `patient` and `gone` show where the wait begins and ends.
 
 We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s. The first fix paged nobody, and nor did the narrower one.
@@ -59,7 +60,7 @@ Alerts whose series had arrived still took 17 s, and the other doubtful ones 122
 
 If a lost node's process ends only after the nodes that saw it lost have restarted, nobody can call it gone. Hosts that died with the loss then wait until it is back or removed, as they would have without those restarts if it had lost power.
 
-A leader that has just started now waits as the others do if a lifeline of theirs was not closed in good order, as when a machine has lost power and is back without its node. It asks them once a round meanwhile.
+A leader that has just started now waits as the others do if a lifeline of theirs was not closed in good order, as when a machine has lost power and is back without its node. It asks every other member once a round meanwhile, which was not timed.
 
 Each replica counts its series four times at a loss, also at a restart, and five times every 10 s while it waits. It was once. Snapshots have two new fields.
 
@@ -76,3 +77,7 @@ A second reader found F18, and narrowed the fix. That reader also showed that a 
 Another reader undid the rule for leaders that have restarted, and saw its test fail. They looked for a page that is missed if the leader changes between finding a node lost and calling it gone. In the simulation, all nodes were killed and two started again, and then one of those two was restarted, at 13 moments from 6 s to 22 s after the kill. The dead host paged in all 26 runs.
 A leader calls an absent node from its first round, and needs four to find it lost, so a refusal is in the same tick as the loss. By reading, the two come apart only if the machine begins to refuse later, which is the cost named above.
 That rule needs no cluster version. It changes only what a leader puts into a tick, and every replica applies that as before. A leader of the older release still goes by the refusal. They did not run real processes.
+
+A reader of the witnesses found that only eight were asked, and only intakes, so that the one node with a lifeline could be passed over. All members are asked now, and the test of 13 nodes fails for the last three without that.
+They also looked for a witness that keeps a dead host from paging. One that hangs costs 2.5 s, which is still within the four rounds above. One whose own lifeline was not closed in good order does keep the wait going, even against one that saw an end, since that end may have been an earlier process's. It would have done so as the leader too. Those two were only read.
+On three real nodes with twelve tenants, they killed one node, put a firewall that rejects around another, and started the first again 2 s later. A series of each tenant fell silent then. The old program paged for eight tenants after 100 s, and this one for none in 170 s. When the second node was killed in place of the firewall, all twelve paged after 100 s. That is one run each.

@@ -1274,7 +1274,8 @@ It passed four more times of four, all at once on three crowded cores.
 
 ## A node that is told the tenants' shares
 
-`TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` lost its mark with the fix of [N9](bug-n9-returning-tenant-paced.md). Its node still holds none of the tenant's series, and is now told the cluster's shares, as a real one is. Its load and what it demands are the same. No second reader has checked it yet.
+`TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` lost its mark with the fix of [N9](bug-n9-returning-tenant-paced.md). Its node still holds none of the tenant's series, and is now told the cluster's shares, as a real one is. Its load and what it demands are the same.
+A second reader agrees. The old test gave the scheduler nothing by which to tell that tenant from a flood, and the two new lines are those by which a real node is told.
 
 ## Replicas that fall silent together
 

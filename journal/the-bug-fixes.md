@@ -51,8 +51,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
-| [F14](bug-f14-failure-at-every-try.md) | A run of failures that turns away a sender who has never been seen, and one that turns away nobody. One node that keeps crashing, with a sender that always meets that, and with a dead host | Waiting while one node keeps crashing. That lost a dead host's page |
-| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A sender that keeps to a node which has ended, or seems so to the others, and a dead host | Waiting after every loss, and never trusting a bare refusal. Both lost pages |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
 | [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
@@ -106,6 +104,10 @@ These have neither a failed attempt nor a proof for all that is left.
 |---|---|---|
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
+| [F14](bug-f14-failure-at-every-try.md) | A retry horizon of over an hour, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering losses for the longest horizon of any tenant. Only losses that strand series are told of those |
+| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
+| [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
+| [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 256 routes to one node is late while nothing has failed | A cheaper record of each route, so that thousands can be followed. Beyond any bound the choice is the same |
 | [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead. And a deleted group that never ran, after a recovery | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same. Asking whether the partition has removed any group since, which a partition that lost its state cannot say |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder that moves while its series are left out, and whose successor fails | Holding the readers for five minutes after each such move. That loses pages whenever a full tenant drops a recorder |
@@ -115,7 +117,6 @@ These have neither a failed attempt nor a proof for all that is left.
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
-- **Late data.** A new load balancer is followed late, or not at all, if thousands of strangers check a node while each of its tenants writes there from thousands of other addresses ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
 - **Restored memory.** A lone process that is restored with an old folder for state loses its writes, if the newer folder is back at its next start ([L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

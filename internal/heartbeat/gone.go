@@ -48,12 +48,11 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 		if p.fates[id] == nil {
 			p.fates[id] = &inquiry{}
 		}
-		switch in, self := p.fates[id], p.cfg.Network.Self(); {
-		case id == self:
+		switch in := p.fates[id]; {
+		case id == p.cfg.Network.Self():
 		case in.fate == unknown:
 			in.fate = beingCalled
-			witnesses := r.witnesses(self, id)
-			p.pings.Go(func() { p.ping(ctx, id, witnesses, in) })
+			p.pings.Go(func() { p.ping(ctx, id, r.version, in) })
 		case in.fate == ended:
 			r.gone = append(r.gone, id)
 		case in.fate == refusing:
@@ -62,14 +61,14 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 	}
 }
 
-func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, witnesses []rpc.NodeID, in *inquiry) {
+func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, version release.Version, in *inquiry) {
 	call, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	_, err := p.cfg.Network.Call(call, id, rpc.Control, methodPing, nil)
 	found := fateOf(err)
 	var seen sighting
-	if found == refusing {
-		seen = p.askWitnesses(ctx, witnesses, id)
+	if found == refusing && version >= release.LifelineWitnesses {
+		seen = p.askWitnesses(ctx, id)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -34,6 +34,8 @@ type ProposerConfig struct {
 	Replicas Replicas
 	// Intakes lists the members that have the intake role and have not been removed.
 	Intakes func() []rpc.NodeID
+	// Members lists those of every role. If it is nil, all are intakes.
+	Members func() []rpc.NodeID
 	// Tenants lists them all. If it is nil, none has a long retry horizon.
 	Tenants func() []*tenant.Tenant
 	// Placement says whom the node asks for the time while it gets no heartbeats. If it is nil, the node asks nobody.
@@ -90,6 +92,9 @@ type roundResult struct {
 // NewProposer returns a Proposer that takes heartbeats at once, and writes them during Run.
 func NewProposer(cfg ProposerConfig) *Proposer {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	if cfg.Members == nil {
+		cfg.Members = cfg.Intakes
+	}
 	if cfg.ClusterVersion == nil {
 		cfg.ClusterVersion = newestVersion
 	}

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -16,7 +15,6 @@ import (
 const (
 	methodWitness rpc.Method = "heartbeat.witness"
 
-	maxWitnesses = 8
 	// witnessTimeout leaves a witness the time to answer its caller.
 	witnessTimeout = time.Second
 )
@@ -34,17 +32,10 @@ func (p *Proposer) witness(ctx context.Context, _ rpc.NodeID, intake rpc.NodeID)
 	return sighting{MayBeRunning: err == nil || errors.Is(err, rpc.ErrMayBeRunning), Ended: fateOf(err) == ended}, nil
 }
 
-// witnesses returns the intakes to ask about an absent one, and prefers those that have been heard lately.
-func (r *round) witnesses(self, absent rpc.NodeID) []rpc.NodeID {
-	if r.version < release.LifelineWitnesses {
-		return nil
-	}
-	others := slices.DeleteFunc(slices.Concat(r.senders, r.absent), func(id rpc.NodeID) bool { return id == self || id == absent })
-	return others[:min(len(others), maxWitnesses)]
-}
-
-// askWitnesses returns all that they know between them. One that does not answer knows nothing.
-func (p *Proposer) askWitnesses(ctx context.Context, witnesses []rpc.NodeID, intake rpc.NodeID) (all sighting) {
+// askWitnesses returns all that the other members know between them, since any one may be the last that has a lifeline.
+// One that does not answer knows nothing.
+func (p *Proposer) askWitnesses(ctx context.Context, intake rpc.NodeID) (all sighting) {
+	witnesses := slices.DeleteFunc(slices.Clone(p.cfg.Members()), func(id rpc.NodeID) bool { return id == p.cfg.Network.Self() || id == intake })
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	sightings := make([]sighting, len(witnesses))

@@ -60,6 +60,18 @@ func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T)
 	}
 }
 
+// A tenant may set a horizon of up to a day.
+func TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
+	if knownbug.Open(t, "F14", "given up within its horizon") {
+		return
+	}
+	s := newScenarioAt(t, release.LongHorizons)
+	s.playAll("horizon 4000", "roam 1 1 20", "start 1", "wait 3500", "roam 1 2 20")
+	require.Less(t, markOfASilentRoamer(s), 15.0)
+	s.playAll("wait 300")
+	assert.Less(t, markOfASilentRoamer(s), 15.0, "given up within its horizon")
+}
+
 // A pod ends some time after a restart. Over a horizon after that restart, a node is cut off.
 func TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody(t *testing.T) {
 	for _, horizon := range []int{90, 300} {

@@ -135,6 +135,51 @@ func TestAnotherTenantsAddressesDoNotHelpStrangersToKeepALoadBalancerOut(t *test
 	assert.Equal(t, map[uint64]int{1: 1}, lost)
 }
 
+// The same, but the addresses that write are hosts of the load balancer's only tenant, and come before it.
+func TestATenantsOwnAddressesDoNotHelpStrangersToKeepItsLoadBalancerOut(t *testing.T) {
+	if knownbug.Open(t, "F25", "its loss gave no sign") {
+		return
+	}
+	var now time.Duration
+	lost := lostRoutes(func(rs *routes, before bool) {
+		if now += interval; !before || now <= start-30*sec {
+			return
+		}
+		rs.checked("balancer")
+		for i := range maxCheckers + 1 {
+			rs.checked(strconv.Itoa(i))
+		}
+		for i := range maxWriters {
+			rs.written(fmt.Sprint("host ", i), 1)
+		}
+		rs.written("balancer", 1)
+	})
+	assert.NotZero(t, lost[1], "the load balancer was not followed, and its loss gave no sign")
+}
+
+// A tenant writes from more addresses than can be followed, and nothing fails. Each address also checks every half
+// minute. It is the same to the node whether the tenant's own pods do that, or a stranger who can check from there.
+func TestManyAddressesThatGoOnCheckingAndWritingHoldNobody(t *testing.T) {
+	if knownbug.Open(t, "H30", "held though nothing stopped") {
+		return
+	}
+	signs := func(addresses int) (n int) {
+		rs := newRoutes()
+		for now := time.Duration(0); now < 2*time.Minute; now += interval {
+			for i := range addresses {
+				if now%(30*sec) == 0 {
+					rs.checked(strconv.Itoa(i))
+				}
+				rs.written(strconv.Itoa(i), 1)
+			}
+			n += len(rs.advance())
+		}
+		return n
+	}
+	require.Zero(t, signs(maxRoutes))
+	assert.Zero(t, signs(maxRoutes+1), "the tenant was held though nothing stopped")
+}
+
 // The first tenant's hosts have taken all its places when a load balancer comes, which is lost after two minutes.
 func TestATenantIsHeldWhileItUsesARouteThatCannotBeFollowed(t *testing.T) {
 	rs := newRoutes()

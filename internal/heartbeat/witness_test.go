@@ -1,0 +1,73 @@
+package heartbeat
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+// sightings are a network on which every ping is refused, and each node tells what it has seen. One without an entry does not answer.
+type sightings map[rpc.NodeID]sighting
+
+func (sightings) Self() rpc.NodeID               { return 1 }
+func (sightings) Handle(rpc.Method, rpc.Handler) {}
+
+func (s sightings) Call(_ context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Method, _ []byte) ([]byte, error) {
+	if m == methodPing {
+		return nil, errors.Join(rpc.ErrConnectionRefused, rpc.ErrNeverSeen)
+	}
+	if seen, ok := s[to]; ok {
+		return json.Marshal(seen)
+	}
+	return nil, rpc.ErrUnreachable
+}
+
+// inquire has the first of 13 nodes lead. Twelve are intakes, and the second is absent.
+// Each call of the result plays two rounds, and reports whether that node's refusal then counts as its end.
+func inquire(t *testing.T, network sightings) (takenForEnded func() bool) {
+	members := []rpc.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
+	p := NewProposer(ProposerConfig{Network: network, Clock: clock.System(), Members: func() []rpc.NodeID { return members }})
+	p.leaders = map[model.Partition]*leaderState{0: {}}
+	return func() bool {
+		var r *round
+		for range 2 {
+			r = &round{members: members[:12], senders: members[2:12], absent: members[1:2], version: release.LifelineWitnesses}
+			p.findGone(t.Context(), r)
+			p.pings.Wait()
+		}
+		return len(r.refusing) > 0
+	}
+}
+
+func TestAnyMemberCanSayThatARefusingIntakeMayBeRunning(t *testing.T) {
+	for witness := rpc.NodeID(3); witness <= 13; witness++ {
+		network := sightings{witness: {MayBeRunning: true}}
+		takenForEnded := inquire(t, network)
+		assert.False(t, takenForEnded(), "node %d knew better", witness)
+		network[witness] = sighting{}
+		assert.False(t, takenForEnded(), "node %d has only restarted", witness)
+		network[witness] = sighting{Ended: true}
+		assert.True(t, takenForEnded(), "node %d saw it end", witness)
+	}
+}
+
+// The only node with a lifeline is paused when it is first asked, and is back long before the senders' horizon ends.
+func TestAWitnessThatAnswersLateIsStillHeard(t *testing.T) {
+	if knownbug.Open(t, "P14", "not asked again") {
+		return
+	}
+	network := sightings{}
+	takenForEnded := inquire(t, network)
+	takenForEnded()
+	network[3] = sighting{MayBeRunning: true}
+	assert.False(t, takenForEnded(), "the witness was not asked again")
+}
