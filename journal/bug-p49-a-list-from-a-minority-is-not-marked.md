@@ -26,7 +26,7 @@ We ran five real processes again, with twelve groups. With one paused, and a sec
 
 ## What it cost
 
-In the first seconds after a partition has lost its majority, a list takes up to 4 s, where it took under one. Each list takes those 4 s if the nodes answer on the network but have no replica to answer from.
+In the first seconds after a partition has lost its majority, a list takes up to 4 s, where it took under one. Each list took those 4 s if the nodes answered on the network but had no replica to answer from, which is [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md).
 While a replica is being moved, the majority is counted among the old and the new holders together. By reading, a list can therefore be marked if one node has failed and another has yet to make its replica, or has dropped it, for over 4 s.
 We did not see that: while a dead node and a running one were removed from five, none of 475 lists was marked.
 

@@ -16,7 +16,7 @@ The count of [P61](bug-p61-newcomers-confirm-a-list.md) had the same hole, since
 
 Lists now count as queries do. The log begins no change of membership before a majority knows that the last one is committed, so a majority of outdated voters always includes one that knows better. Nobody had asked it.
 Now every replica names the voters that it knows, with the place in the log where they changed, and both counts go by the newest.
-A restart can make a replica forget that a change was committed. So while the catalog names more holders than there are voters, one that has not caught up since it started does not count.
+A restart can make a replica forget that a change was committed. So one that has not caught up since it started does not count. At first that held only during a move, which was [P69](bug-p69-a-starting-replica-confirms-a-list.md).
 
 ## The tests
 

@@ -30,8 +30,10 @@ We meant to leave out of the count the replicas that say that they have no vote.
 
 ## What is left
 
-A list still takes four seconds if a holder answers on the network but has no replica to answer from, such as a newcomer before its first snapshot. The page of [P49](bug-p49-a-list-from-a-minority-is-not-marked.md#what-it-cost) has that cost already.
+A list still took four seconds if a holder answered on the network but had no replica to answer from, such as a newcomer before its first snapshot. That is [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), which has been narrowed since.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader ran both tests five times under the race detector, and read the wait for moves, elections and recoveries. It only ends a wait, and never confirms a list, so it cannot leave a short one unmarked.
+They found no needless mark: an election silences no voter, and during a move any holder that is absent and not long silent keeps the wait. They did not play a move on real nodes.
+On real nodes with one dead and another waiting on a copied disk, they found the older bug [P69](bug-p69-a-starting-replica-confirms-a-list.md).

@@ -1392,3 +1392,11 @@ A second reader agrees. The first only names the cluster version. The second gai
 
 With the fix of [D59](bug-d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demands the doubt at cluster version 6 too, where it demanded that there be none. That kept the list readable for older releases, and the field that they could not read is gone.
 The tests in that file now give the versions as 6 and 7, since the constant went with the field. No second reader has checked this yet.
+
+`TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent` could not fail, and passed with objections never ending. Its last write set the partition's present back to the time of its point, so that the block was recent and no copy was to be dropped. That point is now written at the present, and the test also demands that the copy is gone. It fails with objections never ending. No second reader has checked this yet.
+
+## A restart beside a dead node, and a list
+
+`TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.
+The test now demands that a restart of any one of three marks no list, and that none is marked beside a dead node once the replica has caught up. The old case is in `TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList`, with the opposite demand.
+The fake replicas of the package's other tests now say that they have caught up, which they never did. No second reader has checked this yet.

@@ -173,5 +173,7 @@ The latencies are p99, in milliseconds.
 
 No answer was wrong or marked, no write failed, and no page was false or missed.
 
-Dashboards in runs 2 and 6 were as fast as before. **We have not traced run 4.** It counted 3,491 queries in the pause and 19 after it, where the others counted about 3,000 and 500, so its pause seems to have lasted ten seconds longer. Its host was not busy, and we kept only these figures.
+Dashboards in runs 2 and 6 were as fast as before. **We have not traced run 4.** It counted 3,491 queries in the pause and 19 after it, where the others counted about 3,000 and 500. Its host was not busy, and we kept only these figures.
+A longer pause does not explain those counts, since the phase after it still lasts ten seconds, in which 500 queries fall due. By reading, a step of the machine's clock does. The benchmark dates a query by adding intervals to the time at which its reader began, but it dates the phases by the wall clock.
+So a step of 9.6 s forwards during the pause would put about 480 queries into the wrong phase and keep their sum, as here. We have no record of such a step, and have not shown that one would slow the writes.
 In the ten seconds after the pause, write p99 was higher in every new run than in any old one, and its median went from 306 ms to 552. We count that as a cost of these fixes, and do not know of which.

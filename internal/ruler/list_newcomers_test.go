@@ -54,10 +54,22 @@ func TestADeposedLeaderMarksNoListThatThePresentVotersAnswer(t *testing.T) {
 	assert.True(t, moved.confirmsAList(t), "they need no leader")
 }
 
-// This is promise Q1. Without a move there is no change of membership that a replica could have forgotten.
+// This is promise Q1.
 func TestARestartMarksNoList(t *testing.T) {
 	type ids = []rpc.NodeID
-	assert.True(t, split{holders: ids{1, 2, 3}, voters: ids{1, 2, 3}, answering: ids{2, 3}, starting: ids{2}}.confirmsAList(t))
+	all := ids{1, 2, 3}
+	for _, id := range all {
+		assert.True(t, split{holders: all, voters: all, answering: all, starting: ids{id}}.confirmsAList(t), "node %v is starting", id)
+	}
+	assert.True(t, split{holders: all, voters: all, answering: ids{2, 3}}.confirmsAList(t), "node 2 has caught up beside a dead node")
+}
+
+// This is promise R13. The nodes 1 and 2 may have committed a window that node 3 lacks, and a start may be from an old disk.
+func TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList(t *testing.T) {
+	type ids = []rpc.NodeID
+	all := ids{1, 2, 3}
+	assert.False(t, split{holders: all, voters: all, answering: ids{2, 3}, starting: ids{2}}.confirmsAList(t), "node 1 is dead")
+	assert.False(t, split{holders: all, voters: all, answering: all, starting: ids{1, 2}}.confirmsAList(t), "node 1 is starting too")
 }
 
 // This is promise R13. Node 4 has taken the place of node 2, which has not heard of that. Node 1 has, and was then cut off and deposed.

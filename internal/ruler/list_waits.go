@@ -97,39 +97,55 @@ func (p *poll) qualityForList() scatter.Quality {
 // A turnout says whom a list that is not confirmed still depends on. It is empty if no answer has named the voters.
 type turnout struct {
 	voters []rpc.NodeID // the newest that any answer has named
-	absent []rpc.NodeID // the replicas that have not answered
+	absent []rpc.NodeID // the holders that have not replied
+	vacant []rpc.NodeID // those that have replied, and have no replica or one that is starting
 }
 
-func (p *poll) turnout() turnout {
-	if p.newest == nil {
+func (p *poll) turnout(replied []rpc.NodeID) turnout {
+	if p.best.confirmed || p.newest == nil {
 		return turnout{}
 	}
-	answered := func(id rpc.NodeID) bool {
-		return slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id })
+	t := turnout{voters: p.newest.Voters}
+	for _, id := range p.replicas {
+		if !slices.Contains(replied, id) {
+			t.absent = append(t.absent, id)
+		} else if !slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id && !a.starting() }) {
+			t.vacant = append(t.vacant, id)
+		}
 	}
-	return turnout{voters: p.newest.Voters, absent: slices.DeleteFunc(slices.Clone(p.replicas), answered)}
+	if len(t.absent) == 0 {
+		// Nothing shows an outage, so they may be about to make or open their replicas.
+		t.absent, t.vacant = t.vacant, nil
+	}
+	return t
 }
 
 // silenceOfMajority returns for how long too few of a group's replicas have answered to make a majority. Those without
 // a vote may be most of them, so the silence of the voters counts too, unless an absent replica may yet name newer ones.
+// A vacant voter has not stalled, and is not waited for.
 func (s *Scheduler) silenceOfMajority(g GroupStatus) time.Duration {
-	ofMajority := func(nodes []rpc.NodeID) time.Duration {
-		if silences := s.silences(nodes); len(silences) > 0 {
-			return silences[len(silences)/2]
+	ofMajority := func(silences []time.Duration) time.Duration {
+		if len(silences) == 0 {
+			return 0
 		}
-		return 0
+		return silences[len(silences)/2]
 	}
-	ofVoters := slices.Min(append(s.silences(g.turnout.absent), ofMajority(g.turnout.voters)))
-	return max(ofMajority(s.cfg.Catalog.Replicas(g.Source.Owner)), ofVoters)
+	t := g.turnout
+	ofVoters := slices.Min(append(s.silences(t.absent), ofMajority(s.silences(t.voters, t.vacant...))))
+	return max(ofMajority(s.silences(s.cfg.Catalog.Replicas(g.Source.Owner))), ofVoters)
 }
 
-// silences returns for how long each of some nodes has been silent, the shortest first.
-func (s *Scheduler) silences(nodes []rpc.NodeID) (silences []time.Duration) {
+// silences returns for how long each of some nodes has been silent, the shortest first. The vacant count as silent for stallWait.
+func (s *Scheduler) silences(nodes []rpc.NodeID, vacant ...rpc.NodeID) (silences []time.Duration) {
 	if s.cfg.SilentFor == nil {
 		return nil
 	}
 	for _, id := range nodes {
-		silences = append(silences, s.cfg.SilentFor(id))
+		if slices.Contains(vacant, id) {
+			silences = append(silences, stallWait)
+		} else {
+			silences = append(silences, s.cfg.SilentFor(id))
+		}
 	}
 	slices.Sort(silences)
 	return silences

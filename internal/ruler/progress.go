@@ -60,7 +60,7 @@ type membership struct {
 	// Index is where they last changed in the log.
 	Index  uint64       `json:"index"`
 	Voters []rpc.NodeID `json:"voters"`
-	// Starting says that the replica has not caught up since it started, and so may have forgotten a change.
+	// Starting says that the replica has not caught up since it started, and so may have forgotten a change or a window.
 	Starting bool `json:"starting,omitempty"`
 	// Unannounced says that some have only just become voters.
 	Unannounced bool `json:"unannounced,omitempty"`
@@ -78,6 +78,8 @@ type wireAlert struct {
 	Alert rulestate.Alert `json:"alert"`
 	Value uint64          `json:"value"`
 }
+
+func (p progress) starting() bool { return p.Membership != nil && p.Membership.Starting }
 
 func (p progress) after(other progress) bool {
 	if p.Revision != other.Revision {
@@ -192,26 +194,24 @@ func (p *poll) add(answer progress) {
 		p.newest = &membership{Voters: answer.Voters}
 	}
 	p.best.confirmed = confirmed || p.votersOutnumberSilent() || p.mostVotersAnswered()
-	if !p.best.confirmed {
-		p.best.turnout = p.turnout()
-	}
 }
 
 // votersOutnumberSilent reports whether the replicas that have not answered are too few to have committed anything by themselves.
-// A former voter may not know that it is one, so only the newest voters count, and during a move only those that have caught up.
+// A former voter may not know that it is one, so only the newest voters count. One that is starting may lack what it has
+// committed, and so counts as silent.
 func (p *poll) votersOutnumberSilent() bool {
-	votes := 0
+	votes, silent := 0, len(p.replicas)-len(p.answers)
 	for _, a := range p.answers {
 		switch {
-		case a.NoVote:
 		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
 		case p.undated != nil && !slices.Contains(p.undated, a.from):
-		case a.Membership != nil && a.Membership.Starting && len(p.replicas) > len(p.newest.Voters):
-		default:
+		case a.starting():
+			silent++
+		case !a.NoVote:
 			votes++
 		}
 	}
-	return votes > len(p.replicas)-len(p.answers)
+	return votes > silent
 }
 
 // mostVotersAnswered reports whether a majority of the newest voters have answered. During a move and after a recovery,
@@ -252,33 +252,42 @@ func (s *Scheduler) gatherBy(
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	polls := make(map[uint64]*poll, len(sources))
-	best := make(map[uint64]progress, len(sources))
 	for _, source := range sources {
 		polls[source.Created] = &poll{source: source, replicas: s.cfg.Catalog.Replicas(source.Owner)}
 	}
-	scatter.Gather[*poll, []progress]{
+	type reply struct {
+		from    rpc.NodeID
+		answers []progress
+	}
+	var replied []rpc.NodeID
+	scatter.Gather[*poll, reply]{
 		Replicas: func(p *poll) []rpc.NodeID { return p.replicas },
-		Ask: func(ctx context.Context, node rpc.NodeID, asked []*poll) ([]progress, error) {
+		Ask: func(ctx context.Context, node rpc.NodeID, asked []*poll) (reply, error) {
 			request := progressRequest{map[model.Partition][]uint64{}, withRules}
 			for _, p := range asked {
 				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
 			}
 			answers, err := rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
-			for i := range answers {
-				answers[i].from = node
-			}
-			return answers, err
+			return reply{node, answers}, err
 		},
-		Take: func(_ []*poll, answers []progress) {
-			for _, answer := range answers {
+		Take: func(_ []*poll, r reply) {
+			replied = append(replied, r.from)
+			for _, answer := range r.answers {
 				if p := polls[answer.ID]; p != nil {
+					answer.from = r.from
 					p.add(answer)
-					best[answer.ID] = p.best
 				}
 			}
 		},
 		Quality: quality,
 		Timeout: leaderGrace,
 	}.Run(ctx, slices.Collect(maps.Values(polls)))
+	best := make(map[uint64]progress, len(sources))
+	for id, p := range polls {
+		if len(p.answers) > 0 {
+			p.best.turnout = p.turnout(replied)
+			best[id] = p.best
+		}
+	}
 	return best
 }

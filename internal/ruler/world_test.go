@@ -354,10 +354,10 @@ func (r *fakeReplica) Status() multiraft.Status {
 	defer r.w.mu.Unlock()
 	voters := r.w.Replicas(r.id)
 	if r.deposed != 0 {
-		return multiraft.Status{Leading: true, Term: r.deposed, Voters: voters}
+		return multiraft.Status{Leading: true, Serving: true, Term: r.deposed, Voters: voters}
 	}
 	log := r.w.logs[r.id]
-	return multiraft.Status{Leading: log.leader == r.node, Term: log.term, Voters: voters}
+	return multiraft.Status{Leading: log.leader == r.node, Serving: true, Term: log.term, Voters: voters}
 }
 
 func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {

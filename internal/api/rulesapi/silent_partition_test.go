@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -218,4 +219,86 @@ func TestAReplicaThatKnowsOldVotersDoesNotCutShortTheWaitForAStall(t *testing.T)
 		time.Sleep(time.Until(stalls))
 		assert.Contains(t, list("/api/v1/alerts"), `"complete":true`)
 	})
+}
+
+// answerWithoutAReplica has a node say that it knows nothing of the group's partition.
+func answerWithoutAReplica(n *rpc.Network) {
+	rpc.HandleJSON(n, "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]struct{}, error) { return nil, nil })
+}
+
+// requireMarkedInTimeAMinuteLater checks promise Q2 for an outage that lasts.
+func requireMarkedInTimeAMinuteLater(t *testing.T, list func(path string) string) {
+	list("/api/v1/alerts")
+	time.Sleep(time.Minute)
+	for _, path := range []string{"/api/v1/rules", "/api/v1/alerts"} {
+		began := time.Now()
+		require.Contains(t, list(path), `"complete":false,"missing_partitions":[0]`, path)
+		assert.LessOrEqual(t, time.Since(began), time.Second, "the marked list is late: %s", path)
+	}
+}
+
+// Node 4 is dead, and node 3 runs but has no replica.
+func TestAListBesideAHolderWithoutAReplicaIsMarkedInTime(t *testing.T) {
+	for name, voters := range map[string][]rpc.NodeID{"it is new": {4}, "it has lost its disk": {2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				networks := rpctest.New(t, 4)
+				answerWithVoters(networks[1], time.Now(), 1, voters...)
+				answerWithoutAReplica(networks[2])
+				networks[3].Close()
+				requireMarkedInTimeAMinuteLater(t, listsBy(networks[0]))
+			})
+		})
+	}
+}
+
+// Node 4 is dead, and node 3 waits for its word on a disk that may be an old one.
+func TestAListBesideAReplicaThatCannotCatchUpIsMarkedInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		networks := rpctest.New(t, 4)
+		answerWithVoters(networks[1], time.Now(), 1, 2, 3, 4)
+		rpc.HandleJSON(networks[2], "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]map[string]any, error) {
+			return []map[string]any{{"id": 1, "membership": map[string]any{"index": 1, "voters": []rpc.NodeID{2, 3, 4}, "starting": true}}}, nil
+		})
+		networks[3].Close()
+		requireMarkedInTimeAMinuteLater(t, listsBy(networks[0]))
+	})
+}
+
+// Node 4, the only voter, died before it had sent a snapshot to node 2 or 3.
+func TestAListThatNoHolderHasAReplicaForIsMarkedInTime(t *testing.T) {
+	if knownbug.Open(t, "P68", "the marked list is late") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		networks := rpctest.New(t, 4)
+		answerWithoutAReplica(networks[1])
+		answerWithoutAReplica(networks[2])
+		networks[3].Close()
+		requireMarkedInTimeAMinuteLater(t, listsBy(networks[0]))
+	})
+}
+
+// This is promise Q1. Node 3 has no replica for the first three seconds.
+func TestAHolderWithoutAReplicaIsWaitedForUnlessAnotherHasLongBeenSilent(t *testing.T) {
+	for name, asNode4 := range map[string]func(*rpc.Network){
+		"node 4 has none either": answerWithoutAReplica,
+		"node 4 has just died":   (*rpc.Network).Close,
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				networks := rpctest.New(t, 4)
+				made := time.Now().Add(3 * time.Second)
+				answerWithVoters(networks[1], time.Now(), 1, 2, 3, 4)
+				rpc.HandleJSON(networks[2], "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]map[string]any, error) {
+					if time.Now().Before(made) {
+						return nil, nil
+					}
+					return []map[string]any{{"id": 1, "next": time.Now().UnixMilli()}}, nil
+				})
+				asNode4(networks[3])
+				assert.Contains(t, listsBy(networks[0])("/api/v1/alerts"), `"complete":true`)
+			})
+		})
+	}
 }
