@@ -494,6 +494,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) **(open)**: a stale leader can set `latest` back, and so hide the later list.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, so did every cluster, for the requests that it had called off itself.
+- [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.
 - [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
 - [S5](bug-s5-one-lost-block.md): one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions.

@@ -31,4 +31,5 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader made the connections of real nodes to an S3 server hang, for one node and for all three. Each node that led a partition counted a failure within 30 s, from its own writes or listings, and none counted any before.
+A node that led none counted nothing in 60 s, since all its counted requests were called off. That was [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md).

@@ -72,7 +72,7 @@ func (s *Store) ConfirmShared(ctx context.Context, p model.Partition) error {
 	defer cancel()
 	var err error
 	for _, id := range others {
-		if _, err = bucket.ReadRecord(ctx, s.cfg.Bucket, s.claimObject(id)); err == nil {
+		if _, err = s.readRecord(ctx, s.claimObject(id)); err == nil {
 			return nil
 		}
 	}

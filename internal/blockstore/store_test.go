@@ -18,6 +18,9 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/vfs"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -225,5 +228,24 @@ func TestARequestThatIsCalledOffIsNoFailureOfTheBucket(t *testing.T) {
 			require.Error(t, request(t.Context()), name)
 			require.Equal(t, before+1, f.failures(), "%s ran out of time", name)
 		}
+	})
+}
+
+// A follower asks its bucket nothing else before this has succeeded, except as a witness, and those questions are called off.
+func TestAFollowerCountsTheFailuresOfABucketThatHangs(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, bucket: &buckettest.Faulty{Bucket: bucket.InFolder(vfstest.NewMemory())}, metrics: prometheus.NewRegistry()}
+		store, err := blockstore.New(blockstore.Config{
+			FS: vfstest.NewMemory(), Bucket: f.bucket, CacheBytes: blockstore.MinCacheBytes, MaxOpenFiles: 8, Metrics: f.metrics,
+			Network: rpctest.New(t, 1)[0], Replicas: func(model.Partition) []rpc.NodeID { return []rpc.NodeID{1, 2} },
+		})
+		require.NoError(t, err)
+		t.Cleanup(store.Close)
+		require.Error(t, store.ConfirmShared(t.Context(), 0))
+		require.Zero(t, f.failures(), "the bucket has answered that node 2 has no claim yet")
+
+		f.bucket.Set(buckettest.Fault{Delay: time.Hour})
+		require.Error(t, store.ConfirmShared(t.Context(), 0))
+		require.Equal(t, 1, f.failures())
 	})
 }

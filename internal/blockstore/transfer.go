@@ -376,16 +376,21 @@ func (p *Partition) WriteRecord(ctx context.Context, name string, data []byte) e
 	return p.store.metrics.request(ctx, "put", bucket.WriteRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name), data))
 }
 
-// ReadRecord returns what WriteRecord has stored under a name. An answer that there is none is no failure of the bucket.
+// ReadRecord returns what WriteRecord has stored under a name.
 func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	data, err := bucket.ReadRecord(ctx, p.store.cfg.Bucket, path.Join(p.folder(), name))
+	return p.store.readRecord(ctx, path.Join(p.folder(), name))
+}
+
+// readRecord counts the request. An answer that there is no such record is no failure of the bucket.
+func (s *Store) readRecord(ctx context.Context, object string) ([]byte, error) {
+	data, err := bucket.ReadRecord(ctx, s.cfg.Bucket, object)
 	if errors.Is(err, fs.ErrNotExist) {
-		_ = p.store.metrics.request(ctx, "get", nil)
+		_ = s.metrics.request(ctx, "get", nil)
 		return nil, err
 	}
-	return data, p.store.metrics.request(ctx, "get", err)
+	return data, s.metrics.request(ctx, "get", err)
 }
 
 // DeleteObject deletes one of the names that Objects has returned.
