@@ -1,6 +1,6 @@
 # L12: a node that began alone served an empty or old disk as complete
 
-**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket.
+**This bug is open** for a node that has lost its whole machine, and has neither a `--join` nor a bucket. It is also open for [a process that is restored with an old folder for state](#a-restored-process-that-never-sees-its-peers-file).
 
 ## How it showed
 
@@ -100,8 +100,12 @@ A process that finds another mark before a write, or none, makes a new note. And
 `TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine` passes unchanged. None restores real memory.
 
 **What it cost.** A node that has never had peers now leaves a small file outside its data folder too, and nothing deletes that. Each request that changes data on a single node reads it, beside the try to open the peers file. If the folder hangs, a run's first write waits 2 s as well.
-A copy of a running disk waits for the operator if an earlier build wrote it, or if the node could not use its folder for state then.
+A copy of a running disk waits for the operator if the node could not use its folder for state then, or got another before it grew, as a container does that is made anew. That looks just like a process which has never seen the real folder. It also waits if an earlier build has rewritten the peers file since, which drops the mark.
 
-**What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. The same goes for a process of an earlier build, on a disk that has a mark from this one.
+**What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` shows that, and is marked as expected to fail. Nor does it cover a process of an earlier build.
 
-**How it was attacked.** No second reader has attacked it.
+**How it was attacked.** A second reader ran real nodes, and found two ordinary cases in which a node no longer rejoined by itself: [L96](bug-l96-the-mark-stayed-at-the-old-address.md) and [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md). The rest was tried with those fixed.
+A single node took and kept every write with a folder for state that was full, read-only, missing, deleted under it or changed, with no `HOME`, with a damaged mark, and as a user who may not write or read there. With a mark that hung, at most two writes of a run waited 2 s.
+It lost nothing in 40 kills around its first write. 200 short-lived nodes that shared a home left 200 files of about 25 bytes.
+After growth it rejoined from an empty disk and from a copy of its running disk, also from an earlier build's copy after an upgrade, a rollback and another upgrade. With another `HOME` since the copy it waited for the operator, where the earlier build rejoined. We kept the fix, since that wait loses nothing.
+The second checker's stories `alone`, `alone-joined`, `old-copy` and `grow-wipe` kept every promise with seed 9696.

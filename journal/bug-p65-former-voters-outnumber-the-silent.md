@@ -29,4 +29,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader saw the test fail without the fix, and read it for answers in another order, for two leaders of an earlier build, and for a leader that is silent. The change can only take votes away, and nothing was found. No real nodes were run.

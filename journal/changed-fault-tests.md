@@ -1354,7 +1354,9 @@ So the old test is back, unchanged and with its mark, as `TestARestoredProcessTh
 
 `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` lost its mark with a fix of [L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file). A lone node now writes to its folder for state, so the real folder could no longer be renamed into that place. It is now put there by a link, as a mount would cover what is below it.
 The first case has the old steps and the old demand. In a second, the process sees its folder until it is restored. Both fail if marks are not compared.
-The two tests that share its helper now start the process with the folder for state from before the growth, where it had none. With none, the fix would let them pass whatever the process did. Two tests in `internal/server` set the mark that their node would have. No second reader has checked this yet.
+The two tests that share its helper now start the process with the folder for state from before the growth, where it had none. With none, the fix would let them pass whatever the process did. Two tests in `internal/server` set the mark that their node would have.
+
+A second reader agrees. The first case has the old steps, and all keep the old demand. The two other tests are no weaker: with the same old folder and without their last steps, the disk is discarded, as the marked `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` now shows.
 
 ## A copy and the records of deletions
 

@@ -42,7 +42,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 |---|---|---|
 | [L19](bug-l19-volume-saved-as-a-node-left.md) | A machine that was rolled back, and a power cut | A sync outside the volume for each write. One hung folder stopped all writes |
 | [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) | The same with one replica, and a restart | Waiting for a member. A node that had only restarted no longer served |
-| [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start | |
+| [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start. A process that is restored with an old folder for state, and the one that was saved | |
 | [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
@@ -118,6 +118,5 @@ These have neither a failed attempt nor a proof for all that is left.
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
-- **Restored memory.** A lone process that is restored with an old folder for state loses its writes, if the newer folder is back at its next start ([L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -64,6 +64,7 @@ func writingAlone(t *testing.T) *node {
 	require.NoError(t, n.dir.FS.MkdirAll("node"))
 	require.NoError(t, n.dir.SaveWroteAlone(knownNote))
 	n.lone.mark.Store(readPeers(n.cfg.Data, n.self.Peer).mark)
+	require.NoError(t, n.dir.SaveStateMark(n.lone.mark.Load()))
 	n.lone.taken.Store(true)
 	return n
 }
@@ -117,6 +118,20 @@ func TestAProcessWhosePeersFileAloneHasGoneHasANewNoteBeforeItTakesAWrite(t *tes
 	n := writingAlone(t)
 	require.NoError(t, os.Remove(leavePeersFile(t, n.cfg.Data, 1, 1, 2).PeersFile()))
 	require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+}
+
+func TestARestoredProcessHasANewNoteIfItsNodeGrewAtAnotherAddress(t *testing.T) {
+	n := writingAlone(t)
+	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
+	require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+}
+
+// Machines that share a home may all have their data at one path.
+func TestANodeLeavesAMarkThatItsDiskDoesNotHave(t *testing.T) {
+	n := writingAlone(t)
+	require.NoError(t, n.dir.SaveStateMark(n.lone.mark.Load()+1))
+	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
+	require.EqualValues(t, knownNote, noteAtAWrite(t, n), "a copy of the lone node's disk would wait for the operator")
 }
 
 // With another note, a copy of the disk would wait for the operator.

@@ -47,10 +47,10 @@ func (n *node) peersInTime() peersRead {
 }
 
 // wroteInSightOfState reports whether the process that took the disk's last lone writes looked into the present folder for state.
-// If it could not, or looked into another, it may have been restored without knowing.
+// If it could not, or looked into another, it may have been restored without knowing. An earlier build did not say, and is trusted.
 func (n *node) wroteInSightOfState() bool {
-	mark := n.dir.StateMark()
-	return mark != 0 && mark == readPeers(n.cfg.Data, n.self.Peer).mark
+	mark, err := n.dir.StateMark()
+	return errors.Is(err, fs.ErrNotExist) || (mark != 0 && mark == readPeers(n.cfg.Data, n.self.Peer).mark)
 }
 
 func (n *node) doubtLoneWrites() error {

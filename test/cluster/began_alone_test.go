@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/localcluster"
 )
 
 // The first node returns with a copy of its disk from when it was alone, while the others are down. It acknowledges a
@@ -106,20 +105,7 @@ func TestAFirstNodeLearnsFromItsBucketAtAnotherAddress(t *testing.T) {
 	first := c.Nodes[0]
 	f.write(t, first.URL)
 	first.Stop()
-	dropFlags(first, "--join", "--expect", "--peer-listen")
-	first.Peer = localcluster.FreeAddress()
-	first.Command = append(first.Command, "--peer-listen", first.Peer)
-	require.NoError(t, first.Restart(patiently(t)))
-	for range 2 {
-		// Add names the first address, so each newcomer is started again with the present one.
-		brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
-		n, _ := c.Add(brief)
-		cancel()
-		n.Kill()
-		n.Command = append(n.Command, "--join", first.Peer)
-		require.NoError(t, n.Restart(patiently(t)))
-	}
-	awaitNoMoves(t, c.Nodes...)
+	growAtAnotherAddress(t, c)
 	awaitObject(t, root+"/catalogs/*", c.Nodes[2].Peer)
 
 	c.Kill()

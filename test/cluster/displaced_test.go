@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/localcluster"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -50,6 +52,25 @@ func growFromOne(t *testing.T, args ...string) grownCluster {
 	awaitNoMoves(t, c.Nodes...)
 	c.feed.write(t, c.first.URL)
 	return c
+}
+
+// growAtAnotherAddress restarts a single node with a new peer address, and adds two nodes.
+func growAtAnotherAddress(t *testing.T, c *localcluster.Cluster) {
+	first := c.Nodes[0]
+	dropFlags(first, "--join", "--expect", "--peer-listen")
+	first.Peer = localcluster.FreeAddress()
+	first.Command = append(first.Command, "--peer-listen", first.Peer)
+	require.NoError(t, first.Restart(patiently(t)))
+	for range 2 {
+		// Add names the first address, so each newcomer is started again with the present one.
+		brief, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		n, _ := c.Add(brief)
+		cancel()
+		n.Kill()
+		n.Command = append(n.Command, "--join", first.Peer)
+		require.NoError(t, n.Restart(patiently(t)))
+	}
+	awaitNoMoves(t, c.Nodes...)
 }
 
 // loseMachines takes away what the nodes keep outside their data folders, as if they returned on new machines.
@@ -252,7 +273,30 @@ func TestAFirstNodeThatWasRestoredWithItsMemoryKeepsItsWrites(t *testing.T) {
 // A copy of a running node's disk ends where no run did, here in a torn write. The peers file shows that no memory came back with it.
 func TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine(t *testing.T) {
 	t.Parallel()
+	requireRejoinFromRunningCopy(t, growFromOne(t))
+}
+
+// A single node listens for peers on loopback by default, so most get another peer address in order to grow.
+func TestAFirstNodeRejoinsFromARunningCopyThatHadAnotherPeerAddress(t *testing.T) {
+	t.Parallel()
+	c := grownCluster{Cluster: start(t, 1), feed: &feed{tenant: "a"}, oldDisk: filepath.Join(t.TempDir(), "old")}
+	c.first = c.Nodes[0]
+	c.feed.write(t, c.first.URL)
+	c.first.Kill()
+	require.NoError(t, c.first.SaveDisk(c.oldDisk))
+	growAtAnotherAddress(t, c.Cluster)
+	c.others = c.Nodes[1:]
+	requireRejoinFromRunningCopy(t, c)
+}
+
+func TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark(t *testing.T) {
+	t.Parallel()
 	c := growFromOne(t)
+	require.NoError(t, os.Remove(filepath.Join(c.oldDisk, "node/state-mark")))
+	requireRejoinFromRunningCopy(t, c)
+}
+
+func requireRejoinFromRunningCopy(t *testing.T, c grownCluster) {
 	formerID := c.first.ID()
 	c.first.Kill()
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
@@ -328,6 +372,15 @@ func TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites(t *testing.T) {
 			n.Kill()
 		})
 	})
+}
+
+// The process reads just what it read before it was saved, and the newer folder is back at its next start.
+func TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L12", "the disk has been discarded with its writes") {
+		return
+	}
+	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) { n.Kill() })
 }
 
 // mountState puts a folder in the place of a node's folder for state, in one step.

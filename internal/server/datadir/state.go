@@ -43,7 +43,7 @@ type State struct {
 	host, data, address string
 }
 
-const peersKind, progressKind, markKind = "peers", "progress", "mark"
+const peersKind, progressKind = "peers", "progress"
 
 // StateOf returns the State of a data folder and a peer address. It is in the user's folder for state.
 func StateOf(data, address string) (State, error) {
@@ -98,12 +98,21 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 	if err == nil && was.Cluster.ID == cluster.ID {
 		p.OutOfSight = was.OutOfSight
 	}
-	p.Mark = s.savedMark(was)
-	if err := s.dir().save(s.name(peersKind), p); err != nil {
+	// Another machine's node may have its data at the same path, so a node takes only the mark that its own disk has.
+	own, _ := Dir{FS: vfs.OS(s.data)}.StateMark()
+	takesMark := len(members) > 0 && own != 0 && own == s.savedMark(Peers{})
+	p.Mark = was.Mark
+	if takesMark {
+		p.Mark = own
+	}
+	if err := s.dir().save(s.name(peersKind), p); err != nil || !takesMark {
 		return err
 	}
-	return s.dir().FS.RemoveAll(s.name(markKind))
+	return s.dir().FS.RemoveAll(s.markName())
 }
+
+// markName leaves out the peer address, since most single nodes get another in order to grow.
+func (s State) markName() string { return fmt.Sprintf("mark-%.8x", sha256.Sum256([]byte(s.data))) }
 
 // Mark returns a random number that stays in the folder for state, given the Peers that were read there. It makes one if there
 // is none, and returns 0 if it cannot. The number moves into the peers file, so whoever finds it again has not missed that file.
@@ -112,14 +121,14 @@ func (s State) Mark(read Peers) uint64 {
 		return mark
 	}
 	mark := rand.Uint64() | 1
-	if s.dir().FS.MkdirAll(".") != nil || s.dir().save(s.name(markKind), mark) != nil {
+	if s.dir().FS.MkdirAll(".") != nil || s.dir().save(s.markName(), mark) != nil {
 		return 0
 	}
 	return mark
 }
 
 func (s State) savedMark(read Peers) (mark uint64) {
-	if read.Mark != 0 || s.dir().load(s.name(markKind), &mark) != nil {
+	if read.Mark != 0 || s.dir().load(s.markName(), &mark) != nil {
 		return read.Mark
 	}
 	return mark
