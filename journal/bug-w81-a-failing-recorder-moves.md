@@ -11,27 +11,37 @@ In an attack on [W61's fix](bug-w61-a-failing-recorder-ends-its-gap.md). Series 
 
 A gap says up to which window its rule has failed since. A rule that has left its group has no more windows, and its successor has no gap to prolong.
 The old series go on, since they are handed to the successor. So the readers went by the short points that those ended with.
+So they did if the old rule ran until it moved, and its successor failed from its first window, or only had that window later.
 
 ## The fix
 
-If a rule was still failing when it left its group, its gap counts for as long as a query can see its last points. That is so both while the old group has the gap and once the catalog does, which is given a longer `interval`. No format changed.
+The gap of a rule that has left its group lasts for as long as its last points are the newest, which is five minutes at most. A reader asks the metric itself, for the oldest time that it reads, whether a series still has such a point.
+If all the series were left out there is none. The gap then lasts while the metric has no series, if some rule still records it. A query that fails for a limit counts as yes. No format changed.
+
+Early evaluation does not ask, and leaves such windows to the usual one.
 
 ## What is left
 
-The old rule may be running, with series left out, until it moves, and its successor may fail from its first window. The readers then go by the short points for up to five minutes.
-`TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` is marked as expected to fail.
-
-The same five minutes for every gap that is open as its rule leaves would cover that. We did not build it, since to drop or relabel a recorder is how a full tenant makes room, and each such edit would then cost its readers their pages for five minutes.
-An exact fix would have the successor take over the gap when it fails. It does not depend on the old group, so it learns of that gap only from the catalog, which may be too late.
+All the series of the old rule may have been left out, while another rule records the same metric. If the successor then fails, an alert can page for the missing series up to five minutes sooner than it would with room, and so for a failure that ends meanwhile.
+`TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric` is marked as expected to fail.
+The points are then those of a rule that was only dropped, whose readers must go on. To tell the two apart, a rule would have to keep the window of its first result. That was not built.
 
 ## The tests
 
-`TestNoReaderGoesByTheShortLastPointsOfAFailingRecorderThatMoves`, in `internal/ruler`, edits the old group, deletes it, and has the catalog finish nothing. All three page without the fix. Each also demands the page for the metric's absence once its points are gone.
+`TestNoReaderGoesByTheShortLastPointsOfAFailingRecorderThatMoves`, in `internal/ruler`, edits the old group, deletes it, and has the catalog finish nothing. It pages without a fix. Each case also demands the page for the metric's absence once its points are gone.
+`TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` pages with the first fix alone. So do the slow successor, the offset and the rule without any stored series of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced`.
+No test has a merged gap, early evaluation or real processes in those five minutes.
 
 ## What it cost
 
-The readers of such a rule are held for up to five minutes after its last points, even if its successor works. That includes those which judge each series apart, once the catalog has the gap.
+One more query for each reader of the metric in each window, for five minutes after the gap of a rule that has left. A hold that begins in those minutes has no early pages from these readers.
+They are held for that long too if the successor works but the metric has no series, or by the old points of a slower rule that records the same metric, if the gap was taken over from an input or merged.
+
+## What failed first
+
+The first fix held the readers for five minutes whenever a rule was failing as it left, whatever came after it. That lost pages, which is [W84](bug-w84-a-mended-recorder-holds-its-readers.md), and did nothing if only the successor failed.
+By the code it did cover what is left, if the old rule was failing too.
 
 ## How it was attacked
 
-Nobody has attacked it yet.
+A second reader saw the first fix's test fail without it, found W84 and the slow successor, and wrote the present fix. Nobody has attacked that yet.

@@ -22,4 +22,4 @@ A fifth such edit in a row applies to the windows before it, as all did before W
 
 ## How it was attacked
 
-Nobody has attacked it yet.
+A second reader saw the test fail without the fix. They read the bound against a fifth and a sixth edit, and one straight after the newest has taken over, and found no fault. They ran no real processes.

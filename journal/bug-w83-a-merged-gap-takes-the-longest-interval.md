@@ -23,4 +23,4 @@ It changes what an entry of cluster version 7 does, which no release has yet.
 
 ## How it was attacked
 
-Nobody has attacked it yet.
+A second reader saw the test fail without the fix. By their reading a merged gap holds each reader for at least as long as any of its parts did, also when it is merged again, and its cause is never after its end. They found no fault, and ran no real processes.

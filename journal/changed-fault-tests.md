@@ -1319,7 +1319,8 @@ A second reader agrees. They saw it fail without the question, and the marked te
 `TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bug-w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
 It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait.
 A second reader agrees. The count of 700 demanded a way of storing them, and the cover of each is what a reader needs. The second test only gained a demand. Both fail without their fixes.
-For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. That change has yet to have a second reader.
+For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. Another reader agrees. The old demand for the longest interval was that bug itself. Each place that uses a dropped gap's interval adds it to the end or the cause, and the helper still demands both of those by themselves too.
+`TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` and `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` only lost their marks, with fixes of [W81](bug-w81-a-failing-recorder-moves.md) and [W25](bug-w25-an-edit-without-a-kept-revision.md).
 
 ## Exemplars in one entry
 

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/knownbug"
@@ -329,10 +330,78 @@ func TestNoReaderGoesByTheShortLastPointsOfAFailingRecorderThatMoves(t *testing.
 }
 
 func TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails(t *testing.T) {
+	assert.NotContains(t, pagesAfterAMove(t, `{record: each, expr: load}`, func(w *world) { w.delete("g") }), "False", "a false page")
+}
+
+// The series of the hosts that begin at 50 s are left out until the recorder moves at 220 s. The metric busy has a breach from 400 s to 440 s.
+func TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced(t *testing.T) {
+	const (
+		working = `{record: each, expr: load}`
+		fewer   = `(count(each) or vector(0)) < count(load)`
+	)
+	for name, c := range map[string]struct {
+		xBegins             int
+		recorder, successor string
+		reader              string
+		freed               bool
+	}{
+		"its successor works":             {0, working, `interval: 20s, rules: [` + working + `]`, fewer, true},
+		"it failed and its successor not": {0, failingRecorder, `interval: 20s, rules: [` + working + `]`, fewer, true},
+		"its successor is slow":           {0, working, `interval: 2m, rules: [` + working + `]`, fewer, true},
+		"it failed and has no successor":  {0, failingRecorder, `interval: 20s, rules: [` + wholeRecorder + `]`, `count(each) < count(load)`, true},
+		"it has no successor":             {0, working, `interval: 20s, rules: [` + wholeRecorder + `]`, `count(each) < count(load)`, true},
+		"it is read with an offset":       {0, working, `interval: 20s, rules: [` + failingRecorder + `]`, `count(each offset 2m) < count(load offset 2m)`, false},
+		"all series were left out":        {50, working, `interval: 20s, rules: [` + failingRecorder + `]`, fewer, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(fmt.Sprintf(`load{host="x"} %d-900=1`, c.xBegins) + "\n" + `load{host="y"} 50-150=1 150-700=0.5` + "\n" + `busy 0-400=0 400-440=1 440-900=0`)
+				w.load(`{name: g, interval: 20s, rules: [`+c.recorder+`]}`, 0)
+				w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: '`+c.reader+`'}, {alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}]}`, 1)
+				w.runTo(40)
+				w.fail("headroom", true)
+				pages := w.runTo(220)
+				w.load(`{name: new, `+c.successor+`}`, 0)
+				w.delete("g")
+				pages += w.runTo(260)
+				w.fail("headroom", false)
+				pages += w.runTo(510)
+				assert.NotContains(t, pages, "False", "a false page")
+				if c.freed {
+					assert.Contains(t, pages, "Busy", "a missed page")
+				}
+			})
+		})
+	}
+}
+
+// The only series of the recorder is left out, and another group records the metric too. The successor fails from 220 s to 400 s.
+func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t *testing.T) {
 	if knownbug.Open(t, "W81", "a false page") {
 		return
 	}
-	assert.NotContains(t, pagesAfterAMove(t, `{record: each, expr: load}`, func(w *world) { w.delete("g") }), "False", "a false page")
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-150=1 150-400=0.5 400-900=1` + "\n" + `other{host="z"} 0-900=1`)
+			w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'load{host="y"}'}]}`, 0)
+			w.load(`{name: other, interval: 20s, rules: [{record: each, expr: other}]}`, 0)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(load{host="y"}) unless count(each{host="y"})', for: 1m}]}`, 1)
+			w.runTo(40)
+			w.fail("headroom", full)
+			pages := w.runTo(220)
+			w.load(`{name: new, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
+			w.delete("g")
+			pages += w.runTo(260)
+			w.fail("headroom", false)
+			if pages += w.runTo(500); full {
+				assert.Empty(t, pages, "a false page")
+			} else {
+				require.Empty(t, pages, "it pages with room")
+			}
+		})
+	}
 }
 
 func TestALaterAlertOfAFailingRecordersGroupIsHeldBeforeTheUpgradeIsFinalized(t *testing.T) {

@@ -1,10 +1,13 @@
 package rules
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 // A DroppedGap is the gap of a recording rule that has left its group, with the fields of catalog.DroppedGap.
@@ -38,13 +41,62 @@ func (g *Graph) Ceases(id uint64, key rulestate.RuleKey) bool {
 	return ceases
 }
 
-// intervalAfter returns for how long after its end a rule's gap has the newest points. A rule that leaves its group while it is failing
-// cannot say that it still is. Its successor may fail too, so its last points count for as long as a query can see them.
-func (f Flow) intervalAfter(key rulestate.RuleKey, gap rulestate.Gap) time.Duration {
-	if until, ceases := f.until[key]; ceases && gap.Failed != 0 && gap.Failed+f.Interval.Milliseconds() >= until {
-		return max(f.Interval, lookback-time.Duration(gap.Failed-gap.To)*time.Millisecond)
+// prolonged returns the gap of a rule that has left its group as it is if nothing has replaced its last points by the oldest time that
+// a selector reads. It reports false if that would make no difference to the window.
+func (g *Graph) prolonged(o ShortOutput, s selector, window int64) (_ ShortOutput, matters bool) {
+	oldest := window - s.back.Milliseconds()
+	if oldest > o.gap.To+lookback.Milliseconds() || o.affects(s, window) || !(o.dropped || g.Ceases(o.rule.Group, o.rule.Key)) {
+		return o, false
 	}
-	return f.Interval
+	o.gap.Failed = oldest
+	return o, o.affects(s, window)
+}
+
+// prolongLeftGaps extends the gaps of rules that have left their groups to the times at which a rule still sees their last points.
+// A successor takes over their series, but it may fail or begin later, and has no gap of its own to say so. So the points are asked.
+func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) error {
+	for i := range w.dependencyGaps {
+		for _, s := range r.reads {
+			o, matters := w.out.graph.prolonged(w.dependencyGaps[i], s, w.state.Next)
+			if !matters {
+				continue
+			}
+			// If the metric is too large to ask, the points may be there.
+			seen, err := w.seesLastPoints(ctx, store, o, s)
+			if err != nil && !isFault(err) {
+				return err
+			}
+			if seen || err != nil {
+				w.dependencyGaps[i] = o
+			}
+		}
+	}
+	return nil
+}
+
+// seesLastPoints reports whether a prolonged gap's last points are still the newest at its end. If all series were left out
+// there are none, and it lasts until a successor has some.
+func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput, s selector) (bool, error) {
+	// The To of a dropped gap includes the windows in which its rule failed, so its last points may be as early as its cause.
+	name, from := o.name, max(o.gap.From, o.gap.Cause)
+	if o.covers != nil {
+		name, from = s.name, o.gap.From
+	}
+	if name == "" {
+		return true, nil
+	}
+	metric := fmt.Sprintf("{__name__=%q}", name)
+	text := fmt.Sprintf("count(timestamp(%s) >= %.3f <= %.3f)", metric, float64(from)/1000, float64(o.gap.To)/1000)
+	succeeded := slices.ContainsFunc(w.out.graph.records[name], func(id uint64) bool { return id != o.rule.Group })
+	if succeeded && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
+		text += " or absent(" + metric + ")"
+	}
+	expr, err := query.Prepare(text)
+	if err != nil {
+		return false, fault{err}
+	}
+	vector, err := instant(ctx, store, expr, o.gap.End())
+	return len(vector) > 0, err
 }
 
 // DroppedGaps names the gaps of recording rules that have left a group.
@@ -58,7 +110,7 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 		if latest, ok := gaps[f.keys[i]]; ok {
 			for gap := range latest.All {
 				dropped = append(dropped, DroppedGap{
-					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.intervalAfter(f.keys[i], gap).Milliseconds(), Derived: derived,
+					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
 				})
 			}
 		}

@@ -82,8 +82,7 @@ func (g *Graph) ShortOutputs(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap
 		if latest, ok := gaps[f.keys[i]]; ok {
 			for gap := range latest.All {
 				short = append(short, ShortOutput{
-					rule: rulestate.RuleID{Group: id, Key: f.keys[i]}, name: name, recording: i < len(f.records),
-					interval: f.intervalAfter(f.keys[i], gap), gap: gap, derived: derived,
+					rule: rulestate.RuleID{Group: id, Key: f.keys[i]}, name: name, recording: i < len(f.records), interval: f.Interval, gap: gap, derived: derived,
 				})
 			}
 		}

@@ -322,7 +322,9 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 	}
 	for _, o := range slices.Concat(gaps, e.DroppedGaps, e.Graph.ShortOutputs(e.State.ID, own)) {
 		for _, s := range reads {
-			if first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds()); first <= last && (o.affects(s, first) || o.flawIn(s, first) != flawless) {
+			first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds())
+			_, mayLast := e.Graph.prolonged(o, s, first)
+			if first <= last && (mayLast || o.affects(s, first) || o.flawIn(s, first) != flawless) {
 				return fault{errGapAhead}
 			}
 		}

@@ -303,6 +303,9 @@ func (w *Window) apply(ctx context.Context, store Store, r *Rule, before rulesta
 	if err := w.checkFailedInputs(r); err != nil {
 		return rulestate.Change{}, err
 	}
+	if err := w.prolongLeftGaps(ctx, store, r); err != nil {
+		return rulestate.Change{}, err
+	}
 	// A recording rule goes on with what there is, since its series would otherwise end.
 	suspended, shortInput := w.checkInputs(r)
 	var completed *query.Prepared
