@@ -396,7 +396,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) **(open)**: a total over series of which one was left out misses a breach.
 - [W23](bug-w23-a-long-group-interval-outside.md) **(open)**: an outside Alertmanager with a long `group_interval` could miss a late alert. It still can if it hides its status.
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
-- [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold. After a recovery, a deleted group that never ran loses its windows.
+- [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
 - [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.

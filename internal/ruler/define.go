@@ -33,7 +33,18 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 }
 
 // definedAt is when the step's revision was made. The node that took it may have had a clock that was ahead.
-func (s *step) definedAt() int64 { return min(s.source.UpdatedAt, s.Now()) }
+func (s *step) definedAt() int64 {
+	if s.source.Revision == s.source.Created && !s.mayBeForgotten() {
+		return min(s.source.CreatedAt, s.Now()) // A revived catalog dates it to the deletion.
+	}
+	return min(s.source.UpdatedAt, s.Now())
+}
+
+// mayBeForgotten reports whether the group has been deleted, and its partition may have finished and removed it before.
+func (s *step) mayBeForgotten() bool {
+	newest := s.listed.newest()
+	return newest.Superseded() && s.owner.Rules().RemovedAt() >= newest.EndedBy
+}
 
 // beganAt is definedAt, but for the later revisions of a deleted group, which a revived catalog dates to the deletion. Each began as the one before it ended.
 func (s *step) beganAt() int64 {
@@ -51,7 +62,7 @@ func (s *step) nextWindow(state *rulestate.Group) int64 {
 		return s.work.group.WindowFrom(s.id, s.definedAt())
 	}
 	from := s.beganAt()
-	if state.Last == 0 {
+	if state.Last == 0 && s.mayBeForgotten() {
 		from = s.definedAt() // The partition may have finished and forgotten a deleted group, and must not evaluate its windows again.
 	}
 	return s.work.group.WindowFrom(s.id, max(state.Last+2, min(state.Next, from)))

@@ -299,13 +299,26 @@ func TestAReaderOfAlertsGoesOnThroughEndlessEditsOfWhichNoRevisionIsKept(t *test
 
 // The group is made, has a breach and is deleted while its partition has no leader.
 func TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
-	if knownbug.Open(t, "W25", "a missed page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
 		w.elect(0, 9, false)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+		w.runTo(300)
+		w.delete("g")
+		w.reviveCatalog(w.copyOfCatalog())
+		w.elect(0, 0, false)
+		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
+	})
+}
+
+// The first revision ends before it has had a window.
+func TestALaterRevisionOfAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+		w.elect(0, 9, false)
+		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 50}]}`, 0)
 		w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
 		w.runTo(300)
 		w.delete("g")

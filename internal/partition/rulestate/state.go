@@ -260,3 +260,10 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	}
 	s.removedAt = max(s.removedAt, catalog)
 }
+
+// RemovedAt returns the newest catalog version on whose word a group was removed.
+func (s *State) RemovedAt() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.removedAt
+}
