@@ -426,7 +426,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W52](bug-w52-counting-a-series-points-goes-wrong.md): counting the points in a gap made a false page, and kept back a real one.
 - [W53](bug-w53-a-series-that-misses-the-end-of-a-gap.md): a series that missed the end of a gap could seem whole.
 - [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) **(open)**: an alert that overwrites a label resolves late while its range covers a hole.
-- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) **(open)**: a revived catalog forgot the gap of a rule that had just moved. That of a rule which it never had still comes back too late.
+- [W57](bug-w57-a-revived-catalog-forgets-a-gap.md): a revived catalog forgot the gap of a rule that had just moved, or that it never had.
 - [W61](bug-w61-a-failing-recorder-ends-its-gap.md): a recording rule that failed ended its gap, and its readers paged for the series that had been left out.
 - [W65](bug-w65-no-window-of-a-gap-to-count.md): an alert failed as its range left a gap whose recorder had become slower.
 - [W66](bug-w66-no-series-is-whole-in-joined-gaps.md): after nine gaps, no series counted as whole for a long range.

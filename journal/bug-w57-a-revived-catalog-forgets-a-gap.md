@@ -1,7 +1,5 @@
 # W57: a revived catalog forgets the gap of a rule that has just moved
 
-**Part of this bug is open.**
-
 ## How it showed
 
 [W44's page](bug-w44-a-gap-is-forgotten.md) suspected it from the code, and a test showed it. A recording rule with a hole was moved to another group. The catalog was lost before it had finished the old revision, and was revived.
@@ -23,11 +21,12 @@ A revived catalog that has the rule, in any revision, names it. The group's next
 A copy that is older than the rule cannot name its gap, so the gap carries its metric too. Each second, a partition's leader hands the catalog the former gaps that it lacks and that no group is about to take back.
 What the rule read is not known then, so readers take all that it recorded in the gap for doubtful.
 
+Nothing tells a reader that its metric was ever recorded, or where, so it could page before that handover. A revived catalog therefore lists all partitions as awaited, and a leader takes its own off the list once it has handed over all its gaps.
+That includes those which are still in their groups. A group that reads any series waits while one of its tenant's partitions is listed. Its queries need each of those anyway, so a partition that stays down holds no other tenant.
+
 ## What is left
 
-Readers do not wait for that last handover. One that the revived catalog has, although it lacks the recorder, can page before it. That takes the loss of every node whose copy had the recorder.
-`TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot` is marked as expected to fail.
-Nothing tells such a reader that its metric was ever recorded, or where. So every rule would have to wait for every partition after a revival, and one without a leader would stop the pages of all tenants. That was not built.
+By the code, a reader does not wait for a partition that its tenant got in a resharding which the revived catalog lacks too. No test shows that.
 If the partition's state is lost too, no fix is possible: the survivors then have just what they would if a sender had written the metric and really missed those points, for which the page is owed.
 
 A partition also remembers only its last 2,048 former gaps, and names no metric of over 512 bytes.
@@ -37,11 +36,12 @@ A partition also remembers only its last 2,048 former gaps, and names no metric 
 `TestAHoleIsRememberedThoughTheCatalogIsRevivedAsItsRecorderMoves` in `ruler` has four cases. Three fail if the revisions are dropped, and the fourth without the former gaps.
 `TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt` takes the copy before or after the move, edits or deletes the group, and restarts from snapshots. Three of its four cases fail without the former gaps.
 `TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` fails without the last handover.
+`TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot` pages without the waiting, and `TestTheRulesThatWaitForLostGapsGoOnOnceThoseAreHandedOver` shows that it ends and loses no page.
 `TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. All revive a copy by the code that `recover` uses, and run no real processes.
 
 ## What it cost
 
-The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, from cluster version 7. The revisions take their room in the catalog until they are finished, as they would have without the loss.
+The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, `gaps_awaited` and `handed_by`, from cluster version 7. After a revival no rule runs until the catalog has taken a change from the leaders of its tenant's partitions, which they send each second. The revisions take their room in the catalog until they are finished, as they would have without the loss.
 
 ## What failed first
 
@@ -55,3 +55,5 @@ Each time the pages were those of a run without a recovery, and every revision w
 
 That was before the former gaps. Another reader undid the remembering, the taking back and the last handover, and a test failed each time. None failed for a hole that is noted before a gap that was taken back, so they added `TestAHoleIsRememberedThoughAnEarlierOneIsNotedAfterIt`.
 By their reading the handover ends after one change, since the catalog covers all that it is given. The exception is a revived copy from before version 7 was finalized, which forgets what has no room: beyond 600 gaps it is sent a change each second until that is finalized again. They ran no real recovery.
+
+Nobody has attacked the waiting yet.

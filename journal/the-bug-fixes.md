@@ -108,7 +108,6 @@ These have neither a failed attempt nor a proof for all that is left.
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 256 routes to one node is late while nothing has failed | A cheaper record of each route, so that thousands can be followed. Beyond any bound the choice is the same |
-| [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) | A reader that runs before a partition has handed back the gap of a rule that the revived catalog never had | Having every rule wait for all partitions after a revival. One without a leader would then stop every tenant's pages |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder of a shared metric that moves while all its series are left out, and whose successor fails | Keeping the window of each rule's first result, which is a new format. The points alone look like those of a rule that was dropped |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A slow write of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. A wrong guess at the times would lose an acknowledged point |
@@ -118,6 +117,6 @@ These have neither a failed attempt nor a proof for all that is left.
 
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
-- **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)).
+- **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)). A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
@@ -102,8 +101,10 @@ func (w *world) copyOfCatalog() catalog.Snapshot {
 
 // reviveCatalog does what a recovery does, and lets the catalog finish revisions again.
 func (w *world) reviveCatalog(from catalog.Snapshot) {
+	from.Versions.Current, from.InitialCluster.Cluster.Partitions = release.FormerGaps, partitions
 	s := from.Restarted(1)
 	w.mu.Lock()
+	w.awaited = s.GapsAwaited
 	w.version, w.groups, w.superseded, w.dropped = s.Version, s.RuleGroups[w.tenant.ID], s.Superseded[w.tenant.ID], s.Tenants[w.tenant.ID].DroppedGaps
 	w.mu.Unlock()
 	w.fail("catalog", false)
@@ -210,9 +211,6 @@ func TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder(t *testing.
 
 // The copy has the reader, but is from before the recorder was made. The recorder's partition has no leader for a while after the recovery.
 func TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot(t *testing.T) {
-	if knownbug.Open(t, "W57", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-2200=1`)
@@ -226,6 +224,35 @@ func TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot(t *test
 		w.reviveCatalog(saved)
 		assert.NotContains(t, w.runTo(1600), "False", "a false page")
 	})
+}
+
+// The recorder's group stays, or is gone from the revived catalog. The breach begins and ends while the partition has no leader.
+func TestTheRulesThatWaitForLostGapsGoOnOnceThoseAreHandedOver(t *testing.T) {
+	for name, stays := range map[string]bool{"its group stays": true, "its group is gone": false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="a"} 0-1350=1 1350-1550=9 1550-2200=1`)
+			w.send(`costly{host="a"} 0-2200=1`)
+			if stays {
+				w.loadSlowly("g", wholeRecorder)
+			}
+			w.load(`{name: reader, interval: 1m, rules: [`+falseAlert+`, {alert: High, expr: load > 5}]}`, 1)
+			w.load(`{name: clock, interval: 10s, rules: [{alert: Late, expr: vector(1), for: 1400s}]}`, 1)
+			saved := w.copyOfCatalog()
+			w.loadSlowly("g", holeRecorders)
+			w.makeHole(300)
+			require.Empty(t, w.runTo(1300))
+			w.elect(0, 9, false)
+			w.reviveCatalog(saved)
+			pages := w.runTo(1600)
+			assert.Contains(t, pages, "Late", "a group that reads nothing waits when "+name)
+			w.elect(0, 0, false)
+			pages += w.runTo(2000)
+			assert.NotContains(t, pages, "False", "a false page when "+name)
+			assert.Contains(t, pages, "High", "a missed page when "+name)
+			assert.Len(t, w.DroppedGaps(""), 1)
+		})
+	}
 }
 
 // The group is edited and deleted in a hold, and its two revisions each have a breach. The copy is from then.

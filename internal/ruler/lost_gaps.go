@@ -5,17 +5,62 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 // A revived catalog may be older than a recording rule. It then has neither the rule's gap nor a revision to finish, so the leader of
-// the rule's partition hands it the gap by itself. Readers do not wait for that, since nothing tells them that there was such a rule.
+// the rule's partition hands it the gap by itself. Nothing tells a reader that there was such a rule, so all wait until their partitions have done so.
 
-// handOverLostGaps gives the catalog the former gaps that it lacks. If that fails, the next round tries again.
-func (s *Scheduler) handOverLostGaps(ctx context.Context, in *rulestate.State) {
+// awaitLostGaps fails while one of the tenant's partitions may have such a gap. A query needs each of them anyway.
+func (s *step) awaitLostGaps() error {
+	for _, p := range s.cfg.Catalog.GapsAwaited() {
+		if slices.Contains(s.tenant.Layout.Partitions(), p) && flowOf(s.cfg.Processors, s.source).ReadsSeries() {
+			return waitf(WaitCatalog, "the catalog has been recovered, and partition %d has yet to tell it of the holes in recorded series", p)
+		}
+	}
+	return nil
+}
+
+// handOverLostGaps does that for the partitions that this node leads. If it fails, the next round tries again.
+func (s *Scheduler) handOverLostGaps(ctx context.Context) {
+	awaited := s.cfg.Catalog.GapsAwaited()
+	var handed []model.Partition
+	for p, r := range *s.replicas.Load() {
+		if !r.Status().Leading {
+			continue
+		}
+		// A gap that leaves its group meanwhile is found among the former ones.
+		var lost []rulestate.FormerGap
+		if slices.Contains(awaited, p) {
+			lost = s.unlistedGaps(r.Rules())
+		}
+		if s.handOver(ctx, r.Rules(), lost) == nil && slices.Contains(awaited, p) {
+			handed = append(handed, p)
+		}
+	}
+	if len(handed) > 0 {
+		_ = s.cfg.Catalog.FinishRuleRevisions(ctx, catalog.FinishRevisions{HandedBy: handed})
+	}
+}
+
+// unlistedGaps returns the gaps that are still in their groups, though the catalog lacks their rules. Those groups may wait for the handover.
+func (s *Scheduler) unlistedGaps(in *rulestate.State) (unlisted []rulestate.FormerGap) {
+	for _, g := range in.Groups() {
+		for key, gap := range g.Gaps() {
+			if f := (rulestate.FormerGap{Rule: rulestate.RuleID{Group: g.ID, Key: key}, Tenant: g.Tenant, Gap: gap}); gap.Metric != "" && !s.isListed(f) {
+				unlisted = append(unlisted, f)
+			}
+		}
+	}
+	return unlisted
+}
+
+// handOver gives the catalog those that it lacks of a partition's former gaps, and of the unlisted ones.
+func (s *Scheduler) handOver(ctx context.Context, in *rulestate.State, unlisted []rulestate.FormerGap) error {
 	version := s.cfg.Catalog.RulesVersion()
 	byTenant := map[string][]rulestate.FormerGap{}
-	for _, f := range in.AllFormerGaps() {
+	for _, f := range slices.Concat(unlisted, in.AllFormerGaps()) {
 		if f.Gap.Metric != "" && f.Catalog <= version && !s.isOfWrongDate(f.Gap.End()) {
 			byTenant[f.Tenant] = append(byTenant[f.Tenant], f)
 		}
@@ -36,10 +81,14 @@ func (s *Scheduler) handOverLostGaps(ctx context.Context, in *rulestate.State) {
 				lost.LostBy, lost.Gaps = f.Rule.Group, append(lost.Gaps, lacking...)
 			}
 		}
-		if len(lost.Gaps) > 0 && s.cfg.Catalog.FinishRuleRevisions(ctx, lost) != nil {
-			return
+		if len(lost.Gaps) == 0 {
+			continue
+		}
+		if err := s.cfg.Catalog.FinishRuleRevisions(ctx, lost); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // lackingParts returns those of a rule's gaps that none of the known ones covers. What the rule read is not known, so it may have been wrong.
@@ -57,11 +106,16 @@ func lackingParts(latest rulestate.Gap, known []catalog.DroppedGap) (lacking []c
 	return lacking
 }
 
-// takesBack reports whether a gap's group has its rule again, or is about to.
+// takesBack reports whether a gap's group has its rule again, or is about to. An unlisted gap has never left, and so has no Catalog.
 func (s *Scheduler) takesBack(in *rulestate.State, f rulestate.FormerGap) bool {
-	if g := in.Group(f.Rule.Group); g != nil && !g.Rule(f.Rule.Key).Gap.IsZero() {
+	if g := in.Group(f.Rule.Group); g != nil && !g.Rule(f.Rule.Key).Gap.IsZero() && f.Catalog != 0 {
 		return true
 	}
+	return s.isListed(f)
+}
+
+// isListed reports whether the catalog has a revision with a gap's rule.
+func (s *Scheduler) isListed(f rulestate.FormerGap) bool {
 	return slices.ContainsFunc(s.cfg.Catalog.RuleRevisions(f.Tenant), func(source *catalog.RuleGroup) bool {
 		return source.Created == f.Rule.Group && flowOf(s.cfg.Processors, source).HasRecorder(f.Rule.Key)
 	})

@@ -185,10 +185,8 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 	for clock.Sleep(ctx, finishEvery) {
 		finished := map[string][]*catalog.RuleGroup{}
 		gaps := map[uint64]map[rulestate.RuleKey]rulestate.Gap{}
+		s.handOverLostGaps(ctx)
 		for p, r := range *s.replicas.Load() {
-			if r.Status().Leading {
-				s.handOverLostGaps(ctx, r.Rules())
-			}
 			shown := map[string]map[uint64]bool{}
 			for _, source := range s.cfg.Catalog.RuleRevisionsAt(p) {
 				if !source.Superseded() || !r.Status().Leading {

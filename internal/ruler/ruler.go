@@ -89,6 +89,7 @@ type Catalog interface {
 	RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup
 	FinishRuleRevisions(ctx context.Context, finish catalog.FinishRevisions) error
 	DroppedGaps(tenant string) []catalog.DroppedGap
+	GapsAwaited() []model.Partition
 	RulesVersion() uint64
 }
 

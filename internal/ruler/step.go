@@ -114,6 +114,9 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if s.source.Superseded() && s.work.withdrawn != s.listed.changed() && state != nil && state.Revision == s.source.Revision {
 		return immediately, s.withdraw(ctx, state)
 	}
+	if err := s.awaitLostGaps(); err != nil {
+		return 0, err
+	}
 	return s.advance(ctx, state)
 }
 

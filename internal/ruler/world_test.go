@@ -50,6 +50,7 @@ type world struct {
 	groups     []*catalog.RuleGroup
 	superseded []*catalog.RuleGroup
 	dropped    []catalog.DroppedGap
+	awaited    []model.Partition
 	version    uint64
 	// finishes are counted apart from the versions, so that the groups' IDs, and with them their phases, do not depend on timing.
 	finishes uint64
@@ -304,9 +305,16 @@ func (w *world) FinishRuleRevisions(_ context.Context, finish catalog.FinishRevi
 		return catalog.ErrUnavailable
 	}
 	w.finishes++
+	w.awaited = slices.DeleteFunc(slices.Clone(w.awaited), func(p model.Partition) bool { return slices.Contains(finish.HandedBy, p) })
 	w.superseded = slices.DeleteFunc(w.superseded, func(g *catalog.RuleGroup) bool { return g.Revision <= finish.Through[g.Created] })
 	w.dropped = slices.Concat(w.dropped, finish.Gaps)
 	return nil
+}
+
+func (w *world) GapsAwaited() []model.Partition {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.awaited
 }
 
 func (w *world) DroppedGaps(string) []catalog.DroppedGap {

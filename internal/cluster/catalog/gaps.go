@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -42,6 +43,32 @@ func (c *Catalog) DroppedGaps(tenant string) []DroppedGap {
 		}
 		return slices.Concat(record.MergedGaps, record.DroppedGaps)
 	})
+}
+
+// GapsAwaited returns the partitions that may have gaps which the catalog lost before it was revived.
+func (c *Catalog) GapsAwaited() []model.Partition {
+	return read(c, func(s *state) []model.Partition { return s.GapsAwaited })
+}
+
+func (s Snapshot) gapsAwaitedAfterRestart() (all []model.Partition) {
+	if s.Versions.Current < release.FormerGaps {
+		return nil
+	}
+	for p := range model.Partition(s.InitialCluster.Cluster.Partitions) {
+		all = append(all, p)
+	}
+	return all
+}
+
+// stopAwaiting takes partitions out of GapsAwaited.
+func (s *state) stopAwaiting(handed []model.Partition) {
+	var left []model.Partition
+	for _, p := range s.GapsAwaited {
+		if !slices.Contains(handed, p) {
+			left = append(left, p)
+		}
+	}
+	s.GapsAwaited = left
 }
 
 // fitted returns the change with no more gaps than a tenant can keep, since all of them might not fit into an entry.

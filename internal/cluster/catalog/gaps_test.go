@@ -231,3 +231,17 @@ func TestALostGapIsKeptOnceAndNotForALaterTenantOfTheName(t *testing.T) {
 	require.Contains(t, s.Tenants, "t0")
 	require.Empty(t, s.Tenants["t0"].DroppedGaps)
 }
+
+func TestARevivedCatalogAwaitsEachPartitionUntilItHasHandedOverItsGaps(t *testing.T) {
+	require.Empty(t, stateWithGroups(t, release.FormerGaps-1, 1).Restarted(1).GapsAwaited, "a node of the last release cannot decode that")
+	var saved bytes.Buffer
+	require.NoError(t, stateWithGroups(t, release.FormerGaps, 1).Restarted(1).WriteJSON(&saved))
+	s, err := decodeState(saved.Bytes())
+	require.NoError(t, err)
+	all := s.GapsAwaited
+	require.Len(t, all, s.InitialCluster.Cluster.Partitions)
+	s.proposeKeeping(t, Change{FinishRevisions: &FinishRevisions{HandedBy: all[1:]}})
+	require.Equal(t, all[:1], (&Catalog{state: s}).GapsAwaited())
+	s.proposeKeeping(t, Change{FinishRevisions: &FinishRevisions{HandedBy: all}})
+	require.Empty(t, s.GapsAwaited)
+}

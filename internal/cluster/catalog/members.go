@@ -126,6 +126,7 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted.RulesVersion = restarted.Version
 	restarted.Superseded = s.supersededAfterRestart()
 	restarted.UnconfirmedRetentions = s.Versions.Current >= release.UnconfirmedRetentions
+	restarted.GapsAwaited = s.gapsAwaitedAfterRestart()
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {
 		groups = slices.Clone(groups)

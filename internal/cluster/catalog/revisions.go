@@ -28,6 +28,8 @@ type FinishRevisions struct {
 	Gaps []DroppedGap `json:"gaps,omitempty"`
 	// LostBy, from release.FormerGaps on, has the Gaps kept though nothing is finished. It is the Created of a group that had one of them.
 	LostBy uint64 `json:"lost_by,omitempty"`
+	// HandedBy are partitions of Snapshot.GapsAwaited that have no more gaps to hand over. Such a change names no tenant.
+	HandedBy []model.Partition `json:"handed_by,omitempty"`
 	// Merge has the gaps for which there is no room merged, and Merged are those that did not fit into the change.
 	// FinishRuleRevisions sets both from release.MergedGaps on.
 	Merge  bool         `json:"merge,omitempty"`
@@ -119,6 +121,7 @@ func (s Snapshot) supersededAfterRestart() map[string][]*RuleGroup {
 }
 
 func (s *state) finishRevisions(c FinishRevisions) {
+	s.stopAwaiting(c.HandedBy)
 	finished := func(g *RuleGroup) bool { return g.Revision <= c.Through[g.Created] }
 	// A change that finishes nothing is a repetition, or was meant for a deleted tenant of the name.
 	if slices.ContainsFunc(s.Superseded[c.Tenant], finished) || (c.LostBy != 0 && c.LostBy >= s.Tenants[c.Tenant].Generation) {

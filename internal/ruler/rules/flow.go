@@ -60,6 +60,9 @@ func (g *Group) Flow() Flow {
 	return f
 }
 
+// ReadsSeries reports whether the group has any selector.
+func (f Flow) ReadsSeries() bool { return len(f.reads) > 0 }
+
 // HasAlert reports whether the group has an alerting rule of a name.
 func (f Flow) HasAlert(name string) bool { return slices.Contains(f.alerts, name) }
 
