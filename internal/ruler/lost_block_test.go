@@ -363,3 +363,52 @@ func TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads(t *testin
 		})
 	}
 }
+
+// The total is always 10. One host's recorded series is deleted, and the other host's input, so there are as many of each.
+func TestATotalBesideALostBlockDoesNotPageForTwoDeletionsThatEvenOut(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`heat{host="a"} 0-600=1` + "\n" + `heat{host="b"} 0-600=9`)
+		w.loadRules(weeklyAlert + `, {record: each, expr: heat}, {alert: False, expr: 'sum(each) < 5', for: 1m}`)
+		w.runTo(60)
+		w.fail("block", true)
+		w.runTo(250)
+		w.lock.Lock()
+		delete(w.recorded, string(model.FromStrings("__name__", "each", "host", "b")))
+		delete(w.sent, string(model.FromStrings("__name__", "heat", "host", "a")))
+		w.lock.Unlock()
+		pages := w.runTo(300)
+		w.fail("block", false)
+		assert.Empty(t, pages+w.runTo(400), "a false page")
+	})
+}
+
+// A recorded series is deleted just before the total is queried. Just after that, a former leader's write of the same points lands.
+func TestATotalBesideALostBlockDoesNotPageForADeletionThatALateWriteUndoes(t *testing.T) {
+	if knownbug.Open(t, "W95", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const total = `sum(each) < 5`
+		w := newWorld(t, "http://a")
+		w.send(`heat{host="a"} 0-600=1` + "\n" + `heat{host="b"} 0-600=9`)
+		w.loadRules(weeklyAlert + `, {record: each, expr: heat}, {alert: False, expr: '` + total + `', for: 1m}`)
+		w.runTo(60)
+		w.fail("block", true)
+		w.runTo(250)
+		series := string(model.FromStrings("__name__", "each", "host", "b"))
+		var points []promql.FPoint
+		w.beforeQuery.Store(new(func(expr string) {
+			w.lock.Lock()
+			defer w.lock.Unlock()
+			if points != nil {
+				w.recorded[series] = points
+				w.beforeQuery.Store(nil)
+			} else if expr == total {
+				points = w.recorded[series]
+				delete(w.recorded, series)
+			}
+		}))
+		assert.Empty(t, w.runTo(300), "a false page")
+	})
+}

@@ -3,8 +3,13 @@ package rules
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/query"
 )
 
@@ -41,15 +46,7 @@ func (e *EarlyPass) ownRecorders(r *Rule) (found []*Rule) {
 	return found
 }
 
-// differenceOf returns an expression that has a result in each window in which a recorder's metric has more or fewer
-// points of that window than the rule gives, or a series that goes on by an older point.
-func differenceOf(recorder *Rule) (*query.Prepared, error) {
-	return query.Prepare(fmt.Sprintf(
-		"((count(timestamp({__name__=%[1]q}) == time()) or vector(0)) != (count(%[2]s\n) or vector(0))) or count(timestamp({__name__=%[1]q}) != time())",
-		recorder.Name, recorder.Expr.String()))
-}
-
-// lastWhole returns the latest window of a span up to which the replay's recorders have all their points stored. It is before
+// lastWhole returns the latest window of a span up to which the replay's recorders have exactly their points stored. It is before
 // the first if there is none.
 func (e *replay) lastWhole(ctx context.Context, s span) (int64, error) {
 	interval := e.Group.Interval.Milliseconds()
@@ -57,19 +54,44 @@ func (e *replay) lastWhole(ctx context.Context, s span) (int64, error) {
 		if s.last < s.first {
 			break
 		}
-		expr, err := differenceOf(recorder)
+		// A series that goes on by an older point must differ from whatever the rule gives.
+		storedExpr, err := query.Prepare(fmt.Sprintf("({__name__=%[1]q} and timestamp({__name__=%[1]q}) == time()) or timestamp({__name__=%[1]q})", recorder.Name))
 		if err != nil {
-			return 0, fault{err} // It is a scalar, or has become too long.
+			return 0, fault{err}
 		}
-		differences, _, err := e.store.QueryRange(ctx, expr, s.first, s.last, interval, e.sinceBase())
+		stored, _, err := e.store.QueryRange(ctx, storedExpr, s.first, s.last, interval, e.sinceBase())
 		if err != nil {
 			return 0, err
 		}
-		for _, series := range differences {
-			s.last = min(s.last, series.Floats[0].T-interval)
+		given, _, err := e.store.QueryRange(ctx, recorder.Expr, s.first, s.last, interval, e.sinceBase())
+		if err != nil {
+			return 0, err
+		}
+		storedIn := byWindow(stored, s.first, s.last, interval)
+		for i, vector := range byWindow(given, s.first, s.last, interval) {
+			if window := s.first + int64(i)*interval; !recorder.gives(storedIn[i], vector, window) {
+				s.last = window - interval
+				break
+			}
 		}
 	}
 	return s.last, nil
+}
+
+// gives reports whether the stored points are those that a recorder makes of its expression's result.
+func (r *Rule) gives(stored, result promql.Vector, window int64) bool {
+	out := output{at: window}
+	if _, err := r.record(result, rulestate.Rule{}, &out); err != nil {
+		return false
+	}
+	values := map[string]uint64{}
+	for _, series := range out.batch() {
+		values[string(series.Labels)] = math.Float64bits(series.Points[0].V)
+	}
+	return len(stored) == len(values) && !slices.ContainsFunc(stored, func(s promql.Sample) bool {
+		value, ok := values[string(model.FromPrometheus(s.Metric))]
+		return !ok || value != math.Float64bits(s.F)
+	})
 }
 
 // queryWhole is queryAround, but leaves out the windows from the first in which a recorder's points are not all stored.
