@@ -442,6 +442,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W87](bug-w87-an-early-total-reads-an-older-view.md): a total beside a lost block could read less than was checked for it.
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
 - [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
+- [W94](bug-w94-two-deletions-even-out.md): a total beside a lost block paged when two deletions evened out.
+- [W95](bug-w95-a-late-write-hides-a-deletion.md): a total beside a lost block paged for a deletion that a late write undid. The early totals were taken out for it.
 
 ### Storage, backups and imports
 

@@ -17,17 +17,13 @@ A group evaluates each window as a whole, and waited while any of its answers wa
 - A replica now says whether the block is lost or only out of reach. If all say that it is lost, a recording rule that no rule reads fails, and the window goes on.
 - So does a rule that has since been taken out, or an alert whose expression has changed. A recording rule with a new expression records by that. Every other rule is still judged by its old definition, so W19 stays fixed.
   While the bucket is only down, even a deleted rule is waited for, and pages.
-- Totals and joins of the group's own recorded series are evaluated early too, for the windows that are behind the tenant's watermark (`internal/ruler/rules/recorded_ahead.go`). Nothing is remembered about how far the recorders have got.
-  Before and after the total's query, another compares each window's stored points with what the recorder's expression gives, by their number and their time. The total goes only as far as both agree.
-  So a deletion, a series that was left out or a write that failed makes it wait for its group, as it did before.
 
 Failing every rule that needs the block would have been simpler. But its breaches would never page, though the block may be put back.
 
 ## What is left
 
-While an alert, or a recording rule that another reads, needs the block, the rules that cannot be evaluated early wait with it. Those are the readers of `ALERTS`, and groups with a `limit`.
-So does a total whose recorder is in another group, comes after it, shares its name or reads another rule, and any total of a group that has been made or edited since its last window. `TidemarkAlertsDelayed` says so.
-They page once the block is back or given up, or the rule is taken out. `TestAReaderOfAlertsPagesThoughAnotherAlertWaitsForALostBlock` is marked as expected to fail.
+While an alert, or a recording rule that another reads, needs the block, the rules that cannot be evaluated early wait with it: totals of recorded series, readers of `ALERTS`, and groups with a `limit`. `TidemarkAlertsDelayed` says so.
+They page once the block is back or given up, or the rule is taken out. `TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` and `TestAReaderOfAlertsPagesThoughAnotherAlertWaitsForALostBlock` are marked as expected to fail.
 
 Mending all of that needs windows that commit without the rule that waits. This design has not been built:
 
@@ -44,31 +40,40 @@ Step 4 is the hard one, since edits, rewinds and recording ahead all take a grou
 `TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup`, beside it, passes on real nodes. The program from before the fix fails it at its first step, since it does not say that a block is lost. `internal/ruler/lost_block_test.go` has the other cases. All of those fail when the ruler ignores why an answer is incomplete,
 but for the one that a deleted rule still pages after an outage of the bucket.
 
-`TestATotalOfRecordedSeriesPagesThoughAnotherAlertWaitsForALostBlock` was marked too. `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss` plays eight expressions on random hosts with the loss and without, and demands the same pages. It passed for 60 seeds, and CI runs four.
-Without the comparison, it and three other tests fail. `TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` fails without the second comparison. The test of [W87](bug-w87-an-early-total-reads-an-older-view.md) needs the first, which is for a write that lands late, and the fresh views between the queries.
-`TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock` passes on three real nodes. Without the early totals it was still waiting for its page when it was stopped, after almost four minutes.
+The five tests whose names begin with `TestATotalBesideALostBlockDoesNotPage` guard against the false pages of the attempts below.
 
 ## What it cost
 
 A new field in a scan's reply and one in a group's progress, which older nodes ignore. A recording rule that no rule reads has a hole for as long as the block is lost, also if it is then put back, or if every node's bucket folder is empty for a while.
 A breach of the rule that was taken out or changed does not page. The readers of a recording rule that was taken out or changed are suspended for those windows, with the error that speaks of `max_series`.
 
-While a group waits for a block, each pass runs a total's recorders twice more, over all the windows that wait. If that hits a query limit, or a recorded series is deleted, the total stops where it is. An alert that has fired early then resolves only when the group goes on.
-
 ## What failed first
 
-Totals and joins of the group's own recorded series were first evaluated early without the comparison, in commit 50dcbd6e. A recorder's early pass noted how far it had written
+Totals and joins of the group's own recorded series have twice been evaluated early, and both times that was taken out again.
+
+The first attempt is commit 50dcbd6e. A recorder's early pass noted how far it had written
 every point, and the next pass evaluated its readers that far. That passed the marked test, and seven other troubles beside the lost block. It was taken out again, because a second reader found that **it paged falsely.**
 
 A total was always 10. One of its recorded series was deleted while the group waited. The recorder's note still said that those windows were whole, so `sum(each) < 5` fired from 110 s to 240 s, in spite of a `for` of a minute.
 Without that change it does not fire, since the group's own windows record the series again just before they read it. `TestATotalBesideALostBlockDoesNotPageForADeletion` guards that.
 The page that the change saved was only late, so the false one is worse.
 
-On three real nodes it also did nothing for a group that needed the block from its first window: a total that breached twice in 70 s did not fire. That is still so.
+On three real nodes it also did nothing for a group that needed the block from its first window: a total that breached twice in 70 s did not fire.
+
+The second attempt, commit c601bca2, remembered nothing. Before and after the total's query, another compared the number of each window's stored points with what the recorder's expression gave, and the total went only as far as both agreed.
+That passed the marked test, the first attempt's deletion, 60 seeds of random hosts, and a test on three real nodes. Second readers then found **four false pages** in it, all in simulation:
+
+| Bug | The total paged for | What was done |
+|---|---|---|
+| [W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md) | A hole that its recorder read | The recorders' gaps were checked too, in c5ba726e |
+| [W87](bug-w87-an-early-total-reads-an-older-view.md) | A replica that was behind | A new view was taken between the queries, in the same commit |
+| [W94](bug-w94-two-deletions-even-out.md) | Two deletions that left the numbers equal | Series and values were compared, in the commit "ruler: compare the series and values of an early total's recorders, not their number" |
+| [W95](bug-w95-a-late-write-hides-a-deletion.md) | A deletion that a late write undid between the comparisons | No comparison can see that, so the attempt was taken out |
+
+A view is only a lower bound, so no query can vouch for what another has read. A third attempt would have to give the total the very points that were checked, or use the two lanes above.
 
 ## How it was attacked
 
 A second reader saw the tests fail without the fix, and found that it made false pages: an old threshold judged what a new expression recorded ([W31](bug-w31-an-old-threshold-judges-a-new-expression.md)),
 and readers took a recorder's hole for data ([W32](bug-w32-the-hole-of-a-lost-block-pages.md)). Both were shown with a simulated lost block, and not on real nodes.
-The early totals paged falsely in two more ways, both in simulation and both fixed: for a hole that a recorder reads ([W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md)), and from a replica that is behind ([W87](bug-w87-an-early-total-reads-an-older-view.md)).
-Edits, restarts and `for` were only read beyond the tests above. The comparison counts points, so by reading it is deceived if one recorded series is missing while the input of another is deleted, in the same windows.
+The attacks on the early totals are told above. Edits, restarts and `for` were not attacked further, since that code is gone.

@@ -39,7 +39,7 @@ Alertmanager pages for it, only because data was late. `TestAPageThatBeganLateDo
 A second reader saw the first test fail when the routes are ignored. They broke the fix in two ways: with a renamed group, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md),
 and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-not-repeated.md). They did not run a real Alertmanager either.
 A question that hung then took its time from the next post, which is [W89](bug-w89-a-question-uses-up-a-posts-time.md). That reader agrees with the argument below.
-The minute of further questions is the same choice on a smaller scale: by reading, an alert can outlast its silence by that minute where the status is never answered.
+Another showed that the further questions can make an alert outlast its silence, as told below.
 
 ## What is left
 
@@ -48,3 +48,8 @@ The minute of further questions is the same choice on a smaller scale: by readin
 No fix is possible for that. Take the test's breach, and a proxy that passes only `POST /api/v2/alerts`. In one history the Alertmanager has `group_interval: 15m`, and its group has just had a turn, so the alert must fire for 15 minutes or its page is lost.
 In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows within 5 minutes, or it pages falsely.
 Tidemark gets the same answers in both. Only whoever runs the proxy can tell them apart, by letting `/api/v2/status` through, or by answering it with `{"config": {"original": "route: {group_interval: 15m}"}}`.
+
+The minute of further questions is the same choice on a smaller scale. A breach of an hour, whose first page was half an hour late, ends while the status is unanswered. It is left firing until the questions are given up, and pages if its silence ends meanwhile.
+`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` is marked as expected to fail. It looks at the time of the resolution, and runs no real Alertmanager.
+The questions were kept: without them one failed question loses a page for good, while this needs a silence that ends in that very time as well.
+Asking while the late page still fires would have the answer, or its lack, at hand when it ends. That has not been built. It would not help a status that has only just stopped answering, and each question that hangs holds up the tenant's other pages.

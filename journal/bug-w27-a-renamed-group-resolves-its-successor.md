@@ -69,5 +69,6 @@ A resolution whose request has timed out can still arrive later, as from a proxy
 No fix is possible for that. In one history the request was lost, and the successor's page must be sent, or it never comes. In another the request is still on its way, and arrives just after the page, however long that waits.
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
 
-By reading, the successor can also fail to know whom to ask. That takes a change of its leader, or its being made, during that one request, and besides either a catalog that lags on one of the two nodes or a resolution that comes over 10 minutes after another destination's. No test shows that.
+The successor can also fail to know whom to ask. That takes a change of its leader, or its being made, during that one request, and besides either a catalog that lags on one of the two nodes or a resolution that comes over 10 minutes after another destination's.
+`TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf`, in `internal/ruler`, shows it with a new leader whose catalog lacks the deletion, and is marked as expected to fail. The other combinations were only read.
 The argument above does not cover it: a page could ask every partition, at the cost of a call to each before every page. That has not been built.

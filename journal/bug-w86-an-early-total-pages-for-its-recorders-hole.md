@@ -12,11 +12,11 @@ A recorder that reads another rule is never trusted so, but the deleted rule no 
 
 ## The fix
 
-Before it commits a transition, such an alert also checks for gaps what its recorders read.
+Before it committed a transition, such an alert also checked for gaps what its recorders read. The early totals have since been taken out, for [W95](bug-w95-a-late-write-hides-a-deletion.md), and this check with them.
 
 ## The tests
 
-`TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads`, in `internal/ruler`, fails without the fix.
+`TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads`, in `internal/ruler`, failed with the early totals and without that check. It stays, to guard another attempt.
 
 ## What it cost
 
@@ -24,4 +24,4 @@ Such an alert waits for its group, as it did before the early totals.
 
 ## How it was attacked
 
-No second reader has attacked this fix yet.
+A second reader found two more false pages in the early totals, [W94](bug-w94-two-deletions-even-out.md) and W95. Neither came from this check.

@@ -11,16 +11,17 @@ A view is a lower bound: a replica may answer with more. Each comparison took a 
 
 ## The fix
 
-The new view is taken after the first comparison, and again after the total's query. Each query then sees all that the one before it saw.
+The new view was taken after the first comparison, and again after the total's query, so that each query saw all that the one before it saw.
+The early totals have since been taken out, for [W95](bug-w95-a-late-write-hides-a-deletion.md), and those views with them.
 
 ## The tests
 
-`TestATotalBesideALostBlockDoesNotPageForPointsThatItsOwnQueryLacks`, in `internal/ruler`, has three cases. One fails without this fix, one without the first comparison, and one without the second view.
+`TestATotalBesideALostBlockDoesNotPageForPointsThatItsOwnQueryLacks`, in `internal/ruler`, has three cases. With the early totals, one failed without this fix, one without the first comparison, and one without the second view. It stays, to guard another attempt.
 
 ## What it cost
 
-Nothing. There are two views for each total, where there were two for each of its recorders.
+Nothing.
 
 ## How it was attacked
 
-No second reader has attacked this fix yet.
+A second reader broke it with a series that is deleted and written again between the two comparisons, which is W95.

@@ -1377,6 +1377,10 @@ Since [D15](bug-d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` f
 The marked test keeps the plain sum, and has lost its mark. No time or assertion has changed.
 A second reader agrees. With the plain sum, an early pass could page where those tests mean to show that the group goes on. In a group's own window, `@ end()` is that window.
 
+The early totals were then taken out, for [W95](bug-w95-a-late-write-hides-a-deletion.md). So those two tests have their plain sum again, and the marked test its mark, just as before.
+Four tests that had come with the early totals, and demanded an early total, went with them: `TestTotalsBesideALostBlockPageOnlyForWhatIsTrue`, `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss`,
+`TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` and, on real nodes, `TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock`. No second reader has checked this yet.
+
 ## A change of bucket outlasts a restart
 
 `TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same.

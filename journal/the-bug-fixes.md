@@ -52,7 +52,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
-| [W23](bug-w23-a-long-group-interval-outside.md) | Behind a proxy, a long `group_interval`, and a silence that is about to end | Showing each page there for as long as it really fired. It outlasted its silence |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
@@ -80,7 +79,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
-| [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early by what their recorders remembered. It paged falsely after a deletion. Comparing what is stored has since mended a group's own totals | Windows that commit without the rule that waits. Its page has a design |
+| [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early, by what their recorders remembered, and then by comparing what is stored. Each paged falsely after a deletion | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvaging after a doubt though a deletion has been purged. It undid the deletion | Keeping every deletion for as long as the doubt lasts |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
@@ -103,6 +102,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
+| [W23](bug-w23-a-long-group-interval-outside.md) | An alert that outlasts its silence while a question for the routes is unanswered. No fix is possible for a status that is hidden, and showing each page there for as long as it fired outlasted silences too | Asking while the late page still fires. Each question that hangs would hold up other pages |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
 | [F14](bug-f14-failure-at-every-try.md) | A retry horizon of over an hour, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering losses for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |

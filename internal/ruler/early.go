@@ -36,8 +36,6 @@ type earlyWork struct {
 	retryAt time.Duration
 	// restedAt is the monotonic time at which the group has rested from its last pass.
 	restedAt time.Duration
-	// blocked is the latest window that has waited for a block.
-	blocked int64
 }
 
 // farBehind reports whether a group whose next window is due at the given time is far behind its early passes.
@@ -75,7 +73,6 @@ func (l *tenantQueue) wakeEarly(now time.Duration) {
 // evaluateAround runs an early pass, if one is due, for a group that waits for a block. The block may be gone
 // for days, and the alerts that do not need it should page meanwhile.
 func (s *step) evaluateAround(ctx context.Context, state *rulestate.Group) {
-	s.work.early.blocked = state.Next
 	if now := s.cfg.Clock.Mono(); s.work.early.wanted(&s.outlook, now) && now >= s.work.early.restedAt {
 		s.evaluateEarly(ctx, state)
 	}
@@ -93,7 +90,6 @@ func (s *step) evaluateEarly(ctx context.Context, state *rulestate.Group) {
 	pass := rules.EarlyPass{
 		Group: s.work.group, State: state, Graph: s.tenantGroups.graph(), External: s.external(),
 		Outlook: s.outlook, Expiry: s.expiry(), Wait: s.wait(), Retry: work.retryDue(began), EditedAt: s.tenantGroups.editedAt(s.id),
-		WaitsForBlock:  work.blocked == state.Next,
 		AwaitsSiblings: s.cfg.allows(release.LastingWaits), DroppedGaps: s.droppedGaps(state, s.work.group),
 		// Only one definition can be kept, so a new one waits until the windows of the old are done.
 		OnlyAlerts: !s.cfg.allows(release.RecordingAhead) || s.rulesInForce() != s.work.group,
@@ -140,8 +136,6 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	}
 	return matrix, answer.Lagging, nil
 }
-
-func (s earlyStore) Refresh() { s.view = nil }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {
 	if err := s.commit(ctx, op); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const highLoad = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
@@ -247,4 +248,30 @@ func TestASuccessorPagesThoughTheOldGroupsPartitionHasNoLeader(t *testing.T) {
 		w.delete("old")
 		assert.Contains(t, w.runTo(145), `High{host="a"} fires from 1`)
 	})
+}
+
+// The successor's leader changes while the resolution is on its way, to a node whose catalog lacks the old group's deletion.
+func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(t *testing.T) {
+	if knownbug.Open(t, "W27", "the successor's page is ended") {
+		return
+	}
+	for deleted := 101; deleted < 130; deleted += 3 {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a", "http://b")
+			w.send(`load{host="a"} 0-400=9`)
+			w.load(`{name: old, `+highLoad, 0)
+			w.runTo(100)
+			w.fail("resolutions to b", true)
+			w.load(`{name: new, `+highLoad, 1)
+			w.nodes[2].catalog = &world{tenant: w.tenant, version: w.RulesVersion(), groups: w.RuleGroups("")}
+			w.restart(2)
+			pages := w.runTo(deleted)
+			w.delete("old")
+			pages += w.runTo(deleted + 2)
+			w.elect(1, 2, false)
+			_, later, fired := strings.Cut(pages+w.runTo(300), `b: High{host="a"} fires from 1`)
+			require.True(t, fired, "deleted at %d s", deleted)
+			assert.NotContains(t, later, `b: High{host="a"} resolved`, "deleted at %d s: the successor's page is ended", deleted)
+		})
+	}
 }

@@ -165,26 +165,7 @@ func TestOneLostBlockStopsNoAlertThatDoesNotNeedIt(t *testing.T) {
 		"the alert has not fired")
 }
 
-// By its offset, the other alert comes to the lost block only after the group has evaluated some windows. The total breaches after that.
-func TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock(t *testing.T) {
-	t.Parallel()
-	c, _, _, lostAt := loseABlock(t)
-	a := team{t, c.Nodes[0].URL, "a"}
-	a.must("PUT", "/admin/tenants/a", `{"lateness_seconds": 1}`)
-	blocked := time.Now().Add(20 * time.Second)
-	a.must("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(`{name: g, interval: 1s, rules: [{alert: Weekly, expr: "count_over_time(old[1h] offset %ds)"}, `+
-		`{record: clock, expr: "vector(time())"}, {alert: Total, expr: "sum(clock) > %d"}, {alert: False, expr: "absent(clock)"}]}`,
-		int(blocked.Sub(lostAt).Seconds()), blocked.Unix()+5))
-	time.Sleep(time.Until(blocked))
-	eventually(t, func(t *assert.CollectT) {
-		require.Contains(t, a.call("GET", "/api/v1/rules", "").body, "a block that is lost")
-	})
-	eventually(t, func(t *assert.CollectT) { require.Contains(t, a.call("GET", "/api/v1/alerts", "").body, "Total") })
-	assert.NotContains(t, a.call("GET", "/api/v1/alerts", "").body, "False")
-	assert.Contains(t, a.call("GET", "/api/v1/rules", "").body, "a block that is lost", "the group no longer waits")
-}
-
-// The total cannot be evaluated early in a group that has had no window yet, so it fires only once the group no longer waits for the other alert.
+// The total cannot be evaluated early, so it fires only once the group no longer waits for the other alert.
 func TestTakingOutTheRuleThatNeedsALostBlockFreesItsGroup(t *testing.T) {
 	t.Parallel()
 	c, _, _, lostAt := loseABlock(t)

@@ -327,3 +327,22 @@ func TestALatePageThatComesDueDuringACommitIsNotCutShort(t *testing.T) {
 		})
 	}
 }
+
+// A breach of an hour lies within a silence, which ends 30 s after it. A hold makes its first page half an hour late.
+// The Alertmanager takes alerts, but never answers a question.
+func TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor(t *testing.T) {
+	if knownbug.Open(t, "W23", "it still fires when its silence ends") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		end := sendPage(t, r, clientOf(overloaded{configured{recorder: r}, time.Hour, 0}), r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
+		time.Sleep(30 * time.Minute)
+		end()
+		time.Sleep(30 * time.Second)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
+	})
+}

@@ -19,8 +19,6 @@ type EarlyStore interface {
 	Store
 	// QueryRange returns a complete answer, and the selected series that the outlook does not show to be complete.
 	QueryRange(ctx context.Context, expr *query.Prepared, first, last, step int64, o *watermark.Outlook) (promql.Matrix, []query.LaggingSeries, error)
-	// Refresh has the next query see all that any earlier one may have seen, such as a deletion.
-	Refresh()
 	// Commit returns nil once the transitions are in the log.
 	Commit(ctx context.Context, op rulestate.Early) error
 	// Gaps returns the gaps that other groups have by now in what a rule may read, and those that they or its own may be about to note.
@@ -48,8 +46,6 @@ type EarlyPass struct {
 	DroppedGaps []ShortOutput
 	// Retry says that the rules which found awaited series are due another look.
 	Retry bool
-	// WaitsForBlock says that the group's next window needs a block that no replica can read.
-	WaitsForBlock bool
 	// OnlyAlerts keeps recording rules from writing ahead.
 	OnlyAlerts bool
 	// EditedAt is a time by which the latest edits of this group, and of those that it may read, have shown in their series.
@@ -147,7 +143,7 @@ func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*
 		for _, s := range r.reads {
 			readFirst[s.name] = true
 		}
-		outlook, checked, ok := e.outlookFor(r)
+		outlook, ok := e.outlookFor(r)
 		// Rules that share a name and labels may hand a series on to each other, which one's stale marker would hide.
 		if !ok || (r.Recording && (twins[r.Name+r.Labels.String()] > 1 || !e.recordsEarly(r, readFirst) || !e.Graph.outlastEdits(recorders[r.Name]))) {
 			delete(progress.rules, r.Key)
@@ -158,10 +154,8 @@ func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*
 			p = &ruleProgress{}
 			progress.rules[r.Key] = p
 		}
-		if last, due := e.moveOn(r, &outlook, checked != nil, p); due {
+		if last, due := e.moveOn(r, &outlook, p); due {
 			run := &replay{EarlyPass: e, store: store, batch: batch, rule: r, progress: p, outlook: &outlook, last: last}
-			// Such a rule is queried by itself, between its checks.
-			run.recorders, run.batched = checked, checked != nil
 			run.chooseBase()
 			replays = append(replays, run)
 		}
@@ -170,38 +164,30 @@ func (e *EarlyPass) plan(store EarlyStore, progress *EarlyProgress) (replays []*
 }
 
 // outlookFor returns the outlook against which to check the series of a rule, unless the rule cannot be evaluated early.
-// If it returns recorders, the outlook holds only as far as their points are found to be stored. See recorded_ahead.go.
-func (e *EarlyPass) outlookFor(r *Rule) (_ watermark.Outlook, checked []*Rule, ok bool) {
+func (e *EarlyPass) outlookFor(r *Rule) (watermark.Outlook, bool) {
 	if gap := e.State.Rule(r.Key).Gap; gap.To != 0 && gap.To == e.State.Last && slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
-		return watermark.Outlook{}, nil, false // Its input may still be short.
+		return watermark.Outlook{}, false // Its input may still be short.
 	}
 	if r.analysis.opaque || slices.ContainsFunc(r.reads, selector.seesAlerts) {
-		return watermark.Outlook{}, nil, false
+		return watermark.Outlook{}, false
 	}
 	o := e.Outlook
 	if e.AwaitsSiblings && r.analysis.aggregatesSources() {
 		o = o.WithSiblings()
 	}
 	if !slices.ContainsFunc(r.reads, e.Graph.seesRecorded) {
-		return o, nil, true
+		return o, true
 	}
 	// The new group may write a series before the old one has finished it, and the points between would seem to be absent for good.
 	if slices.ContainsFunc(r.reads, func(s selector) bool { return e.Graph.changesHands(s, e.State.Last) }) {
-		return watermark.Outlook{}, nil, false
+		return watermark.Outlook{}, false
 	}
 	// Recorded series are complete up to the group's last window, or it would not have been evaluated. After
 	// that a new one may be written long after the others of its source, so no aggregate of them can be trusted.
 	o.Recorded = e.State.Last
 	// The graph knows the labels only of the newest rules. Until the group is past an edit, a series of older ones may be replaced.
 	o.Irreplaceable = e.EditedAt < e.State.Last && r.analysis.keepsLabels && !e.Graph.mayOverwriteRecorded(r)
-	if !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed }) {
-		return o, nil, o.Recorded != 0
-	}
-	if checked = e.ownRecorders(r); checked == nil {
-		return watermark.Outlook{}, nil, false
-	}
-	o.Recorded = e.lastBehind(e.Outlook.Tenant) + e.Wait + 1
-	return o, checked, true
+	return o, o.Recorded != 0 && !slices.ContainsFunc(r.analysis.influences, func(in influence) bool { return in.exposure != unexposed })
 }
 
 // recordsEarly reports whether a rule should write ahead of its group. That is of use only if another rule reads
@@ -215,14 +201,11 @@ func (e *EarlyPass) recordsEarly(r *Rule, readFirst map[string]bool) bool {
 }
 
 // moveOn brings a rule's progress up to the outlook, if a replay could decide more than the one before. It returns the last window of that replay.
-func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, checked bool, p *ruleProgress) (last int64, due bool) {
+func (e *EarlyPass) moveOn(r *Rule, o *watermark.Outlook, p *ruleProgress) (last int64, due bool) {
 	if p.faulted >= e.State.Next {
 		return 0, false
 	}
 	last = e.lastBehind(r.analysis.reach(o))
-	if checked {
-		last = min(last, e.lastBehind(o.Tenant))
-	}
 	if e.EndedAt != 0 && !e.Lasting[r.Key] {
 		last = min(last, e.lastBehind(e.EndedAt+e.Wait))
 	}

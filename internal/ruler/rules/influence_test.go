@@ -229,7 +229,7 @@ func TestASeriesThatHasNeverBeenSeenKeepsAnAlertUndecided(t *testing.T) {
 			Outlook: watermark.Outlook{Tenant: held, Unseen: held, Limit: at + 1, Troubles: []watermark.Trouble{{Span: watermark.Span{From: held + 1, To: at}}}},
 		}
 		require.NotEqual(t, len(evaluateOn(t, c.expr, at, c.arrived)), len(evaluateOn(t, c.expr, at, slices.Concat(c.arrived, c.unseen))), name)
-		if o, _, early := pass.outlookFor(g.Rules[0]); early {
+		if o, early := pass.outlookFor(g.Rules[0]); early {
 			lagging := querytest.Lagging(&o, c.arrived, func(ls labels.Labels) bool { return ls.Get("__name__") == "recorded" })
 			assert.LessOrEqual(t, g.Rules[0].analysis.watermarks(&o, lagging).of(c.output), int64(at), name)
 		}
@@ -274,7 +274,7 @@ func TestARecordedSeriesThatHasComeBackDelaysOnlyRulesInWhichAnotherCouldTakeIts
 			State: &rulestate.Group{Last: held}, Graph: NewGraph(map[uint64]Flow{1: flow}),
 			Outlook: watermark.Outlook{Tenant: held, Unseen: at, Limit: at},
 		}
-		o, _, early := pass.outlookFor(g.Rules[0])
+		o, early := pass.outlookFor(g.Rules[0])
 		require.True(t, early, c)
 		lagging := querytest.Lagging(&o, promql.Matrix{returned}, func(labels.Labels) bool { return true })
 		assert.Equal(t, c.want, g.Rules[0].analysis.watermarks(&o, lagging).of(model.FromStrings("host", "h")), c)

@@ -47,8 +47,6 @@ type replay struct {
 	fallback *base
 	// batched says that the rule has had its chance of a place in the batch.
 	batched bool
-	// recorders are those whose points must be found to be stored. See recorded_ahead.go.
-	recorders []*Rule
 
 	marks outputWatermarks
 	// failed has the windows in which the rule fails.
@@ -161,12 +159,9 @@ func (e *replay) fromBase(ctx context.Context) error {
 		return nil
 	}
 	e.failed = map[int64]bool{}
-	found, err := e.queryWhole(ctx, s)
+	found, err := e.queryAround(ctx, s, new(maxQueriesAround))
 	if err != nil {
 		return err
-	}
-	if found == nil {
-		return errUnfinished
 	}
 	evaluated := e.window(len(found.windows) - 1)
 	b := e.base
@@ -315,13 +310,8 @@ func (e *replay) checkGaps(ctx context.Context, last int64) error {
 			own[r.Key] = gap
 		}
 	}
-	// The recorders have yet to note the gap that a hole in their own input will give them.
-	reads := e.rule.reads
-	for _, recorder := range e.recorders {
-		reads = slices.Concat(reads, recorder.reads)
-	}
 	for _, o := range slices.Concat(gaps, e.DroppedGaps, e.Graph.ShortOutputs(e.State.ID, own)) {
-		for _, s := range reads {
+		for _, s := range e.rule.reads {
 			first := max(e.State.Next, o.gap.From-s.ahead.Milliseconds())
 			_, mayLast := e.Graph.prolonged(o, s, first)
 			if first <= last && (mayLast || o.affects(s, first) || o.flawIn(s, first) != flawless) {
