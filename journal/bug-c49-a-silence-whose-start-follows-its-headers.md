@@ -23,4 +23,4 @@ After a step, a slow request has two spans of 10 s in which a planned start is t
 
 ## How it was attacked
 
-No second reader has attacked this fix yet.
+A second reader saw the test fail without the fix and pass with it, on a real node. They found nothing more by reading.

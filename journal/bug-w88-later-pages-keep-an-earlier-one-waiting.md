@@ -23,4 +23,4 @@ Pages that began to wait at different moments may be asked about in separate cal
 
 ## How it was attacked
 
-No second reader has attacked this fix yet.
+A second reader saw the test fail without the fix, and pass five times under the race detector. They found nothing more by reading.

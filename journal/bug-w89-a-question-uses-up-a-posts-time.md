@@ -23,4 +23,4 @@ One empty entry in the log for each question.
 
 ## How it was attacked
 
-No second reader has attacked this fix yet.
+A second reader saw the test fail without the fix, and pass five times under the race detector. They found nothing more by reading.
