@@ -39,7 +39,7 @@ A system call for a write each time that some of its batches are sent, under the
 
 From cluster version 7 on:
 
-- A deletion of series takes 250 ms and a round trip longer.
+- A deletion of series takes 250 ms and a round trip longer, or since [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) 3 s just after a slow write was refused.
 - A batch takes a byte or two more, and its leader one lookup under a read lock. Just after a deletion, and on a new connection, a batch of that tenant can take one or two more round trips and a search of the index.
 - A live write that is held up for over 250 ms gets 503 if a deletion of some of its points is called meanwhile. So can one that follows the 204 at once, at a node whose round trip to the leader is longer than that.
 - A replica remembers 8 KiB of each tenant's deletions, which is about 50 short ones, or since [Z33](bug-z33-long-deletions-shut-out-other-series.md) a MiB of those of the last 9 s. For older ones, and for those that a snapshot has brought, it refuses a write from before them whatever its series. So after a restart, a tenant that has ever deleted series can get 503 for the writes that had been waiting.
@@ -61,3 +61,9 @@ With the fix for the proxy we ran the fault runs that delete series, which are s
 
 A second reader found [Z32](bug-z32-a-large-write-at-a-paused-node.md), [Z33](bug-z33-long-deletions-shut-out-other-series.md) and [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), and ran `shard` and `server` under the race detector. On real nodes they wrote at once after each of six deletions, through a node with a delay to its peers. No write was refused with 50, 160 or 200 ms. With 400 ms five were, and each passed when it was sent again.
 They only read what happens at a new leader, after a restart and between versions, and found nothing there. A new leader takes no write before it has applied the deletions in its log, and rules' own writes have no age.
+
+Another reader ran those on three real nodes, and found nothing either:
+
+- Under writes, exemplars and deletions, they went from version 6 to 7 a node at a time, took one node back, finalized, and restarted each. No acknowledged point was lost, no deleted one was read, and each write after a 204 was kept. In the first of two runs the deletions soon reached their limit of 64, as they do with the old program alone, so the second had fewer.
+- Two writes waited at a paused node while a deletion was made and the other two nodes were stopped or killed, and started again. The one that the deletion named got 503 and stayed deleted, and the other got 204. So did a write that waited for the restarting majority.
+- An import and a restore of deleted points each stored them all, right after the deletion and after a restart.

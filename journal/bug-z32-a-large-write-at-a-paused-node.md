@@ -28,4 +28,4 @@ Nothing.
 
 ## How it was attacked
 
-It has not been yet.
+A second reader left 56 writes at a paused real node, three times over. They had 10 KB to 4 MB, plain or chunked, on connections that were not yet accepted, idle, or had carried a small or a large write. Each got 503 after the deletion. They did not try TLS.

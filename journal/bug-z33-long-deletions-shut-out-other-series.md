@@ -24,10 +24,12 @@ Beyond a MiB it is as before, which is part of [Z34](bug-z34-a-stream-of-deletio
 
 A replica remembers up to a MiB of a tenant's deletions for 9 s. A write that is held up is matched against each deletion that came meanwhile, where about 50 were the most.
 
+Noting a deletion takes time for each that is remembered. That shows only when a replica replays thousands at once: on busy cores 1,000 took 0.1 s, and 7,000, which is about all that there is room for, took 3 s. The timer also keeps a closed replica in memory for up to 9 s.
+
 ## What failed first
 
 Nothing.
 
 ## How it was attacked
 
-It has not been yet.
+A second reader measured that time, and read whether the timer can make replicas differ. It cannot. It only merges a list that a leader consults before it proposes, and merging only makes it refuse more. Applying an entry writes to that list and takes nothing from it, and a snapshot has its tenants from another one.

@@ -29,7 +29,7 @@ A bound of 4 MiB would not have done, as the last row shows. Nor can a node choo
 
 ## The tests
 
-`TestExemplarsTakeUpALinkForAMiBAtATime` in `partition/exemplars` bounds the size of a call. It could not be run against the single entry, whose `Store` had another argument. The runs above are not in the suite. We repeated that of 32 MiB with the fix, and it went as with 5b0c127d.
+`TestExemplarsTakeUpALinkForAMiBAtATime` in `partition/exemplars` bounds the size of a call. With the further argument that `Store` had there, it fails against 191ec900, with a call of 33 MB. The runs above are not in the suite. We repeated that of 32 MiB with the fix, and it went as with 5b0c127d.
 
 ## What it cost
 
@@ -41,4 +41,4 @@ Nothing.
 
 ## How it was attacked
 
-It has not been. The code is that from before the attempt.
+A second reader saw that test fail, and ran no thin link. The code is that from before the attempt.

@@ -110,7 +110,7 @@ These have neither a failed attempt nor a proof for all that is left.
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 256 routes to one node is late while nothing has failed | A cheaper record of each route, so that thousands can be followed. Beyond any bound the choice is the same |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder of a shared metric that moves while all its series are left out, and whose successor fails | Keeping the window of each rule's first result, which is a new format. The points alone look like those of a rule that was dropped |
-| [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A slow write of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. A wrong guess at the times would lose an acknowledged point |
+| [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
 | [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Time ran out, and such a list is only late |
 
 ### Remainders that no test shows

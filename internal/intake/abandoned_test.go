@@ -166,15 +166,35 @@ func TestAStreamOfLongDeletionsShutsOutNoFarWriteOfOtherSeries(t *testing.T) {
 }
 
 func TestAStreamOfDeletionsShutsOutNoFarWriteOfTheirOwnSeries(t *testing.T) {
+	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+		c.postUntilTaken(t, hosts("load", 0, 1, time.Now(), 1))
+	})
+}
+
+func TestAStreamOfDeletionsShutsOutNoSlowExemplarOfTheirOwnSeries(t *testing.T) {
+	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+		c.keepExemplars()
+		c.exemplars.takes = time.Second
+		c.postUntilTaken(t, traced("load"))
+	})
+}
+
+func TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds(t *testing.T) {
 	if knownbug.Open(t, "Z34", "every try was refused") {
 		return
 	}
 	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
-		point := hosts("load", 0, 1, time.Now(), 1)
-		for began := time.Now(); c.post("team", point).Code != 204; time.Sleep(time.Second) {
-			require.Less(t, time.Since(began), 10*time.Second, "every try was refused")
-		}
+		c.keepExemplars()
+		c.exemplars.takes = 7 * time.Second
+		c.post("team", traced("heat")).is(t, 204, "")
+		c.postUntilTaken(t, traced("load"))
 	})
+}
+
+func (c *cluster) postUntilTaken(t *testing.T, series []prompb.TimeSeries) {
+	for began := time.Now(); c.post("team", series).Code != 204; time.Sleep(time.Second) {
+		require.Less(t, time.Since(began), 10*time.Second, "every try was refused")
+	}
 }
 
 // writeDuringDeletions deletes a metric again and again, while writes take 600 ms to reach their leader.
@@ -195,6 +215,13 @@ func writeDuringDeletions(t *testing.T, metric string, write func(*testing.T, *c
 	})
 }
 
+// traced makes a series with an exemplar and no point.
+func traced(metric string) []prompb.TimeSeries {
+	series := hosts(metric, 0, 1, time.Now(), 1)
+	series[0].Samples, series[0].Exemplars = nil, []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
+	return series
+}
+
 func TestExemplarsThatADeletionOvertakesAreRefusedOnlyIfThatNamesThem(t *testing.T) {
 	for _, leader := range []rpc.NodeID{1, 2} {
 		t.Run(fmt.Sprint("leader ", leader), func(t *testing.T) {
@@ -202,11 +229,6 @@ func TestExemplarsThatADeletionOvertakesAreRefusedOnlyIfThatNamesThem(t *testing
 				c.leadAll(leader)
 				team := c.configure("team", func(*tenant.Settings) {})
 				c.keepExemplars()
-				traced := func(metric string) []prompb.TimeSeries {
-					series := hosts(metric, 0, 1, time.Now(), 1)
-					series[0].Samples, series[0].Exemplars = nil, []prompb.Exemplar{{Timestamp: time.Now().UnixMilli()}}
-					return series
-				}
 				kept := func(metric string) int {
 					found, complete := c.exemplars.service.Lookup(t.Context(), team, []string{metric}, 0, math.MaxInt64)
 					require.True(t, complete)

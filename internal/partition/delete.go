@@ -97,7 +97,7 @@ func (r *Replica) applyDeleteSeries(body []byte) error {
 		if len(d.Selectors) > 0 {
 			r.recentDeletions.add(d.ID)
 			r.lastDeletions.Store(d.Tenant, d.ID)
-			r.datedDeletions.note(*d)
+			r.datedDeletions.note(*d, deletionGrace)
 			r.deleters[d.Tenant] = true
 		}
 	}

@@ -25,6 +25,9 @@ const (
 	// deletionGrace is how long a leader lets pass before it begins a deletion. The writes that were under way get ahead of
 	// it meanwhile, and those that are sent after its answer come clearly later than its call. So on sound links neither are refused.
 	deletionGrace = 250 * time.Millisecond
+	// longGrace takes its place for recentFor after a slow write of the tenant was overtaken, so that its retry gets ahead too.
+	// A deletion has 10 s, in which it may have to wait at two sets of partitions in turn.
+	longGrace = 3 * time.Second
 	// maxDatedBytes is the room for one tenant's dated deletions, which is enough for about 50 short ones.
 	maxDatedBytes, datedOverhead = 8 << 10, 100
 	// maxRecentBytes is the room for those that are younger than recentFor, which is as long as a running node keeps a request.
@@ -48,27 +51,29 @@ var unknown = unique.Make("")
 type datedDeletions struct {
 	mu      sync.RWMutex
 	tenants map[string][]datedDeletion
+	// overtook has when one of a tenant's last overtook a slow write.
+	overtook map[string]time.Time
 }
 
-// note must be called at least deletionGrace after the client's call, as it is wherever the deletion is applied.
-func (ds *datedDeletions) note(d shard.Deletion) {
+// note must be called at least grace after the client's call. Wherever a deletion is applied, that holds for deletionGrace.
+func (ds *datedDeletions) note(d shard.Deletion, grace time.Duration) {
 	d.Serials = nil
-	ds.add(d.Tenant, datedDeletion{id: d.ID, minT: d.MinT, maxT: d.MaxT, encoded: unique.Make(string(d.Encode()))})
+	ds.add(d.Tenant, datedDeletion{id: d.ID, minT: d.MinT, maxT: d.MaxT, encoded: unique.Make(string(d.Encode()))}, grace)
 }
 
-func (ds *datedDeletions) add(tenant string, dated datedDeletion) {
+func (ds *datedDeletions) add(tenant string, dated datedDeletion, grace time.Duration) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	all := ds.tenants[tenant]
 	if slices.ContainsFunc(all, func(known datedDeletion) bool { return known.id == dated.id }) {
 		return
 	}
-	dated.calledBy = time.Now().Add(-deletionGrace)
+	dated.calledBy = time.Now().Add(-grace)
 	if len(all) > 0 && !dated.calledBy.After(all[len(all)-1].calledBy) {
 		dated.calledBy = all[len(all)-1].calledBy.Add(1)
 	}
 	if ds.tenants == nil {
-		ds.tenants = map[string][]datedDeletion{}
+		ds.tenants, ds.overtook = map[string][]datedDeletion{}, map[string]time.Time{}
 	}
 	ds.tenants[tenant] = mergeOldest(append(slices.Clip(all), dated))
 	time.AfterFunc(recentFor, func() {
@@ -106,6 +111,28 @@ func (ds *datedDeletions) forget(tenant string) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	delete(ds.tenants, tenant)
+	delete(ds.overtook, tenant)
+}
+
+// grace returns how long a deletion of a tenant's waits before it begins.
+func (ds *datedDeletions) grace(tenant string) time.Duration {
+	ds.mu.RLock()
+	defer ds.mu.RUnlock()
+	if time.Since(ds.overtook[tenant]) < recentFor {
+		return longGrace
+	}
+	return deletionGrace
+}
+
+// NoteOvertaken is told how long a write that is refused for a deletion had been at its intake. If that is too long for it to get
+// ahead of the tenant's next deletions, those wait longer.
+func (r *Replica) NoteOvertaken(tenant string, age time.Duration) {
+	ds := &r.datedDeletions
+	ds.mu.Lock()
+	defer ds.mu.Unlock()
+	if _, deletes := ds.tenants[tenant]; deletes && age > deletionGrace {
+		ds.overtook[tenant] = time.Now()
+	}
 }
 
 func (r *Replica) snapshotDeleters() (names [][]byte) {
@@ -121,20 +148,21 @@ func (r *Replica) snapshotDeleters() (names [][]byte) {
 func (r *Replica) restoreDeleters(names [][]byte) {
 	for _, id := range names {
 		r.deleters[string(id)] = true
-		r.datedDeletions.add(string(id), datedDeletion{id: r.opening, minT: math.MinInt64, maxT: math.MaxInt64, encoded: unknown})
+		r.datedDeletions.add(string(id), datedDeletion{id: r.opening, minT: math.MinInt64, maxT: math.MaxInt64, encoded: unknown}, deletionGrace)
 	}
 }
 
-// announceDeletion waits for deletionGrace, and has the writes that are admitted from then on checked against a deletion.
+// announceDeletion waits for its grace, and has the writes that are admitted from then on checked against a deletion.
 func (r *Replica) announceDeletion(ctx context.Context, d shard.Deletion) error {
 	if r.set.clusterVersion() < release.WriteAges {
 		return nil
 	}
-	if !clock.Sleep(ctx, deletionGrace) {
+	grace := r.datedDeletions.grace(d.Tenant)
+	if !clock.Sleep(ctx, grace) {
 		return ctx.Err()
 	}
 	// As a change of this node's own it counts from now. So each connection is asked again, and its next writes need no check.
-	return r.deletions.Change(context.Background(), func() { r.datedDeletions.note(d) })
+	return r.deletions.Change(context.Background(), func() { r.datedDeletions.note(d, grace) })
 }
 
 // Overtakers are the deletions that may have overtaken a write.

@@ -92,3 +92,27 @@ func TestABurstOfDeletionsTakesBoundedRoomAndGivesItBack(t *testing.T) {
 		require.Equal(t, 1, remembered())
 	})
 }
+
+func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		takes := func(id uint64) time.Duration {
+			before := time.Now()
+			time.Sleep(time.Millisecond)
+			called := time.Now()
+			s.deleteMetric(t, id, "load")
+			require.True(t, s.refuses(t, "load", 1, before), "a write from before the call")
+			require.False(t, s.refuses(t, "load", 1, called), "a write from after the call")
+			return time.Since(called)
+		}
+		require.Equal(t, deletionGrace, takes(1))
+		s.NoteOvertaken("team", deletionGrace)
+		s.NoteOvertaken("neighbour", time.Second)
+		require.Equal(t, deletionGrace, takes(2))
+		s.NoteOvertaken("team", time.Second)
+		require.Equal(t, longGrace, takes(3))
+		time.Sleep(recentFor - longGrace)
+		require.Equal(t, deletionGrace, takes(4))
+	})
+}

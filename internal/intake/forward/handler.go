@@ -179,8 +179,8 @@ type admittedBatch struct {
 	// data is the batch as it came, and minT and maxT bound its timestamps.
 	data       []byte
 	minT, maxT int64
-	// If dated, only a deletion that was called after reachedAfter can have overtaken the batch.
-	dated        bool
+	// age is as in its message. Unless that is 0, only a deletion that was called after reachedAfter can have overtaken the batch.
+	age          time.Duration
 	reachedAfter time.Time
 	holder       budget.Holder
 	bytes        int64
@@ -245,7 +245,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		data := m.batches[i]
 		t, ack := h.admit(replica, m.class, data, s)
 		t.position, t.origins = i, m.origins[i]
-		t.dated, t.reachedAfter = m.ages[i] > 0, r.sentAfter.Add(-m.ages[i])
+		t.age, t.reachedAfter = m.ages[i], r.sentAfter.Add(-m.ages[i])
 		if ack != nil {
 			r.add(i, *ack)
 			continue

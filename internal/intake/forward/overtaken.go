@@ -15,7 +15,7 @@ func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partitio
 	kept := 0
 	for i, t := range accepted {
 		var overtakers partition.Overtakers
-		if t.dated {
+		if t.age > 0 {
 			overtakers = replica.Overtakers(t.holder.Tenant, t.minT, t.maxT, t.reachedAfter)
 		}
 		if len(overtakers) > 0 {
@@ -47,6 +47,8 @@ func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *parti
 		t.reachedAfter = overtakers.CalledBy()
 		h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
 		return
+	default:
+		replica.NoteOvertaken(t.holder.Tenant, t.age)
 	}
 	h.release([]admittedBatch{t})
 	r.complete([]admittedBatch{t}, ack, nil)
