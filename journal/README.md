@@ -682,6 +682,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q47](bug-q47-an-expired-point-led-a-rate-in.md): an expired point could lead a pair's `rate` in.
 - [Q48](bug-q48-a-burst-between-two-close-scrapes.md): a burst between two close scrapes of a pair was shown for less than an interval.
 - [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) **(open)**: a pair shows a burst for longer than one server when a half takes over.
+- [Q50](bug-q50-a-fast-clock-showed-a-burst-twice.md): a pair with a clock that is ahead could show a burst for longer than its window.
+- [Q51](bug-q51-a-pair-shows-a-burst-lower.md) **(open)**: a pair can show a burst lower than one server when a half takes over.
 - [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
 - [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.

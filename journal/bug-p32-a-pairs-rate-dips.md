@@ -75,6 +75,8 @@ A burst in a window with a takeover was stretched further than before, and in on
 
 A window whose first and last points are of different halves is off by the difference between their clocks. `TestAPairsRateIsEvenThoughItsClocksDiffer` is marked as failing, with 1.03 over a minute for 1.5 s.
 
+It can be off by more if both halves miss scrapes in one window. Then neither is whole, there may be no scrape that fits before the window, and a point that the merge left out passes for the series' end. With clocks up to 3 s apart, 7 of 3,000 such histories dipped below 0.92 over a minute, and the lowest to 0.78, where version 6 had 0.77. With up to 7 s it was 0.70, where version 6 had 0.50, and a burst over three minutes counted for up to a tenth more than for one server, as it did there.
+
 Where the halves do not overlap, no fix is possible. Let one half's last scrape be at 300 s, and the other's first at 304. The same points come from a counter that rises evenly and a wrong clock, and from true clocks and a counter that rose faster between 300 and 304. The first demands that the difference be left out. The second demands that it be shown, since any one server would have seen it.
 
 Where they overlap, as in the marked test, that proof does not hold. Each half alone has a rate of exactly 1 in both histories, so neither demands the difference. But going by one half in every such window loses pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s that is evaluated at 290, 305 and 320 has the rise until 285 at the first, and with one half's points only that from 304 on at the last. So at 305 it must be given all from 285 to 304, and neither half has that alone. An [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) lost bursts in a like way. What is left to try is to take each step of such a rate from one half, or the higher of the two halves' own rates.

@@ -51,8 +51,31 @@ The table is from 240 bursts, each near a change of half in one of 60 random rol
 
 - A series that goes to the engine in a query with one of the three functions, or across a resharding, takes up to three times the memory and traffic for the 31 minutes on either side of a junction, as far as they are in the query's range. Other series take no more. Such a query that was close to its limit of memory can so be refused at a change of half. At first remote reads and the engine's other queries paid too, and a remote read that had needed 4 MiB needed 11. Their requests now ask for no junctions, which `TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf` checks for the first.
 - Every read of a pair goes through its stored points once more. `BenchmarkPairs` took 21 to 28 ms for a graph where it had taken 16 to 21, and 10 to 12 for a rule where it had taken 9 to 11. That is three alternating runs on a busy machine.
-- The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and in these histories never for as long as the window. Version 6 showed it for up to 0.7 of an interval longer. That is the open bug [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md).
+- The second rule can show a rise that came less than an interval before the window. It does so only while the first scrape that saw the rise is in the window, unless the other half's value does not fit there. A burst is then shown for up to an interval longer than by one server, and with true clocks never for longer than the window. Version 6 showed it for up to 0.7 of an interval longer. That is the open bug [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md).
 - A remote reader gets only the merged points, and computes from those as before.
+
+## Is version 7 better?
+
+Yes for all but one kind of rule, so the fix stays. A second reader counted pages in 10,000 random histories at an interval of 15 s. In a third the preferred half dies, a third are rolling restarts, and in the rest both halves miss single scrapes. The counters rise at random, and have a burst, a surge, a stall, a reset or none of those, close to a change of half. The rules have a threshold above or below the usual `rate`, and a `for` of nothing or of 15 s to 5 minutes, and are evaluated every 15 s.
+
+A page is false if neither half would have sent it as a single healthy server, and lost if both would have. A third healthy server, judged in the same way, shows how much comes from the moments of the scrapes alone. Each cell has the false pages and the lost ones, with true clocks.
+
+| Range | `for` | Pages due | Version 6 | Version 7 | A third server |
+|---|---|---|---|---|---|
+| 30 s | None | 7,127 | 1,055 and 71 | 0 and 71 | 225 and 246 |
+| | 15 s | 3,414 | 43 and 8 | 82 and 4 | 58 and 63 |
+| | Any other | 9,402 | 33 and 115 | 31 and 29 | 128 and 105 |
+| 1 minute | None | 6,539 | 47 and 24 | 0 and 25 | 7 and 7 |
+| | 45 s | 2,548 | 39 and 5 | 149 and 5 | 40 and 25 |
+| | Any other | 16,495 | 58 and 97 | 28 and 111 | 145 and 142 |
+| 5 minutes | None | 4,485 | 31 and 3 | 0 and 6 | 1 and 1 |
+| | 4 minutes 45 s | 626 | 34 and 0 | 269 and 2 | 7 and 8 |
+| | Any other | 22,759 | 90 and 23 | 3 and 29 | 17 and 12 |
+| All | | 73,395 | 1,430 and 346 | 562 and 282 | 628 and 609 |
+| All, with clocks up to 1.5 s apart | | 73,397 | 1,448 and 363 | 586 and 299 | 630 and 612 |
+| All, with clocks up to 7 s apart | | 73,339 | 1,828 and 449 | 804 and 370 | 636 and 604 |
+
+A `for` that is exactly one interval short of the range has 500 false pages where it had 116, which is [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md). Such a `for` is rare at 15 s, but less so at an interval of a minute. All other rules have 62 where they had 1,314, or 31 for 226 without the range of 30 s. Ranges of a minute or more lose a few more pages, 178 for 152, and the third server loses 195. Many of the pair's are [Q51](bug-q51-a-pair-shows-a-burst-lower.md). These histories seek out the changes of half, so the figures compare the versions, and do not say how often either fails. They do not count queries that are refused for their memory.
 
 ## What failed first
 
@@ -81,3 +104,7 @@ We compared versions 6 and 7 on histories in which both halves miss scrapes at r
 Both tests with two real Prometheus servers in `test/e2e` pass, and `tidemark-lab verify --pairs --panels --seed 4128` kept every promise through a minute of mixed faults, with a resharding.
 
 A second reader compared the two versions on tens of thousands of histories. They traced the higher rates to [Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md), and also found [Q46](bug-q46-a-wrong-clock-hid-a-burst.md), [Q47](bug-q47-an-expired-point-led-a-rate-in.md), [Q48](bug-q48-a-burst-between-two-close-scrapes.md) and [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md). A deleted point led no rate in, with a resharding or without. With their fixes, `verify --pairs --panels --delete --seed 4545` kept every promise, and so did the scenario `upgrade` from a build at version 6, with `--pairs --speed 5 --seed 4546`. A first run of that at speed 1 was stopped after four minutes for lack of time, with none broken. They only read the path of downsampled points, which a pair's read does not take.
+
+A third reader counted the pages above, and found [Q50](bug-q50-a-fast-clock-showed-a-burst-twice.md) and [Q51](bug-q51-a-pair-shows-a-burst-lower.md). `TestTheEngineHasAPairsJunctionsWhereverAQueryTakesARate` is theirs, and has the three functions in subqueries, nested calls and parameters. They read that the last release ignores the request for no junctions, and did not run it.
+
+`TestAPairHasOneServersRateThroughARollingRestart` draws its histories from a fixed seed, in a fixed order. Its bound holds for those, but is a fiftieth of an interval too tight in general, since a half may span that much less than one server's points. With 500 histories in place of 12 it meets 1.506 where it allows 1.5. With that fiftieth allowed for, they all pass. The test is unchanged.

@@ -24,4 +24,4 @@ Nothing that we could see. In 3,000 rolling restarts with wrong clocks, a rate o
 
 ## How it was attacked
 
-We ran the test of ranges and reshardings with twenty times its series, since the point before a junction can lie before the range. No second reader has checked the fix yet.
+We ran the test of ranges and reshardings with twenty times its series, since the point before a junction can lie before the range. A second reader read the fix and found no fault. They made no histories with a counter for each half.

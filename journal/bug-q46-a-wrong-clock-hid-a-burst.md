@@ -14,7 +14,7 @@ For `rate` and `increase`, the half's points must reach as far by their values t
 
 ## The tests
 
-`TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer` in `internal/query` failed without the fix, with 8 s. With this fix and that of [Q48](bug-q48-a-burst-between-two-close-scrapes.md), each of the 12,000 bursts is shown for at least as long as by one server, and none for longer than its window.
+`TestAPairShowsABurstForLongEnoughThoughItsClocksDiffer` in `internal/query` failed without the fix, with 8 s. With this fix and that of [Q48](bug-q48-a-burst-between-two-close-scrapes.md), each of the 12,000 bursts is shown for at least as long as by one server, and none of them for longer than its window.
 
 ## What it cost
 
@@ -22,4 +22,4 @@ A few more windows have points of both halves at their ends, and so the error of
 
 ## How it was attacked
 
-In 15,000 histories with real resets and wrong clocks, no highest rate was 1.5 times that of version 6. No second reader has checked the fix yet.
+In 15,000 histories with real resets and wrong clocks, no highest rate was 1.5 times that of version 6. A second reader found no burst that was never shown among 6,000 of their own, with clocks up to 7 s apart, but some that were [shown for too long](bug-q50-a-fast-clock-showed-a-burst-twice.md).

@@ -22,4 +22,4 @@ The merge chooses among a pair's oldest points without the expired ones, as it d
 
 ## How it was attacked
 
-No second reader has checked the fix yet.
+A second reader read the fix and found no fault. They made no histories of their own for it.

@@ -22,4 +22,4 @@ For a moment, such a window has points of both halves at its ends, and so the er
 
 ## How it was attacked
 
-No second reader has checked the fix yet.
+A second reader put 6,000 bursts near changes of half with true clocks, and none was shown more briefly than by one server, over two, three, four or twelve intervals.

@@ -38,7 +38,7 @@ That was not all. Of 3,000 more such histories, 39 still had a hole or a dip. In
 
 In that last case, a rule can be evaluated before the other half's first point has come. The series then looks like one that has ended, and has no rate over two intervals until that point. `TestAPairHasARateBeforeTheOtherHalfsFirstPointHasCome` is marked as failing. The preferred half's last point is at 300 s by a clock that is 6 s slow, the other's first is at 320 s, and the rate at 317 s is missing until that has come.
 
-No fix is possible. Until then the stored points are those of a single server that has stopped at 300 s, and they would be the same if its target had gone with it. That history demands no rate at 317 s, as Prometheus gives none, and this one demands a rate. To wait for the point would make the rule late, and not wrong, but nothing says that a half which has yet to send is about to.
+No fix is possible. Until then the stored points are those of a single server that has stopped at 300 s, and they would be the same if its target had gone with it. That history demands no rate at 317 s, as Prometheus gives none, and this one demands a rate. To wait for the point would make the rule late, and not wrong, but nothing says that a half which has yet to send is about to. A second reader checked this by hand. It holds for a rule that is evaluated before that point has come, and for a half that has been silent until then.
 
 ## What failed first
 

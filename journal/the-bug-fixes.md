@@ -103,6 +103,7 @@ These have neither a failed attempt nor a proof for all that is left.
 |---|---|---|
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
 | [W23](bug-w23-a-long-group-interval-outside.md) | An alert that outlasts its silence while a question for the routes is unanswered. No fix is possible for a status that is hidden, and showing each page there for as long as it fired outlasted silences too | Asking while the late page still fires. Each question that hangs would hold up other pages |
+| [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
 | [F14](bug-f14-failure-at-every-try.md) | A retry horizon of over an hour, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering losses for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |

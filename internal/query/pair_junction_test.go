@@ -368,3 +368,54 @@ func TestARemoteReadTakesNoMoreMemoryAtAChangeOfHalf(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+// The engine asks for junctions only if it finds one of the three functions, however deep that lies. The selector meets a
+// native histogram, so the nodes cannot take the rate for it. Without junctions each would be 0.27.
+func TestTheEngineHasAPairsJunctionsWhereverAQueryTakesARate(t *testing.T) {
+	for _, resharded := range []bool{false, true} {
+		p := newPairedNode(t)
+		if resharded {
+			p.Reshard("t", tenant.Span{From: afterEpoch(310), ShardSize: 16})
+		}
+		p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
+		p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
+		p.sendHistograms("wait", "other", "a", 300)
+		for _, expr := range []string{
+			`increase(%s) / 30`, `delta(%s) / 30`, `abs(-(rate(%s)))`, `min_over_time(min_over_time(rate(%s)[10s:1s])[20s:5s])`,
+			`n * 0 + on (host) rate(%s)`, `vector(scalar(rate(%s)))`, `topk(scalar(round(rate(%s))), vector(1))`,
+			fmt.Sprintf(`rate(%%s @ %d)`, afterEpoch(317)/1000),
+		} {
+			expr = fmt.Sprintf(expr, `{__name__=~"n|wait"}[30s]`)
+			require.InDelta(t, 1, p.only(expr, 317), 1e-6, "%s, resharded: %v", expr, resharded)
+		}
+	}
+}
+
+// The other half's clock is 3 s ahead, so its point at 301 s is from before the burst, and the preferred half's at 300 s from
+// after it. The merge leaves the first of those out, and a rate that began there would show the burst for a second time.
+func TestAPairDoesNotShowABurstAgainForAClockThatIsAhead(t *testing.T) {
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/299)) }
+	for name, scrapes := range map[string][2][]float64{
+		"the preferred half ends": {scrapeTimes(15, 0, 300), scrapeTimes(15, 13, 900)},
+		"a rolling restart":       {append(scrapeTimes(15, 0, 300), scrapeTimes(15, 330, 900)...), scrapeTimes(15, 13, 328)},
+	} {
+		p := newPairedNode(t)
+		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}, skew: 3}, "n", "h", burst)
+		for _, expr := range waysToIncrease("n", 60) {
+			assert.Len(t, p.graph(expr+" > 0", 300.5, 344.5, 1), 45, "%s: %s while one server has the burst", name, expr)
+			assert.Empty(t, p.graph(expr+" > 0", 360.5, 500, 1), "%s: %s once its scrape has left the window", name, expr)
+		}
+	}
+}
+
+// One server's points span 15 s of a window of 30 s, so it doubles a burst. The pair's span 26 s at the only evaluation that has it.
+func TestAPairShowsABurstAsHighAsOneServerDoes(t *testing.T) {
+	if knownbug.Open(t, "Q51", "the highest increase") {
+		return
+	}
+	burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/298)) }
+	p := newPairedNode(t)
+	p.send("n", "h", p.preferred, burst, scrapeTimes(15, 0, 300)...)
+	p.send("n", "h", p.other, burst, scrapeTimes(15, 11, 900)...)
+	require.NotEmpty(t, p.graph(`increase(n[30s]) > 150`, 252, 402, 15), "the highest increase")
+}

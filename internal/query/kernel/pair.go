@@ -173,7 +173,7 @@ func (j junctionWindow[P]) basis(merged []P, halves [][]P) (_ basis[P], ok bool)
 	for _, half := range halves {
 		from, to := j.bounds(half)
 		points := half[from:to]
-		if j.isWhole(points) && !j.missesARise(points, merged) && !(ok && j.beginsWithALeap(points, before)) {
+		if j.isWhole(points) && !j.missesARise(points, merged) && !(ok && (j.beginsWithALeap(points, before) || j.repeatsARise(points, before))) {
 			return basis[P]{points: points, end: j.end, differs: true}, true
 		}
 	}
@@ -240,6 +240,18 @@ func (j junctionWindow[P]) beginsWithALeap(points []P, before P) bool {
 	return j.isCounter && first == j.junction.T && first < j.first && j.valueOf(before) < j.valueOf(points[0])
 }
 
+// repeatsARise reports whether a half's first point is one that the merge has left out, and lacks a burst that the scrape before
+// the window has had already. The burst would then be shown for longer than the window.
+func (j junctionWindow[P]) repeatsARise(points []P, before P) bool {
+	return j.timeOf(points[0]) < j.first && j.hasMostOfRise(before, points[0], points[1])
+}
+
+// hasMostOfRise reports whether another half's point has over half of a counter's rise between two scrapes. If its time is
+// before both, its clock is wrong, and that is by half an interval at most. So the counter has not risen evenly.
+func (j junctionWindow[P]) hasMostOfRise(p, from, to P) bool {
+	return j.isCounter && j.valueOf(p) <= j.valueOf(to) && j.valueOf(p) > (j.valueOf(from)+j.valueOf(to))/2
+}
+
 // scrapeBefore returns the last point of any half before the window, so a rise is shown only while the first scrape that
 // saw it is in the window. It is false unless the series is being scraped at both ends of the window.
 //
@@ -266,9 +278,19 @@ func (j junctionWindow[P]) scrapeBefore(first P, halves [][]P) (before P, ok boo
 		// The first point's half has only just begun. Unless the series changes halves here, the other's are not shown.
 		return j.junction.T <= j.first && (j.first-j.timeOf(p) > j.junction.Interval*55/100 || j.valueOf(p) <= j.valueOf(first))
 	}
+	// A point that has had a burst is later than one that lacks it, whatever their clocks say.
+	hasBurst := func(p P) bool {
+		return hasOwn && earliest-j.timeOf(p) <= j.junction.Interval*3/2 && j.hasMostOfRise(p, own, first)
+	}
+	isLater := func(p, other P) bool {
+		if hasBurst(p) != hasBurst(other) {
+			return hasBurst(p)
+		}
+		return j.timeOf(p) > j.timeOf(other)
+	}
 	before, ok = own, hasOwn
 	for _, half := range halves {
-		if from, _ := j.bounds(half); from > 0 && fits(half[from-1]) && (!ok || j.timeOf(half[from-1]) > j.timeOf(before)) {
+		if from, _ := j.bounds(half); from > 0 && fits(half[from-1]) && (!ok || isLater(half[from-1], before)) {
 			before, ok = half[from-1], true
 		}
 	}
