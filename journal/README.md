@@ -438,10 +438,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W82](bug-w82-endless-edits-hold-a-reader.md): before an upgrade was finalized, endless edits of a group held the readers of its alerts.
 - [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md): a merged gap held all its readers for the longest interval of its parts.
 - [W84](bug-w84-a-mended-recorder-holds-its-readers.md): a failing recorder was mended or dropped, and its readers missed a breach.
+- [W85](bug-w85-a-successor-without-series-holds-its-readers.md) **(open)**: a moved recorder that has no series holds its readers, which miss a breach.
 - [W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md): a total beside a lost block paged for a hole that its recorder read.
 - [W87](bug-w87-an-early-total-reads-an-older-view.md): a total beside a lost block could read less than was checked for it.
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
 - [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
+- [W90](bug-w90-rules-wait-for-a-revived-catalog.md) **(open)**: rules wait for a revived catalog that fails again before a partition is back.
+- [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats old pages.
 - [W94](bug-w94-two-deletions-even-out.md): a total beside a lost block paged when two deletions evened out.
 - [W95](bug-w95-a-late-write-hides-a-deletion.md): a total beside a lost block paged for a deletion that a late write undid. The early totals were taken out for it.
 

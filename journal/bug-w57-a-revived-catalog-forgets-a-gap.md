@@ -56,4 +56,5 @@ Each time the pages were those of a run without a recovery, and every revision w
 That was before the former gaps. Another reader undid the remembering, the taking back and the last handover, and a test failed each time. None failed for a hole that is noted before a gap that was taken back, so they added `TestAHoleIsRememberedThoughAnEarlierOneIsNotedAfterIt`.
 By their reading the handover ends after one change, since the catalog covers all that it is given. The exception is a revived copy from before version 7 was finalized, which forgets what has no room: beyond 600 gaps it is sent a change each second until that is finalized again. They ran no real recovery.
 
-Nobody has attacked the waiting yet.
+A third reader saw both tests of the waiting fail without it, and found [W90](bug-w90-rules-wait-for-a-revived-catalog.md). They added `TestRulesGoOnAfterASecondRecoveryWhileGapsAreAwaited`, whose awaited partition has no rules.
+On real nodes they played the checker's stories `recover` and `recover-reset`. The second held. The first [failed for one page](failures-without-a-cause.md#a-page-with-the-start-of-a-later-spell), of an alert that the rule had raised. In both, the saved catalog's list of awaited partitions was empty about three seconds after it appeared. A revived catalog of version 6 has only its unit test.

@@ -44,4 +44,4 @@ By the code it did cover what is left, if the old rule was failing too.
 
 ## How it was attacked
 
-A second reader saw the first fix's test fail without it, found W84 and the slow successor, and wrote the present fix. Nobody has attacked that yet.
+A second reader saw the first fix's test fail without it, found W84 and the slow successor, and wrote the present fix. A third saw the case without any stored series page falsely without the question whether the metric is absent, and found that this question can lose a page, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md). They only read the code for merged gaps, and found no fault.

@@ -1321,7 +1321,7 @@ It has two larger cases, and demands that a metric without a hole is spared whil
 A second reader agrees. The count of 700 demanded a way of storing them, and the cover of each is what a reader needs. The second test only gained a demand. Both fail without their fixes.
 For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. Another reader agrees. The old demand for the longest interval was that bug itself. Each place that uses a dropped gap's interval adds it to the end or the cause, and the helper still demands both of those by themselves too.
 `TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` and `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` only lost their marks, with fixes of [W81](bug-w81-a-failing-recorder-moves.md) and [W25](bug-w25-an-edit-without-a-kept-revision.md).
-So did `TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot`, with one of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). For that, the helper `reviveCatalog` now gives its copy a cluster version and a number of partitions. No second reader has checked this yet.
+So did `TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot`, with one of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). For that, the helper `reviveCatalog` now gives its copy a cluster version and a number of partitions. A second reader agrees: a real copy has both, the helper still goes through `Restarted`, and no assertion changed. The test pages falsely without the waiting.
 
 ## Exemplars in one entry
 

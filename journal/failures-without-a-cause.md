@@ -34,6 +34,14 @@ These came from runs whose records we do not have, or from trials with changes t
 | Intakes [stood still](scale.md) as a fleet began, and writes did [once with no fault](harborlight-at-half.md) | No cause was found. |
 | One benchmark of three [with a paused node](cost-of-the-fixes.md#with-a-node-paused) had slow dashboards and late pages | Nothing was wrong or missed. Its pause seems to have lasted longer. |
 
+## A page with the start of a later spell
+
+The checker's story `recover --seconds 120`, with seed 1, failed once after [W57's last fix](bug-w57-a-revived-catalog-forgets-a-gap.md), with one missed page (G11, P2, P5). Everything else held, and we did not run it again.
+An alert of the tenant with its own pager fired for 8 s, and 4 s later again for 4 s. `ALERTS` had both spells. Both were judged late, after the recovery and around a split of all three nodes. As that ended, the receiver was told once that the alert fired, with the start of the second spell, and then that it had resolved.
+
+By the code, a later spell replaces a resolved alert in the pager, and the page that is owed goes out with the later start, as in N4's `TestAShortSpellDoesNotEraseAPageThatIsOwed`. The judge takes spells for one incident only if it is told with the earlier start.
+That would explain the record, but the logs do not show that the first spell reached the pager. Neither the pager nor the judge was changed.
+
 ## On a small machine
 
 `make test` passed from a fresh clone of 1ddfcd69, on four cores, as a user without privileges whose caches were empty. It took 27 minutes with its downloads, beside other tests on the same cores. Its slowest package, `test/cluster`, took 10 of the 30 minutes that each is allowed.

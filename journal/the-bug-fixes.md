@@ -111,6 +111,9 @@ These have neither a failed attempt nor a proof for all that is left.
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 256 routes to one node is late while nothing has failed | A cheaper record of each route, so that thousands can be followed. Beyond any bound the choice is the same |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder of a shared metric that moves while all its series are left out, and whose successor fails | Keeping the window of each rule's first result, which is a new format. The points alone look like those of a rule that was dropped |
+| [W85](bug-w85-a-successor-without-series-holds-its-readers.md) | A missed breach while a moved recorder works and has no series | The same as for W81. Not holding the readers pages falsely if the successor fails |
+| [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
+| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Old pages that a partition repeats after it is reset | Going by the last points that each group wrote, which may be lost too. To begin at the reset would lose pages |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
 | [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Time ran out, and such a list is only late |
 
@@ -119,5 +122,6 @@ These have neither a failed attempt nor a proof for all that is left.
 The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
 
 - **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)). A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
+- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged or inherited gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
@@ -255,6 +256,46 @@ func TestTheRulesThatWaitForLostGapsGoOnOnceThoseAreHandedOver(t *testing.T) {
 	}
 }
 
+// The partition that is awaited has no rules, and no leader until the catalog has been revived twice.
+func TestRulesGoOnAfterASecondRecoveryWhileGapsAreAwaited(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := worldThatAwaitsGaps(t)
+		w.reviveCatalog(w.copyOfCatalog())
+		require.NotContains(t, w.runTo(300), "High")
+		w.restart(1)
+		w.elect(0, 1, false)
+		assert.Contains(t, w.runTo(500), "High", "a missed page")
+		assert.Empty(t, w.GapsAwaited())
+	})
+}
+
+func TestRulesGoOnThoughARevivedCatalogFailsBeforeAPartitionIsBack(t *testing.T) {
+	if knownbug.Open(t, "W90", "the page waits for the catalog") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := worldThatAwaitsGaps(t)
+		w.fail("catalog", true)
+		w.elect(0, 0, false)
+		pages := w.runTo(500)
+		w.fail("catalog", false)
+		require.Contains(t, pages+w.runTo(600), "High", "a missed page")
+		assert.Contains(t, pages, "High", "the page waits for the catalog")
+	})
+}
+
+// worldThatAwaitsGaps is at 100 s, and its catalog has been revived while partition 0 has no leader. High has a breach from 200 s to 260 s.
+func worldThatAwaitsGaps(t *testing.T) *world {
+	w := newWorld(t, "http://a")
+	w.send(`load{host="a"} 0-200=1 200-260=9 260-900=1`)
+	w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 1)
+	w.runTo(60)
+	w.elect(0, 9, false)
+	w.reviveCatalog(w.copyOfCatalog())
+	w.runTo(100)
+	return w
+}
+
 // The group is edited and deleted in a hold, and its two revisions each have a breach. The copy is from then.
 func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 	for name, finished := range map[string]bool{"it is revived in the hold": false, "the lost catalog had finished them": true} {
@@ -284,6 +325,42 @@ func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 				}
 				assert.Empty(t, w.runTo(900), "a page is repeated")
 				assert.Empty(t, w.copyOfCatalog().Superseded[w.tenant.ID], "a revision is never finished")
+			})
+		})
+	}
+}
+
+// The breach pages and resolves long before the partition loses its replicas.
+func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
+	if knownbug.Open(t, "W91", "a page is repeated") {
+		return
+	}
+	for name, meanwhile := range map[string]func(*world){
+		"the group stays":      func(*world) {},
+		"the group is deleted": func(w *world) { w.delete("g") },
+		"the group is deleted and the catalog revived": func(w *world) {
+			w.delete("g")
+			w.reviveCatalog(w.copyOfCatalog())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-100=1 100-160=9 160-1500=1`)
+				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+				require.Contains(t, w.runTo(1000), "resolved")
+				w.elect(0, 9, false)
+				w.runTo(1010)
+				meanwhile(w)
+				for i, n := range w.nodes {
+					n.stop()
+					w.mu.Lock()
+					n.replicas[0] = &fakeReplica{w: w, node: i, state: rulestate.New()}
+					w.mu.Unlock()
+					w.start(i)
+				}
+				w.elect(0, 0, false)
+				assert.NotContains(t, w.runTo(1300), "High", "a page is repeated")
 			})
 		})
 	}

@@ -404,6 +404,34 @@ func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t 
 	}
 }
 
+// The only series of the recorder is left out, and ends at 200 s. The rule then moves, and works. The metric busy has a breach from 340 s to 380 s.
+func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T) {
+	if knownbug.Open(t, "W85", "a missed page") {
+		return
+	}
+	const recorder = `{record: each, expr: load > 0}`
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="y"} 50-200=1 200-900=0` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
+			w.load(`{name: g, interval: 20s, rules: [`+recorder+`]}`, 0)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: Busy, expr: 'busy > 0 unless on () count(each) > 5'}]}`, 1)
+			w.runTo(40)
+			w.fail("headroom", full)
+			w.runTo(220)
+			w.fail("headroom", false)
+			w.runTo(260)
+			w.load(`{name: new, interval: 20s, rules: [`+recorder+`]}`, 0)
+			w.delete("g")
+			if pages := w.runTo(800); full {
+				assert.Contains(t, pages, "Busy", "a missed page")
+			} else {
+				require.Contains(t, pages, "Busy", "it does not page with room")
+			}
+		})
+	}
+}
+
 func TestALaterAlertOfAFailingRecordersGroupIsHeldBeforeTheUpgradeIsFinalized(t *testing.T) {
 	assert.Empty(t, pagesAfterAFailure(t, true, release.FailedRecorders-1, 500, failingRecorder+`, {alert: False, expr: 'count(each) < count(load)'}`))
 }
