@@ -352,7 +352,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) **(open)**: a stranger's health checks now and then make a quiet node seem deserted.
 - [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) **(open)**: pods that checked a node and ended held their tenant for good.
 - [H29](bug-h29-a-stranger-checks-through-the-balancer.md) **(open)**: a stranger who checks through the load balancer can make its route seem lost.
-- [H30](bug-h30-a-tenant-with-many-routes-is-late.md) **(open)**: a tenant that checks and writes from over 256 addresses is minutes late, though nothing has failed.
+- [H30](bug-h30-a-tenant-with-many-routes-is-late.md) **(open)**: a tenant that checks and writes from over 4,096 addresses is minutes late, though nothing has failed.
 - [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) **(open)**: a sender that kept to a node which was cut off paged after one horizon. It still does if the node has ended, or seems to have.
 - [The exceptions for failed nodes](exceptions-for-failed-nodes.md): what is left of X3 to X8, and why.
 - [W4](bug-w4-refused-partner-of-a-join.md): a series that `max_series` refused was not awaited in a join.

@@ -15,7 +15,7 @@ A check needs no token, and one was enough to take a place that all tenants shar
 
 It came in two steps, and neither has a new format.
 
-**Places are charged to a tenant.** An address is followed only once a write has come from it too, and the place is charged to that write's tenant, which has 256. Addresses that only check are kept in a list of the latest 4,096.
+**Places are charged to a tenant.** An address is followed only once a write has come from it too, and the place is charged to that write's tenant, which has 4,096. It had 256 until H30 was narrowed. Addresses that only check are kept in a list of the latest 4,096.
 
 That left two ways to keep a load balancer out. Strangers could push it off that list between each of its checks and its next write. Or all its tenants could have used up their places.
 
@@ -29,14 +29,15 @@ Meanwhile its routes that have ended leave their places at once.
 
 `TestThousandsOfStrangersKeepNoLoadBalancerOut` was marked as failing, and passes now. `TestAnotherTenantsAddressesDoNotHelpStrangersToKeepALoadBalancerOut` adds a hostile tenant to it.
 `TestATenantsOwnHostsDoNotHideThatTheBalancerHasLostANode` plays the second way in the simulation. Without the hold, a watermark passed points that were on their way in 12 of 14 seeds. With it, 30 seeds passed, and in each a host that died meanwhile paged.
+Its 256 hosts no longer take all places, so `TestHostsThatTakeAllOfATenantsPlacesDoNotHideThatTheBalancerHasLostANode` plays the same with 4,096.
 `TestATenantIsHeldWhileItUsesARouteThatCannotBeFollowed` shows that the hold ends and spares other tenants, and `TestHostsThatOnlyWaitForANodeToBeReadyHoldNobody` that a fleet which checks only as it starts is not held. We ran no real processes.
 
 ## What it cost
 
-A tenant with over 256 addresses that keep checking one node and writing to it has its alerts about missing data delayed for as long as that lasts, though nothing has failed. In the simulation they were 4 minutes and 25 s late.
+A tenant with over 4,096 addresses that keep checking one node and writing to it has its alerts about missing data delayed for as long as that lasts, though nothing has failed. In the simulation they were 4 minutes and 25 s late.
 That breaks a promise, and is [H30](bug-h30-a-tenant-with-many-routes-is-late.md). It is the delay of [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md), and has the same remedy: let only load balancers and supervisors check `/-/ready`. The hold's `detail` names this cause.
 
-A node follows up to 256 addresses for each tenant, in place of 256 in all. A write from an address that is not followed costs one more look into a map. Neither was timed.
+A node follows up to 4,096 addresses for each tenant, in place of 256 in all. A write from an address that is not followed costs one more look into a map. That was not timed. H30 has the cost of the routes.
 
 ## What is left
 
@@ -49,6 +50,6 @@ At first a route that had ended kept its place for ten minutes, so the tenant wa
 
 ## How it was attacked
 
-A second reader of the first step had all tenants share the 256 places again, and the first test failed. With 5,120 routes of 20 tenants, ending one interval took 64 ms on an overloaded machine. It happens twice a second, under a lock that each write takes. That needs as many addresses that both check and write, and was left as it is.
+A second reader of the first step had all tenants share the 256 places again, and the first test failed. With 5,120 routes of 20 tenants, ending one interval took 64 ms on an overloaded machine. It happens twice a second, under a lock that each write takes. That needs as many addresses that both check and write, and the routes have since been made cheaper.
 
-A reader of the second step looked for a way to make another tenant overflow its places. By reading, a place is charged only to the tenant whose write added it, so that takes checks from over 256 of the victim's own addresses. That case, and the healthy tenant's, are [H30](bug-h30-a-tenant-with-many-routes-is-late.md). They kept the fix, since the old bug was a false page.
+A reader of the second step looked for a way to make another tenant overflow its places. By reading, a place is charged only to the tenant whose write added it, so that takes checks from more of the victim's own addresses than it has places. That case, and the healthy tenant's, are [H30](bug-h30-a-tenant-with-many-routes-is-late.md). They kept the fix, since the old bug was a false page.

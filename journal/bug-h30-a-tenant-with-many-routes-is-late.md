@@ -1,26 +1,37 @@
-# H30: a tenant with over 256 routes is minutes late, though nothing has failed
+# H30: a tenant with thousands of routes is minutes late, though nothing has failed
 
-**This bug is open.** The second step of [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
+**This bug is still open** for a tenant with over 4,096 routes to one node. The second step of [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
 
 ## How it shows
 
-A tenant writes to one node from 257 addresses, and each also checks that node's `/-/ready`, at least every 70 s. Nothing stops. The node reports a lost route every 5 s all the same, for as long as that lasts. With 256 addresses it reports none.
+A tenant wrote to one node from 257 addresses, and each also checked that node's `/-/ready`, at least every 70 s. Nothing stopped. The node reported a lost route every 5 s all the same, for as long as that lasted. With 256 addresses it reported none.
 In F25's simulation such a tenant was 4 minutes and 25 s late, and a host that died meanwhile paged. That breaks promise R16, which gives a dead host one horizon. The delay is also just under the five minutes that raise `TidemarkAlertsDelayed`, so only `held_by` tells of it.
 
-The node cannot see whose the checks are. So a stranger can cause this, if it can check from over 256 of the addresses from which the tenant writes, as behind a large pool of proxies or of translated addresses. Checks from any other address do nothing, and another tenant's routes take none of this one's places.
+The node cannot see whose the checks are. So a stranger can cause this, if it can check from enough of the addresses from which the tenant writes, as behind a large pool of proxies or of translated addresses. Checks from any other address do nothing, and another tenant's routes take none of this one's places.
 
 ## The cause
 
-A node follows 256 routes for each tenant. It would not see the loss of one more, so it takes that for lost while it is in use. Those holds follow each other, and each inherits 3 minutes from the one before, as in [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md).
+A node follows only so many routes for each tenant. It would not see the loss of one more, so it takes that for lost while it is in use. Those holds follow each other, and each inherits 3 minutes from the one before, as in [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md).
 
-## The test
+The bound was low because a node judges every route twice a second, under a lock that each write takes. Each route had a whole `evidence`, whose maps were copied every time.
 
-`TestManyAddressesThatGoOnCheckingAndWritingHoldNobody` in `heartbeat/ingress` is marked as expected to fail. We ran no real processes.
+## The fix
+
+A route is now two plain histories, one of checks and one of writes, and judging it allocates nothing. A tenant has 4,096 places, which is as many as the list of checkers. No format has changed.
+
+## The tests
+
+`TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost` has 3,000 routes, and fails with 256 places. The rules are meant to be the same as before. In 1,500 random histories of one route, each of 50 minutes, the old code and the new gave the same 11,414 signs at the same moments. That comparison was not kept, since it needs the old code.
+We ran no real processes, and no second reader has attacked this.
+
+## What it cost
+
+Ending an interval took 0.15 to 0.34 ms with 4,096 routes, where it took 0.18 to 0.28 ms with 256. That is six runs of each in turn, on a busy machine. A tenant that uses all its places takes up to 4.8 MB on that node.
+
+## What is left
+
+A tenant with more routes is held as before. `TestManyAddressesThatGoOnCheckingAndWritingHoldNobody` goes by the bound, and is still marked as expected to fail. To see that one address of many has stopped takes a record of each, so any bound on memory leaves this choice.
 
 ## Why the fix of F25 stays
 
 Without the hold, the loss of the route that has no place pages falsely. That needs a fault, and this delay needs none. But a page may be late and never false, and a fleet of that size whose pods come and go already has the same delay by H28. The remedy is the same too: let only load balancers and supervisors check `/-/ready`.
-
-## What was not built
-
-A higher bound would spare most such tenants. But a node judges every route twice a second, under a lock that each write takes, and 5,120 routes took 64 ms on an overloaded machine. So one tenant could then slow all writes. It needs a cheaper record of each route first, and beyond any bound the choice is the same.

@@ -127,7 +127,17 @@ func (e *evidence) regular(h *history) bool {
 	if len(e.tenants) >= sampleSize {
 		span /= 2
 	}
+	return h.spans(span)
+}
+
+// spans reports whether it has come often enough to be missed, and for at least so long.
+func (h *history) spans(span time.Duration) bool {
 	return len(h.gaps)+1 >= leastWrites && h.last-h.first >= span
+}
+
+// isLate is for a history that has some gaps. The first comparison spares most of them the sorting.
+func (h *history) isLate(now time.Duration) bool {
+	return now > h.last+writeOverdue && now > h.due()+writeOverdue
 }
 
 // due is when the tenant should have written again. It goes by the longest of the recent gaps, but
@@ -136,7 +146,8 @@ func (h *history) due() time.Duration {
 	if h.refused {
 		return h.last + longestBackoff
 	}
-	gaps := slices.Sorted(slices.Values(h.gaps))
+	gaps := append(make([]time.Duration, 0, keptGaps), h.gaps...)
+	slices.Sort(gaps)
 	return h.last + gaps[len(gaps)-1-len(gaps)/12]
 }
 
@@ -233,7 +244,7 @@ func (e *evidence) writingAsUsual(since time.Duration) bool {
 }
 
 func (e *evidence) overdue(h *history) bool {
-	return e.regular(h) && e.now > h.due()+writeOverdue
+	return e.regular(h) && h.isLate(e.now)
 }
 
 func (e *evidence) anyWriting() bool {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// maxRoutes bounds the routes that one tenant's writes can add, so that no tenant's hosts keep another's load balancer out.
-	maxRoutes = 256
+	maxRoutes = 4096
 	// A tenant with a route beyond those is reported this often, which is well within the default lateness.
 	unfollowedEvery = 5 * time.Second
 	// routeMemory is how long a tenant counts as using a route after its last write there. A slow sender seldom meets one intake of many.
@@ -34,10 +34,11 @@ type routes struct {
 	now        time.Duration
 }
 
+// A route is judged in every interval, under a lock that each write takes. There may be thousands, so that allocates nothing.
 type route struct {
 	addedBy uint64
-	// seen counts all the address's checkers as one, and all its tenants as one.
-	seen *evidence
+	// checks counts all the address's checkers as one, and writes all its tenants. Writes that have long stopped are forgotten.
+	checks, writes history
 	// wrote says when each tenant last wrote from it.
 	wrote   map[uint64]time.Duration
 	stopped bool
@@ -49,7 +50,7 @@ func newRoutes() *routes {
 
 func (rs *routes) checked(address string) {
 	if r := rs.followed[address]; r != nil {
-		r.seen.checkers.note(0, r.seen.now)
+		r.checks.note(rs.now)
 	} else {
 		rs.candidates.checked(address, rs.now)
 	}
@@ -60,8 +61,8 @@ func (rs *routes) written(address string, tenant uint64) {
 		rs.consider(address, tenant)
 	}
 	if r := rs.followed[address]; r != nil {
-		r.seen.tenants.note(0, r.seen.now)
-		r.wrote[tenant] = r.seen.now
+		r.writes.note(rs.now)
+		r.wrote[tenant] = rs.now
 	}
 }
 
@@ -72,7 +73,7 @@ func (rs *routes) consider(address string, tenant uint64) {
 	case rs.added[tenant] < maxRoutes:
 		rs.candidates.remove(address)
 		rs.added[tenant]++
-		rs.followed[address] = &route{addedBy: tenant, seen: newEvidence(Memory{}), wrote: map[uint64]time.Duration{}}
+		rs.followed[address] = &route{addedBy: tenant, wrote: map[uint64]time.Duration{}}
 		rs.checked(address)
 	case checks.isRegular(rs.now):
 		rs.unfollowed[tenant] = rs.now
@@ -88,21 +89,25 @@ func (rs *routes) advance() (lost map[uint64]time.Duration) {
 			lost[tenant] = unfollowedEvery
 		}
 	}
+	now := rs.now
 	rs.now += interval
 	rs.candidates.advance(rs.now)
 	for address, r := range rs.followed {
-		now, was := r.seen.now, r.stopped
+		was := r.stopped
 		if now%time.Minute == 0 {
 			maps.DeleteFunc(r.wrote, func(_ uint64, last time.Duration) bool { return now-last > routeMemory })
 		}
-		if r.stopped = r.seen.checksStopped() || r.fellQuiet(); r.stopped && !was {
+		if r.stopped = r.hasStopped(now); r.stopped && !was {
 			for tenant := range r.wrote {
-				lost[tenant] = max(lost[tenant], now-r.seen.checkers[0].last)
+				lost[tenant] = max(lost[tenant], now-r.checks.last)
 			}
+		}
+		if r.writes.hasLapsed(rs.now) {
+			r.writes = history{}
 		}
 		// A route that has given its sign leaves its place early, if that is needed.
 		_, placeNeeded := rs.unfollowed[r.addedBy]
-		if r.seen.advance(); len(r.seen.checkers) == 0 || len(r.wrote) == 0 || (r.stopped && placeNeeded) {
+		if r.checks.hasLapsed(rs.now) || len(r.wrote) == 0 || (r.stopped && placeNeeded) {
 			delete(rs.followed, address)
 			if rs.added[r.addedBy]--; rs.added[r.addedBy] == 0 {
 				delete(rs.added, r.addedBy)
@@ -112,14 +117,29 @@ func (rs *routes) advance() (lost map[uint64]time.Duration) {
 	return lost
 }
 
-// fellQuiet reports whether frequent checks have stopped, and no write has come since. If the route's writes
-// meet this intake only every few seconds, a request can hang for longer than the lateness before they are overdue.
-func (r *route) fellQuiet() bool {
-	checks, writes := r.seen.checkers[0], r.seen.tenants[0]
-	if checks == nil || writes == nil || !r.seen.overdue(checks) || !r.seen.regular(writes) {
+// hasStopped reports whether the route's checks have stopped, and its writes with them.
+func (r *route) hasStopped(now time.Duration) bool {
+	checks, writes := &r.checks, &r.writes
+	if !checks.spans(leastSpan) || !writes.spans(leastSpan) || !checks.isLate(now) {
 		return false
 	}
-	gap := checks.due() - checks.last
-	stoppedWithThem := checks.last-longestBackoff <= writes.last && writes.last <= checks.due()+interval
-	return gap <= frequentChecks && r.seen.now-checks.last > missedChecks*gap && stoppedWithThem
+	due := checks.due()
+	if writes.last > due+interval {
+		return false
+	}
+	if writes.isLate(now) && writes.due() >= checks.last {
+		return true
+	}
+	// If the route's writes meet this intake only every few seconds, a request can hang for
+	// longer than the lateness before they are overdue. So frequent checks are enough by themselves.
+	gap := due - checks.last
+	return gap <= frequentChecks && now-checks.last > missedChecks*gap && checks.last-longestBackoff <= writes.last
+}
+
+// hasLapsed reports whether a route's checks or writes are no longer expected.
+func (h *history) hasLapsed(now time.Duration) bool {
+	if h.spans(leastSpan) {
+		return now-h.last > longestOutage
+	}
+	return now-h.last > longestBackoff
 }

@@ -85,8 +85,9 @@ func TestAddressesThatCameFirstKeepNoLoadBalancerOut(t *testing.T) {
 				return
 			}
 			for i := range 2 * maxRoutes {
-				if rs.checked(fmt.Sprint(i)); write {
-					rs.written(fmt.Sprint(i), 2)
+				address := strconv.Itoa(i)
+				if rs.checked(address); write {
+					rs.written(address, 2)
 				}
 			}
 			if before && now > start-time.Minute {
@@ -178,6 +179,28 @@ func TestManyAddressesThatGoOnCheckingAndWritingHoldNobody(t *testing.T) {
 	}
 	require.Zero(t, signs(maxRoutes))
 	assert.Zero(t, signs(maxRoutes+1), "the tenant was held though nothing stopped")
+}
+
+// Each of a tenant's hosts checks every half minute. One of them stops after two minutes, and the others go on.
+func TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost(t *testing.T) {
+	const hosts = 3000
+	rs := newRoutes()
+	var signs []time.Duration
+	for now := time.Duration(0); now < 3*time.Minute; now += interval {
+		for i := 0; i < hosts && now%(5*sec) == 0; i++ {
+			if i == hosts-1 && now > 2*time.Minute {
+				continue
+			}
+			if now%(30*sec) == 0 {
+				rs.checked(strconv.Itoa(i))
+			}
+			rs.written(strconv.Itoa(i), 1)
+		}
+		if len(rs.advance()) > 0 {
+			signs = append(signs, now)
+		}
+	}
+	assert.Equal(t, []time.Duration{2*time.Minute + 30*sec + writeOverdue + interval}, signs)
 }
 
 // The first tenant's hosts have taken all its places when a load balancer comes, which is lost after two minutes.

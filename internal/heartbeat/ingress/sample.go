@@ -35,15 +35,23 @@ type history struct {
 func (hs histories) note(hash uint64, now time.Duration) *history {
 	h := hs[hash]
 	if h == nil {
-		h = &history{first: now, last: now}
+		h = &history{}
 		hs[hash] = h
+	}
+	h.note(now)
+	return h
+}
+
+// note begins a history that is zero, and otherwise adds to it.
+func (h *history) note(now time.Duration) {
+	if h.last == 0 {
+		h.first, h.last = now, now
 	}
 	if now > h.last {
 		h.gaps = append(h.gaps[max(0, len(h.gaps)-keptGaps+1):], now-h.last)
 		h.last = now
 	}
 	h.absent = false
-	return h
 }
 
 // trim keeps the sample, and those that are absent from it.

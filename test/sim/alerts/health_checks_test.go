@@ -166,15 +166,29 @@ func TestADirectWriterDoesNotHideThatTheTenantsOfAnAddressHaveLostANode(t *testi
 // That delays the tenant, but a host that dies meanwhile still pages.
 func TestATenantsOwnHostsDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
 	t.Parallel()
+	loseTheWayToANodeBesideHosts(t, 256)
+}
+
+// The same with so many hosts that the load balancer gets no place among the tenant's routes.
+func TestHostsThatTakeAllOfATenantsPlacesDoNotHideThatTheBalancerHasLostANode(t *testing.T) {
+	t.Parallel()
+	loseTheWayToANodeBesideHosts(t, 4096)
+}
+
+func loseTheWayToANodeBesideHosts(t *testing.T, count int) {
+	hosts := make([]string, count)
+	for i := range hosts {
+		hosts[i] = fmt.Sprint("host ", i)
+	}
 	playOutage(t, 3, 1, byChecks, false, likePrometheus, func(w *world) {
 		team, lost := w.teams[0], w.nodes[0]
 		team.agents[0].direct, team.agents[0].every = true, sec
 		lost.bounce(5 * sec)
 		end := w.Now + 8*time.Minute
 		w.Every(sec/2, func() {
-			for i := 0; i < 256 && w.Now < end && lost.running(); i++ {
-				lost.life.monitor.Checked(fmt.Sprint("host ", i), "agent")
-				lost.life.monitor.Begin(fmt.Sprint("host ", i), team.id).End(false)
+			for i := 0; i < count && w.Now < end && lost.running(); i++ {
+				lost.life.monitor.Checked(hosts[i], "agent")
+				lost.life.monitor.Begin(hosts[i], team.id).End(false)
 			}
 		})
 		w.Pass(2 * time.Minute)
