@@ -60,7 +60,7 @@ Alerts whose series had arrived still took 17 s, and the other doubtful ones 122
 
 If a lost node's process ends only after the nodes that saw it lost have restarted, nobody can call it gone. Hosts that died with the loss then wait until it is back or removed, as they would have without those restarts if it had lost power.
 
-A leader that has just started now waits as the others do if a lifeline of theirs was not closed in good order, as when a machine has lost power and is back without its node. It asks every other member once a round meanwhile, which was not timed.
+A leader that has just started now waits as the others do if a lifeline of theirs was not closed in good order, as when a machine has lost power and is back without its node. It asks one witness once a round meanwhile. If that one has restarted, and no other has a lifeline, it asks every other member once a round.
 
 Each replica counts its series four times at a loss, also at a restart, and five times every 10 s while it waits. It was once. Snapshots have two new fields.
 
@@ -81,3 +81,6 @@ That rule needs no cluster version. It changes only what a leader puts into a ti
 A reader of the witnesses found that only eight were asked, and only intakes, so that the one node with a lifeline could be passed over. All members are asked now, and the test of 13 nodes fails for the last three without that.
 They also looked for a witness that keeps a dead host from paging. One that hangs costs 2.5 s, which is still within the four rounds above. One whose own lifeline was not closed in good order does keep the wait going, even against one that saw an end, since that end may have been an earlier process's. It would have done so as the leader too. Those two were only read.
 On three real nodes with twelve tenants, they killed one node, put a firewall that rejects around another, and started the first again 2 s later. A series of each tenant fell silent then. The old program paged for eight tenants after 100 s, and this one for none in 170 s. When the second node was killed in place of the firewall, all twelve paged after 100 s. That is one run each.
+
+A reader of that change counted its calls, on a made-up network of 200 members of which 66 refused connections. At cluster version 6 a leader asked nobody. At 7 it made 13,068 calls once if no witness knew better, and a member that did not know the call changed nothing. But if one did know better, the leader made those 13,068 calls in every round.
+It now asks only that witness for as long as it says the same, which cannot change the verdict. `TestTheOtherMembersAreLeftAloneWhileOneSaysThatAnIntakeMayBeRunning` counts the calls. That reader ran no real processes, and found no new way for a witness to keep a dead host from paging, by reading alone.

@@ -34,6 +34,8 @@ type inquiry struct {
 	fate fate
 	// vouched says that a witness has found that it may be running. That stands even if the witness restarts, until one sees it end.
 	vouched bool
+	// voucher is the witness that said so when they were last asked, or zero. Only the one call under way uses it.
+	voucher rpc.NodeID
 }
 
 // findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
@@ -68,7 +70,7 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, version release.Vers
 	found := fateOf(err)
 	var seen sighting
 	if found == refusing && version >= release.LifelineWitnesses {
-		seen = p.askWitnesses(ctx, id)
+		seen, in.voucher = p.askWitnesses(ctx, id, in.voucher)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

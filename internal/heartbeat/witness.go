@@ -33,21 +33,33 @@ func (p *Proposer) witness(ctx context.Context, _ rpc.NodeID, intake rpc.NodeID)
 }
 
 // askWitnesses returns all that the other members know between them, since any one may be the last that has a lifeline.
-// One that does not answer knows nothing.
-func (p *Proposer) askWitnesses(ctx context.Context, intake rpc.NodeID) (all sighting) {
+// It also returns one that says that the intake may be running, or zero. Given that one again, it asks no other while that still says so.
+func (p *Proposer) askWitnesses(ctx context.Context, intake, voucher rpc.NodeID) (all sighting, _ rpc.NodeID) {
 	witnesses := slices.DeleteFunc(slices.Clone(p.cfg.Members()), func(id rpc.NodeID) bool { return id == p.cfg.Network.Self() || id == intake })
-	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
-	defer cancel()
+	if slices.Contains(witnesses, voucher) {
+		if seen := p.askWitness(ctx, voucher, intake); seen.MayBeRunning {
+			return seen, voucher
+		}
+	}
 	sightings := make([]sighting, len(witnesses))
 	var calls sync.WaitGroup
 	for i, id := range witnesses {
-		calls.Go(func() {
-			sightings[i], _ = rpc.CallJSON[sighting](ctx, p.cfg.Network, id, rpc.Control, methodWitness, intake)
-		})
+		calls.Go(func() { sightings[i] = p.askWitness(ctx, id, intake) })
 	}
 	calls.Wait()
-	for _, s := range sightings {
-		all = sighting{MayBeRunning: all.MayBeRunning || s.MayBeRunning, Ended: all.Ended || s.Ended}
+	for i, s := range sightings {
+		if s.MayBeRunning {
+			return s, witnesses[i]
+		}
+		all.Ended = all.Ended || s.Ended
 	}
-	return all
+	return all, 0
+}
+
+// askWitness takes a witness that does not answer for one that knows nothing.
+func (p *Proposer) askWitness(ctx context.Context, witness, intake rpc.NodeID) sighting {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	seen, _ := rpc.CallJSON[sighting](ctx, p.cfg.Network, witness, rpc.Control, methodWitness, intake)
+	return seen
 }

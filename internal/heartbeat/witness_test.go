@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,7 +34,7 @@ func (s sightings) Call(_ context.Context, to rpc.NodeID, _ rpc.Class, m rpc.Met
 
 // inquire has the first of 13 nodes lead. Twelve are intakes, and the second is absent.
 // Each call of the result plays two rounds, and reports whether that node's refusal then counts as its end.
-func inquire(t *testing.T, network sightings) (takenForEnded func() bool) {
+func inquire(t *testing.T, network rpc.Caller) (takenForEnded func() bool) {
 	members := []rpc.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
 	p := NewProposer(ProposerConfig{Network: network, Clock: clock.System(), Members: func() []rpc.NodeID { return members }})
 	p.leaders = map[model.Partition]*leaderState{0: {}}
@@ -58,6 +59,33 @@ func TestAnyMemberCanSayThatARefusingIntakeMayBeRunning(t *testing.T) {
 		network[witness] = sighting{Ended: true}
 		assert.True(t, takenForEnded(), "node %d saw it end", witness)
 	}
+}
+
+// countedSightings count the calls to witnesses.
+type countedSightings struct {
+	sightings
+	asked atomic.Int64
+}
+
+func (c *countedSightings) Call(ctx context.Context, to rpc.NodeID, class rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	if m == methodWitness {
+		c.asked.Add(1)
+	}
+	return c.sightings.Call(ctx, to, class, m, body)
+}
+
+func TestTheOtherMembersAreLeftAloneWhileOneSaysThatAnIntakeMayBeRunning(t *testing.T) {
+	network := &countedSightings{sightings: sightings{7: {MayBeRunning: true}}}
+	takenForEnded := inquire(t, network)
+	assert.False(t, takenForEnded())
+	network.asked.Store(0)
+	assert.False(t, takenForEnded())
+	assert.EqualValues(t, 2, network.asked.Load(), "calls in two rounds")
+
+	network.sightings = sightings{7: {Ended: true}, 9: {MayBeRunning: true}}
+	assert.False(t, takenForEnded(), "another knew better")
+	network.sightings = sightings{7: {Ended: true}}
+	assert.True(t, takenForEnded(), "one saw it end, and the other does not answer")
 }
 
 // The only node with a lifeline is paused when it is first asked, and is back long before the senders' horizon ends.
