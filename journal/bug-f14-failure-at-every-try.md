@@ -19,6 +19,7 @@ Since [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), a run did not 
 
 A loss took over the series of one that had ended at most 3 minutes before. So with a horizon of 300 s, and a restart every 240 s, a sender was given up at the second.
 From cluster version 7, a tick that may record a loss names the partition's tenants with longer horizons, and for each of those the loss looks back by its horizon (`watermark/long_horizon.go`). The shard keeps their series for as long.
+Losses were forgotten after an hour, though a tenant may set a horizon of up to a day. A loss of stranded series is now kept for the longest horizon of the tenants on its rolls.
 
 ## What is left
 
@@ -26,7 +27,7 @@ A sender that has never got a write through leaves no series to watch. A run of 
 
 A partition keeps 1,024 losses, which is some 500 restarts in a row. Any bound has such a limit.
 
-It also forgets a loss after an hour, though a tenant may set a horizon of up to a day. With one of 4,000 s, a sender is given up within it after a single restart. That could be mended, and nothing has been built. `TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` is marked as failing.
+It still forgets every other loss after an hour. So with a horizon of 4,000 s, a sender that has never been seen is given up within it after a single restart. That could be mended, and nothing has been built. `TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` is marked as failing.
 
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
 
@@ -35,6 +36,7 @@ A sender that roams gets one horizon if every try meets the end of the same node
 `TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited` restarts nodes for 70 minutes. It fails under the rules of version 3, and passes now. It also checks that a host which has gone on sending is not held.
 `TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone` fails without the rule for such a run, and `TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone` guards the other side.
 `TestASenderWithALongHorizonIsAwaitedThroughRestartsAsFarApart`, in the simulation, has an early watermark in 6 of 6 seeds without the long horizons, and none in 12 with them. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a run of over an hour, and a dead host that is given up after it.
+`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` was marked as failing, and passes now. In 24 random runs of losses with a horizon of 5,000 s, the watermark never went back. Horizons of over an hour were not played on real processes, and no second reader has attacked them.
 `TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody` and `TestLossesFarApartNeverMoveTheWatermarkBack` guard the other side.
 `TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
 
@@ -45,6 +47,7 @@ In the simulation's `crash-loop`, one node is killed every minute for ten minute
 A pod that is hot from its start now waits for up to a horizon there, which is the cost of [F13](bug-f13-short-absence-short-wait.md).
 
 A tenant with a long horizon now pays that for failures as far apart as its horizon. Such tenants make a tick longer only when an intake is lost, restarts or leaves. Each replica then counts its series twice more for each run that only they have. That was not timed.
+One with a horizon of over an hour has its partitions keep such losses for up to a day, within the same bound of 1,024. Every tenant's watermark there walks past them.
 
 ## What failed first
 
@@ -65,5 +68,5 @@ Alerts whose series had arrived took 42 s at the 99th percentile, and 105 s at m
 Another reader undid the rule for a run whose first node stays gone, and saw its test fail. They found that a dead host never paged if the run's last node stayed gone too, which is [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md), and beside it [F34](bug-f34-an-outage-in-the-last-horizon.md).
 That rule has no cluster version, and needs none. It decides only the outlook, which no entry's application reads, so replicas of two releases keep the same state. One of the older release still answers by the older rule.
 
-A reader of the long horizons changed a tenant's horizon in the middle of a run of restarts, 240 s apart. From 300 s to 900 s, and back, the sender was awaited throughout, and given up after the run. From 300 s to 90 s it was given up by the new horizon, and a rise from 90 s did not bring back a wait that had ended. In 40 random runs with a horizon that kept falling, the watermark never went back. They found that the limit of an hour also applies to a single loss.
+A reader of the long horizons changed a tenant's horizon in the middle of a run of restarts, 240 s apart. From 300 s to 900 s, and back, the sender was awaited throughout, and given up after the run. From 300 s to 90 s it was given up by the new horizon, and a rise from 90 s did not bring back a wait that had ended. In 40 random runs with a horizon that kept falling, the watermark never went back. They found that the limit of an hour also applied to a single loss.
 On three real nodes, with a horizon of 220 s, a series fell silent as one node was restarted, and another was restarted 197 s later. The old program paged after 224 s, and this one after 421 s, which is a horizon after the second. That is one run each.

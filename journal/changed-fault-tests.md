@@ -1408,3 +1408,8 @@ The tests in that file now give the versions as 6 and 7, since the constant went
 `TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.
 The test now demands that a restart of any one of three marks no list, and that none is marked beside a dead node once the replica has caught up. The old case is in `TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList`, with the opposite demand.
 The fake replicas of the package's other tests now say that they have caught up, which they never did. No second reader has checked this yet.
+
+## More places for routes, and horizons of over an hour
+
+The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, in place of 256 ([H30](bug-h30-a-tenant-with-many-routes-is-late.md)). They demand the same. The simulation's test with 256 hosts is as it was, and has a twin with 4,096.
+`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` lost its mark, and now also demands that the wait ends. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a third horizon, of 4,000 s. No second reader has checked these yet.

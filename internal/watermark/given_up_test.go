@@ -46,7 +46,7 @@ func TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 
 // The restarts are less than the tenant's horizon apart, and the second run lasts for longer than losses are remembered.
 func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T) {
-	for horizon, apart := range map[int]int{300: 240, 900: 800} {
+	for horizon, apart := range map[int]int{300: 240, 900: 800, 4000: 3900} {
 		s := newScenarioAt(t, release.LongHorizons)
 		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20")
 		for i := range 7 {
@@ -62,14 +62,25 @@ func TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart(t *testing.T)
 
 // A tenant may set a horizon of up to a day.
 func TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
-	if knownbug.Open(t, "F14", "given up within its horizon") {
-		return
-	}
 	s := newScenarioAt(t, release.LongHorizons)
 	s.playAll("horizon 4000", "roam 1 1 20", "start 1", "wait 3500", "roam 1 2 20")
 	require.Less(t, markOfASilentRoamer(s), 15.0)
 	s.playAll("wait 300")
 	assert.Less(t, markOfASilentRoamer(s), 15.0, "given up within its horizon")
+	s.playAll("wait 300")
+	assert.Greater(t, markOfASilentRoamer(s), 4000.0, "a dead host is awaited for over a horizon")
+}
+
+// A sender that has never been seen leaves no series for whose sake the loss would be kept.
+func TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
+	if knownbug.Open(t, "F14", "given up within its horizon") {
+		return
+	}
+	s := newScenarioAt(t, release.LongHorizons)
+	s.playAll("horizon 4000", "wait 20", "start 1", "wait 3500")
+	require.Less(t, relative(s.state.MarkFor(s.terms)), 30.0)
+	s.playAll("wait 300")
+	assert.Less(t, relative(s.state.MarkFor(s.terms)), 30.0, "given up within its horizon")
 }
 
 // A pod ends some time after a restart. Over a horizon after that restart, a node is cut off.

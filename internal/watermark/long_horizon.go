@@ -22,7 +22,7 @@ type longHorizon struct{ horizon, since int64 }
 func (s *State) noteLongHorizons(l *loss) {
 	l.longHorizons = map[string]longHorizon{}
 	for tenant, horizon := range s.longHorizons {
-		h := longHorizon{horizon: min(horizon, retention), since: l.since}
+		h := longHorizon{horizon: horizon, since: l.since}
 		for _, earlier := range s.losses {
 			if r := earlier.rolls[tenant]; r != nil && l.mayTakeOver(earlier) && min(earlier.last, r.horizonFrom) > l.clock-h.horizon {
 				h.since = min(h.since, earlier.sinceFor(tenant))
@@ -53,6 +53,9 @@ func (l *loss) reach() int64 {
 	}
 	return reach
 }
+
+// keptBeyondRetention returns how much longer than others the loss is remembered, for the sake of a horizon of over an hour.
+func (l *loss) keptBeyondRetention() int64 { return max(l.reach()-retention, 0) }
 
 // continuesALongRun reports whether the loss has taken over any series by a long horizon.
 func (l *loss) continuesALongRun() bool {

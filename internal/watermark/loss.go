@@ -365,7 +365,7 @@ func (s *State) expireLosses(before int64) {
 	longBegan := int64(never)
 	for i, l := range slices.Backward(s.losses) {
 		switch {
-		case !l.hasOpenRolls() && l.last < before && l.last+max(maxRollCall, l.reach()) < longBegan:
+		case !l.hasOpenRolls() && l.last+l.keptBeyondRetention() < before && l.last+max(maxRollCall, l.reach()) < longBegan:
 			s.losses = slices.Delete(s.losses, i, i+1)
 		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack || l.continuesARun()):
 			longBegan = l.clock

@@ -21,7 +21,7 @@ const (
 	// request wait about this long, so a shorter one has refused nobody.
 	minOutage = 10 * second
 	// retention is how long losses and releases are remembered after their last sign,
-	// and so the longest retry horizon that counts.
+	// and so the longest retry horizon that counts, except for stranded series.
 	retention = 60 * minute
 	// MaxClockLead is how far the clock must be ahead of everyone to be set back.
 	MaxClockLead = minute
