@@ -39,4 +39,4 @@ One reply does not tell these from the moment before the replicas are made or op
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader read the wait. It only ends a wait and confirms nothing, and it is not cut short unless a holder has been silent for four seconds. In [rolling restarts](bug-p69-a-starting-replica-confirms-a-list.md#how-it-was-attacked) of real nodes, no list was marked or took over 2 s.

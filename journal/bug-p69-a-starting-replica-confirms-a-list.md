@@ -16,7 +16,7 @@ Since the fix of [P62](bug-p62-former-voters-confirm-a-list.md) it tells a list 
 
 ## The fix
 
-A voter that is starting always counts as one that has not answered. What it knows is still shown if it is the furthest.
+A replica that is starting always counts as one that has not answered. What it knows is still shown if it is the furthest.
 For the wait it counts as a holder without a replica ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)), so that a disk which waits for a dead node does not make every list take 4 s.
 
 ## The tests
@@ -37,4 +37,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader tried every combination of answers in a small model, and found a case that the fix had left in a mixed cluster, which is [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md). Among replicas of this build the model has no short list without a mark, and no needless mark while the replicas that answer know the present voters.
+They upgraded three and five real nodes from the build before, one at a time, and restarted each three times more, by turns gently and with a kill. None of 13,781 lists was marked or short, and `tidemark rules list` succeeded as soon as each node was ready.
+Beside a dead node, a second one took about 5 s to restart. Lists were marked meanwhile, and so were queries, for the same partitions.

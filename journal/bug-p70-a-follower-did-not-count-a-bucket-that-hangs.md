@@ -29,4 +29,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader saw the test fail without the fix, and read the change, which leaves what `ConfirmShared` returns as it was. They ran no real nodes.

@@ -1407,7 +1407,9 @@ The tests in that file now give the versions as 6 and 7, since the constant went
 
 `TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.
 The test now demands that a restart of any one of three marks no list, and that none is marked beside a dead node once the replica has caught up. The old case is in `TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList`, with the opposite demand.
-The fake replicas of the package's other tests now say that they have caught up, which they never did. No second reader has checked this yet.
+The fake replicas of the package's other tests now say that they have caught up, which they never did.
+
+A second reader agrees. The old case had a dead node and one whose position does not count yet, so no answer need have the last window. On real nodes, queries were marked in that case too. The new test has each case of one restart, and `TestEveryListThatMostVotersAnswerIsConfirmed` now has the others in which most voters have caught up.
 
 ## More places for routes, and horizons of over an hour
 

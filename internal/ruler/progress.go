@@ -197,16 +197,16 @@ func (p *poll) add(answer progress) {
 }
 
 // votersOutnumberSilent reports whether the replicas that have not answered are too few to have committed anything by themselves.
-// A former voter may not know that it is one, so only the newest voters count. One that is starting may lack what it has
-// committed, and so counts as silent.
+// A former voter may not know that it is one, so only the newest voters count. A replica that is starting may lack what
+// it has committed, even its own promotion, and so counts as silent.
 func (p *poll) votersOutnumberSilent() bool {
 	votes, silent := 0, len(p.replicas)-len(p.answers)
 	for _, a := range p.answers {
 		switch {
-		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
-		case p.undated != nil && !slices.Contains(p.undated, a.from):
 		case a.starting():
 			silent++
+		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
+		case p.undated != nil && !slices.Contains(p.undated, a.from):
 		case !a.NoVote:
 			votes++
 		}

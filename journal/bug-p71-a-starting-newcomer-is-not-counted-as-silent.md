@@ -1,0 +1,37 @@
+# P71: during an upgrade, a starting newcomer let a minority confirm a list
+
+The fix of [P69](bug-p69-a-starting-replica-confirms-a-list.md) had left this, and it broke promise R13. Pages do not depend on the lists.
+
+## How it showed
+
+A second reader found it with a model that tries every combination of answers. It has not been seen on real nodes.
+Node 4 has taken the place of node 1, which has not heard of that. Node 2 is silent, node 3 runs an earlier build, and node 4 is starting and has forgotten its promotion. The list had no warning, though the nodes 2 and 4 may have committed a window that no answer had.
+
+## The cause
+
+`votersOutnumberSilent` counted a starting replica as silent only if it was among the newest voters that an answer named. Those can be outdated if the replica that knows better runs an earlier build, and cannot say so.
+
+## The fix
+
+Every replica that is starting counts as silent, whoever is thought to vote.
+
+## The tests
+
+The model is in `ruler`, with three or four holders and three kinds of move. `TestNoListIsConfirmedWhileTheOtherVotersCouldHaveCommitted` fails without the fix. `TestEveryListThatMostVotersAnswerIsConfirmed` guards the other side.
+
+## What it cost
+
+During a move in a mixed cluster, a starting newcomer can hold up a list that most voters have answered, if no leader answers or the newcomer names outdated voters. The list waits up to 4 s for it, and is then marked. The model shows no such cost once all nodes run this release.
+
+## What failed first
+
+We also tried to ignore the voters that a starting replica names. That ended the needless marks while a leader answers, but left more short lists unmarked than before, so we did not keep it.
+
+## What is left
+
+As the page of [P62](bug-p62-former-voters-confirm-a-list.md#what-it-cost) says, its fix is whole only once all nodes run this release. Until then, a deposed leader that has missed a move and a replica of an earlier build can confirm a list. The first test leaves that out.
+They name the same voters as a sound leader and a voter do at the start of a move, while the third voter and the newcomer are silent.
+
+## How it was attacked
+
+No second reader has attacked it.
