@@ -497,9 +497,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
 - [P63](bug-p63-an-unreadable-pointer-stops-sealing.md): an object `latest` that could never be read stopped its partition's sealing.
-- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good. It is no longer deleted too soon.
+- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good. Before cluster version 7, the next leader can delete it too soon.
 - [D60](bug-d60-no-salvage-after-a-new-id.md) **(open)**: a recovered partition salvaged nothing if its listing lagged too, and still does not after a purge.
 - [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) **(open)**: a stale leader can set `latest` back, and so hide the later list.
+- [D62](bug-d62-a-doubt-that-an-older-release-misread.md): the first fix of D59 made the last release keep deleted points after a rollback.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, so did every cluster, for the requests that it had called off itself.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

@@ -1,6 +1,6 @@
 # D59: a block that the log may never have accepted is kept for good, or was deleted too soon
 
-**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). The block is no longer deleted too soon, but it can still be kept for good.
+**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). The block can still be kept for good. Before cluster version 7 it can also still be deleted too soon, but only after a restart or a change of leader.
 
 ## How it showed
 
@@ -17,18 +17,22 @@ While `latest` is unreadable, the leader sees the same in both cases: the block,
 
 ## The fix
 
-The doubt is now written in a form that every release with predecessors reads, so it needs no cluster version, and the field is gone. The predecessor's version is written one too low. A release that knows of no doubt deletes up to the version after that one, which is just what this log has accepted. A second entry, with the ID 0, tells this release that it is a doubt.
+Before cluster version 7, the leader that took the new ID remembers the doubt, and keeps the block.
 
 ## The tests
 
 `TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized` in `internal/shard` was marked, and now passes.
-`TestAReleaseThatKnowsOfNoDoubtKeepsTheNextVersionsBlockAndTheDoubt` in `block` reads such a list as an older release does, and writes it again. No older program was run.
 
 ## What it cost
 
-The block that was never accepted now stays before cluster version 7 too. A leader of an older release takes the old ID's last saved list for another log's, and so deletes nothing of any predecessor. That waits for a leader of this release.
+The block that was never accepted now stays before cluster version 7 too, for as long as that replica leads without a restart.
 
-## What is left, and why it cannot be fixed
+## What failed first, and how it was attacked
+
+The doubt was first written into the list at every cluster version, in a form that older releases could read. A second reader showed that the last release would then no longer collect deleted points. That is [D62](bug-d62-a-doubt-that-an-older-release-misread.md), and the form is gone.
+So before version 7 no other leader knows of the doubt. `TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUpgradeIsFinalized` is marked as expected to fail. Finalizing the upgrade ends that for later doubts.
+
+## What is left at every version, and why it cannot be fixed
 
 `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead` is marked as expected to fail. Take two histories, in which the log is at version 5, `latest` cannot be read, and the listing shows a block for version 6 and no later list.
 

@@ -1,6 +1,6 @@
 # D60: a recovered partition that had left its ID in doubt salvaged nothing
 
-**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). Such a partition now salvages its blocks, unless it has purged a deletion meanwhile.
+**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). From cluster version 7 such a partition salvages its blocks, unless it has purged a deletion meanwhile.
 
 ## How it showed
 
@@ -13,7 +13,7 @@ Points were salvaged from a later list only as the list got its new ID, since un
 
 ## The fix
 
-A doubted predecessor records its highest serial number, in the form that [D59](bug-d59-a-block-in-doubt.md#the-fix) describes. At each step the leader looks for a later list under that ID, and salvages from it up to that number. The tenants need no record, since only those of the missing blocks are read. A failure holds up no other work on blocks.
+From cluster version 7, a doubted predecessor records its highest serial number. At each step the leader looks for a later list under that ID, and salvages from it up to that number. The tenants need no record, since only those of the missing blocks are read. A failure holds up no other work on blocks.
 
 ## The tests
 
@@ -26,6 +26,11 @@ These are in `internal/shard`.
 ## What it cost
 
 A partition with a doubted predecessor lists its folder at each step, and so every ten seconds while it is idle. That ends when it has no block of an earlier ID left, or purges a deletion. If the later list's blocks are lost too, each step tries them again.
+
+## How it was attacked
+
+A second reader tried to make it give a point twice, and to give a deleted tenant's points to a new one of the same name. It did neither: see `TestASalvageAfterADoubtGivesAPointThatBothLogsTookOnce` and `TestASalvageAfterADoubtGivesNothingToATenantThatWasMadeAgain`. No salvage was run on real nodes.
+The serial number was at first recorded at every cluster version, which caused [D62](bug-d62-a-doubt-that-an-older-release-misread.md).
 
 ## What failed first, and what is left
 

@@ -36,3 +36,8 @@ What was already garbage when a later list showed now stays with the rest of the
 
 All of this must come together: `latest` is set back, the log goes back, the later list is at least three versions ahead of it, and the listing shows that list's block but not the list. `TestALateWriteOfThePointerDoesNotHideAListThatSkippedVersions` is marked as expected to fail.
 No care on the writer's side prevents the first, since the bucket may carry out a request late. That takes a conditional write, which Tidemark's interface to a bucket does not have. It was not built.
+
+## How it was attacked
+
+A second reader asked whether step 3 can keep garbage for good in ordinary use. By reading, it cannot: only a list that the log has accepted is saved, so a leader that sees a later one is about to apply it, and lists its garbage again at that version.
+The second checker's story `purge`, with seed 6301, held. After a node had been killed, and one paused and cut off, the deleted labels had left the disks and the bucket in 333 s.

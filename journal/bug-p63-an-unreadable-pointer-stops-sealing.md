@@ -17,9 +17,9 @@ Only a save writes `latest`, and it had to read it first. So nothing mended it. 
 
 `latest` answers one question: whether another log has gone on under this list's ID. For an ID that a replica has chosen since it was opened, the answer is no. Such a leader does without `latest`, and replaces it at its next save, or [after 20 failures](bug-d61-a-stale-leader-sets-the-pointer-back.md#the-fix) if the bucket gives no answer.
 
-Any other leader gets there by taking a new ID. It does so once 20 reads in a row have failed, which by the compactor's pauses takes a minute or two, and a small object that it writes can be read back. The count only spares the partition a new ID for a failure that passes. If the listing shows a later list by then, the leader goes the usual way of a log that has gone back, and salvages its blocks.
+Any other leader gets there by taking a new ID. It does so once 20 reads in a row have failed, which by the compactor's pauses takes a minute or two if it also has a list to save and about eight minutes otherwise, and a small object that it writes can be read back. The count only spares the partition a new ID for a failure that passes. If the listing shows a later list by then, the leader goes the usual way of a log that has gone back, and salvages its blocks.
 
-The old ID becomes a predecessor, so this log's own blocks are still deleted in their time. The objects of a predecessor's next version usually go too, as uploads that the log never accepted. Here another log may have accepted them. So the predecessor is marked as doubted, and they stay.
+The old ID becomes a predecessor, so this log's own blocks are still deleted in their time. The objects of a predecessor's next version usually go too, as uploads that the log never accepted. Here another log may have accepted them. So from cluster version 7 the predecessor is marked as `doubted`, and they stay.
 
 ## The tests
 
@@ -32,7 +32,7 @@ These are in `internal/shard`. `TestSealingGoesOnThoughThePointerCanNeverBeRead`
 
 ## What it cost
 
-One more entry in the list. A refused or damaged `latest` used to be replaced at once, and now holds up the partition's work on blocks for that minute or two. While a bucket takes writes and can read nothing, each attempt leaves an object of four bytes, which is collected afterwards.
+Two more fields in the list, from cluster version 7. A refused or damaged `latest` used to be replaced at once, and now holds up the partition's work on blocks for those minutes. While a bucket takes writes and can read nothing, each attempt leaves an object of four bytes, which is collected afterwards.
 
 If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points. That is [D59](bug-d59-a-block-in-doubt.md).
 

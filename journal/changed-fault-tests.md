@@ -1398,8 +1398,10 @@ A second reader agrees. It keeps every step and demand, adds two, and failed for
 Two tests of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) became the helpers `goBackWithoutThePointer` and `salvageWithoutThePointer`, which the marked tests of D59 and D60 share.
 A second reader agrees. The first only names the cluster version. The second gains a bucket that can lag, which passes everything through until it is frozen, and the old test never freezes it. No step or demand is gone.
 
-With the fix of [D59](bug-d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demands the doubt at cluster version 6 too, where it demanded that there be none. That kept the list readable for older releases, and the field that they could not read is gone.
-The tests in that file now give the versions as 6 and 7, since the constant went with the field. No second reader has checked this yet.
+With the first fix of [D59](bug-d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demanded the doubt at cluster version 6 too, where it had demanded that there be none.
+A second reader disagreed. The old demand was right: it kept a new format from the last release, which misread it ([D62](bug-d62-a-doubt-that-an-older-release-misread.md)). The test is as it was before.
+
+With that, `goBackWithoutThePointer` gained a follower, which collects in two new tests. The two older tests keep every step and demand. No second reader has checked this yet.
 
 `TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent` could not fail, and passed with objections never ending. Its last write set the partition's present back to the time of its point, so that the block was recent and no copy was to be dropped. That point is now written at the present, and the test also demands that the copy is gone. It fails with objections never ending. No second reader has checked this yet.
 

@@ -151,6 +151,8 @@ const (
 	RescuedBlocks Version = 4
 	// ListPredecessors has a list of blocks name the IDs that it has taken over from, so that their objects are deleted.
 	ListPredecessors Version = 4
+	// DoubtedPredecessors lets such a list say that another log may have gone on under one of those IDs.
+	DoubtedPredecessors Version = 7
 	// MarkedSaves has the log record each save of the catalog, and of a partition's documents, in the bucket.
 	MarkedSaves Version = 4
 	// RecordEras has the names of the saved catalogs and documents in the bucket say how often their log has gone back.

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -18,7 +19,7 @@ import (
 
 var errPointerUnreadable = errors.New("cannot read the partition's object " + block.LatestListPointer + ", which shows whether the bucket has a later list of blocks")
 
-// maxPointerFailures is how many reads in a row must fail before a leader takes a new ID, which takes the compactor a minute or two.
+// maxPointerFailures is how many reads in a row must fail before a leader takes a new ID, which takes the compactor one to eight minutes.
 // It only spares the partition a new ID for a failure that passes. No block's safety depends on it.
 const maxPointerFailures = 20
 
@@ -106,9 +107,11 @@ func (c *compaction) leaveInDoubt(logged *block.List) error {
 	c.follow(logged)
 	c.next.ID = rand.Uint64()
 	c.next.Predecessors = c.lineage(logged)
-	if n := len(logged.Predecessors); len(c.next.Predecessors) > n {
+	if n := len(logged.Predecessors); len(c.next.Predecessors) > n && c.store.cfg.ClusterVersion() >= release.DoubtedPredecessors {
 		c.next.Predecessors[n].Doubted = true
 		c.next.Predecessors[n].Serial = logged.Serial
+	} else {
+		c.doubtedID = logged.ID
 	}
 	if err := c.publish(nil); err != nil {
 		return err

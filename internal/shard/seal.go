@@ -347,7 +347,7 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 			objects = append(objects, b.Name)
 		}
 	}
-	garbage, err := served.Garbage(objects)
+	garbage, err := served.Doubting(sh.doubtedID).Garbage(objects)
 	sh.lacksBlocks = err != nil
 	// If the log has gone back and found that out late, the later list may name blocks of versions that this one has reached.
 	logged, _ := sh.lists()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/shard/block/blockpb"
 )
 
 // A badSector fails every read of the object that names the latest list, until that is written again.
@@ -65,7 +67,7 @@ func keepTrying(t *testing.T, r ...bucketUser) {
 }
 
 func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *testing.T) {
-	for _, version := range []release.Version{6, 7} {
+	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
 		b := &badSector{Bucket: emptyBucket()}
 		r := replicasOn(t, b, b)
 		sealPeriod(t, 1, r...)
@@ -78,7 +80,7 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 		require.EqualValues(t, 2, leader.served.Sealed)
 		require.Equal(t, []string{leader.served.ObjectName()}, pointedAt(t, leader))
 		require.Len(t, leader.served.Predecessors, 1)
-		require.True(t, leader.served.Predecessors[0].Doubted)
+		require.Equal(t, version == release.DoubtedPredecessors, leader.served.Predecessors[0].Doubted)
 		require.NoError(t, r[0].Adopt(t.Context()))
 		require.Equal(t, leader.served.Version, r[0].served.Version)
 
@@ -95,20 +97,63 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 }
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead(t *testing.T) {
-	goBackWithoutThePointer(t, 7)
+	goBackWithoutThePointer(t, release.DoubtedPredecessors, false)
 }
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
-	goBackWithoutThePointer(t, 6)
+	goBackWithoutThePointer(t, release.DoubtedPredecessors-1, false)
+}
+
+func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeRead(t *testing.T) {
+	goBackWithoutThePointer(t, release.DoubtedPredecessors, true)
+}
+
+func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
+	if knownbug.Open(t, "D59", "the only copy of the later points") {
+		return
+	}
+	goBackWithoutThePointer(t, release.DoubtedPredecessors-1, true)
+}
+
+// The list is read as the last release reads it, which knows four fields of a predecessor.
+func TestALeaderOfTheLastReleaseCollectsDeletedPointsAfterADoubt(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	r := replicasOn(t, b, b)
+	sealPeriod(t, 1, r...)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	leader, earlier := r[1], r[0].served.List
+	leader.store.cfg.ClusterVersion = func() release.Version { return release.DoubtedPredecessors - 1 }
+	b.bad.Store(true)
+	endPeriod(2, start+2, r...)
+	keepTrying(t, leader, r[0])
+	require.NotEqual(t, earlier.ID, leader.served.ID)
+	leader.DeleteTenant("a")
+	leader.Cut(4)
+	settleBlocks(t, leader.Shard, start)
+
+	var message blockpb.List
+	require.NoError(t, proto.Unmarshal(leader.served.Encode(), &message))
+	asRead := *leader.served.List
+	asRead.Predecessors = nil
+	for _, p := range message.Predecessors {
+		require.False(t, p.Doubted || p.Serial != 0, "the last release refuses a field that it does not know")
+		asRead.Predecessors = append(asRead.Predecessors, block.Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
+	}
+	objects, err := leader.blocks.Objects(t.Context())
+	require.NoError(t, err)
+	garbage, err := asRead.Garbage(objects)
+	require.NoError(t, err)
+	require.Contains(t, garbage, earlier.Blocks[0].Name, "the bucket keeps the deleted points")
 }
 
 // goBackWithoutThePointer has the listing catch up one object at a time, and show the later block before the list that names it.
-func goBackWithoutThePointer(t *testing.T, version release.Version) {
+// If the leader changes, the one that took the new ID is not the one that collects.
+func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChanges bool) {
 	for _, failure := range []error{syscall.EIO, refusal(http.StatusForbidden), bucket.ErrDamaged} {
 		flaky := &flakyPointer{Bucket: emptyBucket(), suffix: block.LatestListPointer, err: failure}
 		lagging := &laggingBucket{Bucket: flaky}
-		r := replicasOn(t, lagging, lagging)
-		original, old := r[0], r[1]
+		r := replicasOn(t, lagging, lagging, lagging)
+		original, old, follower := r[0], r[1], r[2]
 		sealPeriod(t, 1, r...)
 		require.NoError(t, old.Adopt(t.Context()))
 		lagging.freeze(t)
@@ -118,13 +163,19 @@ func goBackWithoutThePointer(t *testing.T, version release.Version) {
 
 		old.store.cfg.ClusterVersion = func() release.Version { return version }
 		flaky.failing.Store(true)
-		endPeriod(2, start+10, old)
-		keepTrying(t, old)
+		endPeriod(2, start+10, old, follower)
+		keepTrying(t, old, follower)
 		require.EqualValues(t, 2, old.served.Sealed)
+		collector := old
+		if leaderChanges {
+			flaky.failing.Store(false)
+			require.NoError(t, follower.Adopt(t.Context()))
+			collector = follower
+		}
 		for _, name := range later {
 			folder := blockstore.PartitionFolder(0, 0)
 			lagging.frozen[folder] = append(lagging.frozen[folder], name)
-			garbage, err := old.Garbage(t.Context())
+			garbage, err := collector.Garbage(t.Context())
 			require.NoError(t, err)
 			require.NotContains(t, garbage, name, "the only copy of the later points")
 		}
@@ -426,4 +477,21 @@ func TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged(t *testing.T) 
 	catchUp()
 	_, err := s.Garbage(t.Context())
 	require.NoError(t, err)
+}
+
+func TestASalvageAfterADoubtGivesAPointThatBothLogsTookOnce(t *testing.T) {
+	s, catchUp := missAMergeInDoubt(t)
+	appendNamed(s.Shard, "red", longAgo+6, "kept")
+	s.Cut(s.period.number)
+	catchUp()
+	require.Equal(t, []int64{longAgo, longAgo + 6, longAgo + 10}, s.times(t, "red", "kept"))
+}
+
+func TestASalvageAfterADoubtGivesNothingToATenantThatWasMadeAgain(t *testing.T) {
+	s, catchUp := missAMergeInDoubt(t)
+	s.DeleteTenant("red")
+	appendNamed(s.Shard, "red", longAgo+1, "kept")
+	s.Cut(s.period.number)
+	catchUp()
+	require.Equal(t, []int64{longAgo + 1}, s.times(t, "red", "kept"))
 }

@@ -207,7 +207,9 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 // Encode returns the list as a blockpb.List.
 func (l *List) Encode() []byte {
 	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged, Serial: l.Serial, InBucket: l.InBucket}
-	message.Predecessors = encodePredecessors(l.Predecessors)
+	for _, p := range l.Predecessors {
+		message.Predecessors = append(message.Predecessors, &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted, Serial: p.Serial})
+	}
 	for _, m := range l.Blocks {
 		b := &blockpb.Block{
 			Name: m.Name, Size: m.Size, HashHigh: m.Hash.Hi, HashLow: m.Hash.Lo, FooterChecksum: m.FooterChecksum,
@@ -232,7 +234,9 @@ func DecodeList(data []byte) (*List, error) {
 		return nil, fmt.Errorf("reading a list of blocks: %w", err)
 	}
 	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Purged: message.Purged, Serial: message.Serial, InBucket: message.InBucket}
-	l.Predecessors = decodePredecessors(message.Predecessors)
+	for _, p := range message.Predecessors {
+		l.Predecessors = append(l.Predecessors, Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted, Serial: p.Serial})
+	}
 	for _, b := range message.Blocks {
 		n := len(b.Tenants)
 		if !validName.MatchString(b.Name) || b.Size <= 0 || len(b.TenantBytes) != n || len(b.TenantPoints) != n || !slices.IsSorted(b.Tenants) {

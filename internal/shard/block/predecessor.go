@@ -1,10 +1,6 @@
 package block
 
-import (
-	"slices"
-
-	"github.com/harborlight/tidemark/internal/shard/block/blockpb"
-)
+import "slices"
 
 // A Predecessor describes the last list that the log accepted under an earlier ID.
 type Predecessor struct {
@@ -15,32 +11,14 @@ type Predecessor struct {
 	Serial uint64
 }
 
-// encodePredecessors writes a doubted one with a version that is one too low, and then its serial number under the ID 0, which has
-// no objects. A release that knows of no doubt can read that, and deletes nothing of a later version either.
-func encodePredecessors(predecessors []Predecessor) (messages []*blockpb.Predecessor) {
-	for _, p := range predecessors {
-		m := &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged}
-		messages = append(messages, m)
-		if p.Doubted {
-			m.Version--
-			messages = append(messages, &blockpb.Predecessor{Version: p.Serial})
-		}
+// Doubting returns a copy of l in which the predecessor with an ID is doubted, if it has one.
+func (l *List) Doubting(id uint64) *List {
+	doubting := *l
+	doubting.Predecessors = slices.Clone(l.Predecessors)
+	if i := slices.IndexFunc(l.Predecessors, func(p Predecessor) bool { return p.ID == id }); i >= 0 {
+		doubting.Predecessors[i].Doubted = true
 	}
-	return messages
-}
-
-func decodePredecessors(messages []*blockpb.Predecessor) (predecessors []Predecessor) {
-	for i, m := range messages {
-		if m.Id == 0 {
-			continue
-		}
-		p := Predecessor{ID: m.Id, Version: m.Version, Sealed: m.Sealed, Purged: m.Purged}
-		if i+1 < len(messages) && messages[i+1].Id == 0 {
-			p.Version, p.Doubted, p.Serial = m.Version+1, true, messages[i+1].Version
-		}
-		predecessors = append(predecessors, p)
-	}
-	return predecessors
+	return &doubting
 }
 
 // LeftInDoubt returns the doubted predecessors, without their blocks, from whose successors l may take points.

@@ -131,14 +131,16 @@ func (x *List) GetPredecessors() []*Predecessor {
 }
 
 // A Predecessor is the last list that the log accepted under an earlier ID. The fields are as in List.
-// One under whose ID another log may have gone on is doubted. Its version is written one too low,
-// and it is followed by one with the ID 0, whose version is the doubted list's serial.
 type Predecessor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Sealed        uint64                 `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
-	Purged        uint64                 `protobuf:"varint,4,opt,name=purged,proto3" json:"purged,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Sealed  uint64                 `protobuf:"varint,3,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	Purged  uint64                 `protobuf:"varint,4,opt,name=purged,proto3" json:"purged,omitempty"`
+	// From cluster version 7: another log may have gone on under the ID, so nothing of a later version is garbage.
+	Doubted bool `protobuf:"varint,5,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// Recorded only with a doubt.
+	Serial        uint64 `protobuf:"varint,6,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,6 +199,20 @@ func (x *Predecessor) GetSealed() uint64 {
 func (x *Predecessor) GetPurged() uint64 {
 	if x != nil {
 		return x.Purged
+	}
+	return 0
+}
+
+func (x *Predecessor) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *Predecessor) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
 	}
 	return 0
 }
@@ -397,12 +413,14 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
 	"\x06serial\x18\x0f \x01(\x04R\x06serial\x12?\n" +
-	"\fpredecessors\x18\x06 \x03(\v2\x1b.tidemark.block.PredecessorR\fpredecessors\"g\n" +
+	"\fpredecessors\x18\x06 \x03(\v2\x1b.tidemark.block.PredecessorR\fpredecessors\"\x99\x01\n" +
 	"\vPredecessor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06sealed\x18\x03 \x01(\x04R\x06sealed\x12\x16\n" +
-	"\x06purged\x18\x04 \x01(\x04R\x06purged\"\x9b\x04\n" +
+	"\x06purged\x18\x04 \x01(\x04R\x06purged\x12\x18\n" +
+	"\adoubted\x18\x05 \x01(\bR\adoubted\x12\x16\n" +
+	"\x06serial\x18\x06 \x01(\x04R\x06serial\"\x9b\x04\n" +
 	"\x05Block\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1b\n" +
