@@ -6,6 +6,7 @@ The fixes were measured on the stand-in in batches.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
 - [The fourth](#the-fourth-batch), of cluster version 6, showed no cost without faults. [With a node paused](#with-a-node-paused), writes were slower as it woke, and one run of three was far slower.
+- [The fifth](#the-fifth-batch), of cluster version 7, showed no cost without faults.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -177,3 +178,23 @@ Dashboards in runs 2 and 6 were as fast as before. **We have not traced run 4.**
 A longer pause does not explain those counts, since the phase after it still lasts ten seconds, in which 500 queries fall due. By reading, a step of the machine's clock does. The benchmark dates a query by adding intervals to the time at which its reader began, but it dates the phases by the wall clock.
 So a step of 9.6 s forwards during the pause would put about 480 queries into the wrong phase and keep their sum, as here. We have no record of such a step, and have not shown that one would slow the writes.
 In the ten seconds after the pause, write p99 was higher in every new run than in any old one, and its median went from 306 ms to 552. We count that as a cost of these fixes, and do not know of which.
+
+## The fifth batch
+
+*Before* is `5b0c127d` and *after* is `e39f27b8`, with [the same build and command](#the-method), in turns, three times each. No run was discarded.
+
+| Run | Code | Dashboard p50 | Dashboard p99 | Write p50 | Write p99 | Slowest write | Cores | GiB | Waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | before | 3.5 | 28.3 | 42.7 | 73.7 | 100.4 | 4.26 | 7.16 | 8 s |
+| 2 | after | 3.4 | 28.6 | 42.6 | 73.6 | 90.0 | 4.18 | 7.18 | 17 s |
+| 3 | before | 3.7 | 30.7 | 43.0 | 74.0 | 92.3 | 4.43 | 7.10 | 36 s |
+| 4 | after | 3.6 | 28.7 | 43.0 | 74.0 | 112.5 | 4.35 | 7.12 | 38 s |
+| 5 | before | 3.6 | 27.0 | 42.8 | 73.9 | 92.2 | 4.40 | 7.10 | 18 s |
+| 6 | after | 3.6 | 34.0 | 42.8 | 73.8 | 90.3 | 4.37 | 7.10 | 3 s |
+
+No new median in this table lies above its old range. In each run, no answer was wrong, all 29 pages came, and none was false.
+The median page took 29 to 36 s where it had taken 27 to 30, and the slowest 45 to 46 s where it had taken 44 to 46. The first of those is the middle one of only 29 pages, so we cannot tell whether it is a cost.
+
+These runs cover what [Z19](bug-z19-abandoned-write.md) and [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) add to every write, and what the fixes to gaps add to every rule.
+They had no faults, no deletions, no pairs of senders and no single node. So they say nothing about the slower deletions of Z19, the rates of [Q40](bug-q40-a-pair-stretches-a-burst.md), or the files that a single node reads before each write for [L12](bug-l12-a-node-that-began-alone.md).
+The last few fixes came after `e39f27b8`, and of those [H30](bug-h30-a-tenant-with-many-routes-is-late.md) changes work that is done under a lock which every write takes.
