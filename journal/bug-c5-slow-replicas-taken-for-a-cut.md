@@ -1,5 +1,7 @@
 # C5: answers were marked incomplete when all nodes were slow
 
+**Part of this bug is open,** for replicas that all turn slow at once.
+
 ## How it showed
 
 In an overload, a few answers said "no working majority" while all nodes ran.

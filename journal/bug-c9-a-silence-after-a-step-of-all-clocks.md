@@ -1,5 +1,7 @@
 # C9: a silence that was made after a step of all clocks muted nothing
 
+**Part of this bug is [open](#what-is-left).**
+
 ## How it showed
 
 `tidemark-lab verify --items` once gave false pages when the machine's own clock stepped. [K28](bug-k28-restart-after-a-step-of-all-clocks.md) could not reproduce them, since it stepped the nodes' clocks and not the client's.

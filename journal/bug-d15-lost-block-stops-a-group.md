@@ -67,8 +67,8 @@ That passed the marked test, the first attempt's deletion, 60 seeds of random ho
 |---|---|---|
 | [W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md) | A hole that its recorder read | The recorders' gaps were checked too, in c5ba726e |
 | [W87](bug-w87-an-early-total-reads-an-older-view.md) | A replica that was behind | A new view was taken between the queries, in the same commit |
-| [W94](bug-w94-two-deletions-even-out.md) | Two deletions that left the numbers equal | Series and values were compared, in the commit "ruler: compare the series and values of an early total's recorders, not their number" |
-| [W95](bug-w95-a-late-write-hides-a-deletion.md) | A deletion that a late write undid between the comparisons | No comparison can see that, so the attempt was taken out |
+| [W94](bug-w94-two-deletions-even-out.md) | Two deletions that left the numbers equal | Series and values were compared, in 2a727018 |
+| [W95](bug-w95-a-late-write-hides-a-deletion.md) | A deletion that a late write undid between the comparisons | No comparison can see that, so the attempt was taken out, in 32c8e12a |
 
 A view is only a lower bound, so no query can vouch for what another has read. A third attempt would have to give the total the very points that were checked, or use the two lanes above.
 

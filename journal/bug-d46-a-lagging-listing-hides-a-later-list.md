@@ -31,7 +31,7 @@ These are in `internal/shard`. Each found the later block among the garbage with
 
 One small read with each listing. Until a partition has saved its first list, that read counted in `tidemark_bucket_failures_total`, which was [D56](bug-d56-a-healthy-bucket-counted-failures.md).
 
-While a bucket lists but fails that read, sealing, expiry, mending, rescues and the collection of garbage wait. If only `latest` fails, that lasts a minute or two.
+While a bucket lists but fails that read, sealing, expiry, mending, rescues and the collection of garbage wait. If only `latest` fails, that lasts one to eight minutes.
 
 ## What failed first
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A leader that cannot read its partition's object `latest` for a minute or two gives the list a new ID. The bucket may then have a block for the next version of the old ID. There are two ways in which that comes about.
+A leader that cannot read its partition's object `latest` for one to eight minutes gives the list a new ID. The bucket may then have a block for the next version of the old ID. There are two ways in which that comes about.
 
 - The log has gone back, and the lost replicas had accepted it. Before cluster version 7 it was deleted, if the listing showed it and lagged for the list that names it. A restore could have brought its points back.
 - An earlier leader uploaded it, and lost its place before the log had accepted it. It stays in the bucket for good, even when its points are deleted or expire, which breaks promise D7. No query reads it.

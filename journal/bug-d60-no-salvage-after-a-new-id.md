@@ -1,10 +1,10 @@
 # D60: a recovered partition that had left its ID in doubt salvaged nothing
 
-**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). From cluster version 7 such a partition salvages its blocks, unless it has purged a deletion meanwhile.
+**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). From cluster version 7 such a partition salvages its blocks, unless it has purged a deletion meanwhile. Before that version it salvages nothing.
 
 ## How it showed
 
-A partition goes on from an old replica, whose blocks the lost replicas had merged and deleted. The listing lags, and the object `latest` cannot be read, both for a minute or two. The leader gives the list a new ID, and that list still named the deleted blocks, also once the listing had caught up.
+A partition goes on from an old replica, whose blocks the lost replicas had merged and deleted. The listing lags, and the object `latest` cannot be read, both for one to eight minutes. The leader gives the list a new ID, and that list still named the deleted blocks, also once the listing had caught up.
 Answers that needed them were marked incomplete. Their points stayed in the later blocks, from which a restore brings them back. This was played in one process, and has not been seen on real nodes.
 
 ## The cause

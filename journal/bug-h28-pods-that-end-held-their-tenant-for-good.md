@@ -1,5 +1,7 @@
 # H28: pods that checked a node and ended held their tenant for good
 
+**Part of this bug is open.** The hold now ends, but the tenant is still late.
+
 ## How it showed
 
 A second reader of the second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) had a pod end every 40 s, in the simulation. Each had been checking a node and writing to it, and the next had a new address. The tenant's watermark stood still from the first on, for the seven minutes that the run lasted, and a host that died meanwhile did not page. `--external-url` was set and answered. No release had this.

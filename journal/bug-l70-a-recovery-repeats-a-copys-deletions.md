@@ -44,7 +44,7 @@ That argument does not cover a deletion that the original made after the copy wa
 
 ## What failed
 
-The commit "deletion: remove from the bucket only the records that this catalog has kept (an attempt at L70)" numbered each process's deletions. The catalog remembered the last number of each, and its leader left alone any record beyond those. A recovery adopted the records that it had read, so that they could go.
+Commit 12ecbb8a numbered each process's deletions. The catalog remembered the last number of each, and its leader left alone any record beyond those. A recovery adopted the records that it had read, so that they could go.
 That worked in a test of `internal/deletion`, where a copy left a later deletion alone. `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` still passed.
 
 But the original then leaves the copy's records alone too, for good. That commit has `TestARehearsalThatIsLongOverCostsARecoveryNoPoints`, on real processes. A copy at the same addresses deletes one tenant's series and another whole tenant. The original then runs again, and is later recovered with `--repeat-deletions=all`.

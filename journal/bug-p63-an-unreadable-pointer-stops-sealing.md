@@ -43,7 +43,7 @@ Nothing.
 ## How it was attacked
 
 A second reader overwrote every `latest` of a single real node with junk, and started it. Both partitions had a new ID after 75 s, and a sound `latest` after 100 s.
-They also ran `tidemark-lab verify --bucket --block-duration 5s --delete` twice with faults of the bucket, with seeds 5801 and 5802, and every promise was kept. In the second run they overwrote `latest` with junk three times, while a node failed about every 20 s. Five of eight partitions replaced it, two of them under a new ID. The other three still had the junk when the run ended, four minutes later. Each replica counts its own failed reads, and a restart sets that count back, so the minute or two holds only under a steady leader.
+They also ran `tidemark-lab verify --bucket --block-duration 5s --delete` twice with faults of the bucket, with seeds 5801 and 5802, and every promise was kept. In the second run they overwrote `latest` with junk three times, while a node failed about every 20 s. Five of eight partitions replaced it, two of them under a new ID. The other three still had the junk when the run ended, four minutes later. Each replica counts its own failed reads, and a restart sets that count back, so those times hold only under a steady leader.
 
 By reading, a leader that is behind proposes the logged list unchanged but for its ID, and one that is stale is refused by the log. In a bucket that answers 403 for what is missing, a leader that did not choose the ID takes a new one if no list has been saved yet, and then goes on.
 

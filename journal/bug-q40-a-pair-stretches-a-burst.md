@@ -103,7 +103,7 @@ We compared versions 6 and 7 on histories in which both halves miss scrapes at r
 
 Both tests with two real Prometheus servers in `test/e2e` pass, and `tidemark-lab verify --pairs --panels --seed 4128` kept every promise through a minute of mixed faults, with a resharding.
 
-A second reader compared the two versions on tens of thousands of histories. They traced the higher rates to [Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md), and also found [Q46](bug-q46-a-wrong-clock-hid-a-burst.md), [Q47](bug-q47-an-expired-point-led-a-rate-in.md), [Q48](bug-q48-a-burst-between-two-close-scrapes.md) and [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md). A deleted point led no rate in, with a resharding or without. With their fixes, `verify --pairs --panels --delete --seed 4545` kept every promise, and so did the scenario `upgrade` from a build at version 6, with `--pairs --speed 5 --seed 4546`. A first run of that at speed 1 was stopped after four minutes for lack of time, with none broken. They only read the path of downsampled points, which a pair's read does not take.
+A second reader compared the two versions on tens of thousands of histories. They traced the higher rates to [Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md), and also found [Q46](bug-q46-a-wrong-clock-hid-a-burst.md), [Q47](bug-q47-an-expired-point-led-a-rate-in.md), [Q48](bug-q48-a-burst-between-two-close-scrapes.md) and [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md). A deleted point led no rate in, with a resharding or without. With their fixes, `verify --pairs --panels --delete --seed 4545` kept every promise, and so did the scenario `upgrade` from a build at version 6, with `--pairs --speed 5 --seed 4546`. A first run of that at speed 1 was cut short after four minutes, with none broken. They only read the path of downsampled points, which a pair's read does not take.
 
 A third reader counted the pages above, and found [Q50](bug-q50-a-fast-clock-showed-a-burst-twice.md) and [Q51](bug-q51-a-pair-shows-a-burst-lower.md). `TestTheEngineHasAPairsJunctionsWhereverAQueryTakesARate` is theirs, and has the three functions in subqueries, nested calls and parameters. They read that the last release ignores the request for no junctions, and did not run it.
 

@@ -22,7 +22,7 @@ Without it, a rate over two intervals dips or is missing at a change of half whe
 
 ## What failed
 
-We let a window go by a whole half even if the merged points begin earlier, in the commit "query: try a whole half that begins later than the merged points (Q49)". The marked test went from 56 s to 49, and still failed. Of 12,000 bursts near a change of half, `increase` over 30 s showed 483 too briefly. With wrong clocks it never showed 34, and showed 13 for longer than the window. So we took it back.
+We let a window go by a whole half even if the merged points begin earlier, in commit c7772296. The marked test went from 56 s to 49, and still failed. Of 12,000 bursts near a change of half, `increase` over 30 s showed 483 too briefly. With wrong clocks it never showed 34, and showed 13 for longer than the window. So we took it back.
 
 What is left to try is to decide for each rise, and not for each window, when it leaves. That needs the time at which it was first shown.
 

@@ -1,5 +1,7 @@
 # W23: an outside Alertmanager with a long `group_interval` could miss a late alert
 
+**Part of this bug is [open](#what-is-left).**
+
 ## How it showed
 
 A breach of 20 minutes ended during a hold. It was left firing for 5 min 10 s, and an Alertmanager with `group_interval: 15m` might have no flush in that time. On time it would have paged. This broke promise R11, and was what [N11](bug-n11-a-late-alert-falls-between-flushes.md) left.
@@ -30,7 +32,7 @@ Where the question is never answered, such a resolution can be a minute later. A
 
 ## What failed first
 
-An Alertmanager that hides its status was shown every page for as long as that really fired, in the commit "notify: show a late page for as long as it fired if Alertmanager hides its routes (an attempt at W23)". That passed the marked test.
+An Alertmanager that hides its status was shown every page for as long as that really fired, in commit 8523d72d. That passed the marked test.
 It was taken out again, because **an alert then outlasts its silence.** A breach of an hour whose first page came half an hour late still fired a minute after its end, where it is otherwise resolved at once. If a silence covered the breach and has ended,
 Alertmanager pages for it, only because data was late. `TestAPageThatBeganLateDoesNotOutlastItsSilenceBehindAProxy` guards that. It looks at the time of the resolution, and runs no real Alertmanager. The scenario `flapping` failed too.
 

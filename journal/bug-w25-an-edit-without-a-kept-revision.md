@@ -51,7 +51,7 @@ and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group 
 A new field in the catalog's entries, at cluster version 4. A tenant near its share edits one group in each lateness, and in a hold only one until that ends. Taking one rule out of a group is an edit, and is refused too.
 Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
 Before the upgrade is finalized, a new threshold now waits for the old windows, as it does afterwards. The readers of that group's `ALERTS` wait with it, which is for one lateness if nothing is held.
-A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We saw both in the simulated world, and prefer that to a lost page.
+A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page, and it is the open bug [W91](bug-w91-a-reset-partition-repeats-old-pages.md).
 
 ## What failed first
 

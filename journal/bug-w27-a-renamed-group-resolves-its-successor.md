@@ -1,5 +1,7 @@
 # W27: the last page of a renamed group resolved the same alert of its successor
 
+**Part of this bug is [open](#what-is-left).**
+
 ## How it showed
 
 A host began to breach in a hold, and its alert's group was then renamed. After the hold the old group paged for its windows, and the new one for its own. The old group's page ended at the rename, and its resolution was sent when it had been shown for long enough.

@@ -41,7 +41,7 @@ A partition also remembers only its last 2,048 former gaps, and names no metric 
 
 ## What it cost
 
-The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, `gaps_awaited` and `handed_by`, from cluster version 7. After a revival no rule runs until the catalog has taken a change from the leaders of its tenant's partitions, which they send each second. The revisions take their room in the catalog until they are finished, as they would have without the loss.
+The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, `gaps_awaited` and `handed_by`, from cluster version 7. After a revival no rule runs until the catalog has taken a change from the leaders of its tenant's partitions, which they send each second. If it fails before that, they wait until it is back, which is the open bug [W90](bug-w90-rules-wait-for-a-revived-catalog.md). The revisions take their room in the catalog until they are finished, as they would have without the loss.
 
 ## What failed first
 

@@ -35,7 +35,7 @@ No test has a merged gap, early evaluation or real processes in those five minut
 ## What it cost
 
 One more query for each reader of the metric in each window, for five minutes after the gap of a rule that has left. A hold that begins in those minutes has no early pages from these readers.
-They are held for that long too if the successor works but the metric has no series, or by the old points of a slower rule that records the same metric, if the gap was taken over from an input or merged.
+They are held for that long too if the successor works but the metric has no series, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md), or by the old points of a slower rule that records the same metric, if the gap was taken over from an input or merged.
 
 ## What failed first
 

@@ -48,4 +48,4 @@ Nothing.
 
 ## How it was attacked
 
-It has not been yet.
+No second reader has attacked it.

@@ -1403,8 +1403,6 @@ A second reader disagreed. The old demand was right: it kept a new format from t
 
 With that, `goBackWithoutThePointer` gained a follower, which collects in two new tests. The two older tests keep every step and demand. No second reader has checked this yet.
 
-`TestAReplicaThatHasSeenEveryBlockSinceItsDisputeHasNoSayWhileItIsSilent` could not fail, and passed with objections never ending. Its last write set the partition's present back to the time of its point, so that the block was recent and no copy was to be dropped. That point is now written at the present, and the test also demands that the copy is gone. It fails with objections never ending. No second reader has checked this yet.
-
 ## A restart beside a dead node, and a list
 
 `TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.

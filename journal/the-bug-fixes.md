@@ -1,7 +1,7 @@
 # The bug fixes: what was wrong, and what still is
 
 Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../docs/promises.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
-Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 470 in all. This page is the one to read first.
+Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 520 in all. This page is the one to read first.
 
 ## The common causes
 
@@ -21,18 +21,18 @@ The fixes had a common fault too. One that ended a false page often lost a real 
 ## What is fixed
 
 Every bug that is not in the tables below is fixed, apart from [some narrow remainders](#remainders-that-no-test-shows). Most of those in the tables are narrower than they were.
-Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 6. [The changelog](../CHANGELOG.md) says what an operator must do.
+Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 7. [The changelog](../CHANGELOG.md) says what an operator must do.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
 [The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
 
-After the last change of format we tried two things by hand, once each. Three nodes of 18c2b0d took 62,000 points of two tenants, a deletion, a rule and a dashboard, and were killed. The new program gave the same points from their folders,
-before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written.
+At cluster version 6 we tried two things by hand, once each. Three nodes of 18c2b0d took 62,000 points of two tenants, a deletion, a rule and a dashboard, and were killed. The new program gave the same points from their folders,
+before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written. Neither has been repeated at version 7.
 
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 64: 20 for which no fix is possible, 20 for which a real attempt failed, and 24 for which nothing has been built.
+There are 62: 25 for which no fix is possible, 22 for which a real attempt failed, and 15 for which nothing has been built.
 
 ### No fix is possible
 
@@ -47,7 +47,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
 | [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
-| [D59](bug-d59-a-block-in-doubt.md) | Without `latest`, an upload that the log never accepted, and a lost log's block whose list the listing lacks | |
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
@@ -81,7 +80,8 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early, by what their recorders remembered, and then by comparing what is stored. Each paged falsely after a deletion | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
-| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvaging after a doubt though a deletion has been purged. It undid the deletion | Keeping every deletion for as long as the doubt lasts |
+| [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays, no fix is possible: without `latest`, an upload that the log never accepted looks like a lost log's block | A record for each accepted block |
+| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvaging after a doubt though a deletion has been purged. It undid the deletion. Recording the doubt before cluster version 7, as for D59 | Keeping every deletion for as long as the doubt lasts |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
@@ -97,7 +97,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 
 ### Nothing has been built for what is left
 
-These have neither a failed attempt nor a proof for all that is left.
+For some part of each there is an idea that has not been tried, and no proof that it must fail.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
@@ -115,13 +115,20 @@ These have neither a failed attempt nor a proof for all that is left.
 | [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Old pages that a partition repeats after it is reset | Going by the last points that each group wrote, which may be lost too. To begin at the reset would lose pages |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
-| [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Time ran out, and such a list is only late |
+| [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Such a list is only late, and rightly marked |
 
 ### Remainders that no test shows
 
-The pages of some fixed bugs admit a case that is left. Most were found by reading, and none has a marked test.
+Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
 - **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)). A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
-- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged or inherited gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)).
+- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged or inherited gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)). A merged gap holds its readers for its whole span, which can lose a page as in W43 ([W44](bug-w44-a-gap-is-forgotten.md#what-it-cost)).
+- **Lists during an upgrade.** Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can confirm a list of rules or alerts that is old ([P62](bug-p62-former-voters-confirm-a-list.md#what-is-left), [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left)). An earlier build's replica also still counts while it is starting ([P69](bug-p69-a-starting-replica-confirms-a-list.md#what-it-cost)).
+- **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
+- **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).
+- **Deletions.** A write that waits in a proxy until after a deletion's call counts as a later one, and is kept ([Z19](bug-z19-abandoned-write.md#what-cannot-be-told-apart)). So can a large one that is still arriving at a paused node ([Z32](bug-z32-a-large-write-at-a-paused-node.md#the-fix)).
+- **Rescues.** If a lost block has points from before cluster version 7, and no follower has all of it, the later of two values for one time can stand ([D26](bug-d26-rescued-points-come-last.md#what-is-left)).
+- **Silences.** The marked test of [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md#what-is-left) has a slow request. None has a machine that has not stepped, or one that alone is ahead.
+- **Restored processes.** One of an earlier build that never sees its peers file still loses its writes ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md#what-it-cost)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.
