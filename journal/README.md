@@ -398,7 +398,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
 - [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
-- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out.
+- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out, or if several faults meet.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 - [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
 - [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) **(open)**: a rule that reads left-out series goes on for the others, though promise R12 says that it stops.
@@ -497,12 +497,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
 - [P63](bug-p63-an-unreadable-pointer-stops-sealing.md): an object `latest` that could never be read stopped its partition's sealing.
-- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good. Before cluster version 7, the next leader can delete it too soon.
+- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good. Before cluster version 7, a later leader can delete it too soon.
 - [D60](bug-d60-no-salvage-after-a-new-id.md) **(open)**: a recovered partition salvaged nothing if its listing lagged too, and still does not after a purge.
 - [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) **(open)**: a stale leader can set `latest` back, and so hide the later list.
 - [D62](bug-d62-a-doubt-that-an-older-release-misread.md): the first fix of D59 made the last release keep deleted points after a rollback.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
-- [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, so did every cluster, for the requests that it had called off itself.
+- [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.
 - [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md): on a crowded machine, a breach in a hold with many edits never paged. The test was wrong: its sender repeated a request that had got 400.
 - [S4](bug-s4-restore-stops-at-a-refusal.md): one tenant's rule made every full backup impossible to restore.
@@ -667,7 +667,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check at version 7](promise-check-at-version-7.md): the early runs, before the fixes that came with cluster version 7.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
-- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of three batches.
+- [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.
 - [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) **(open)**: the senders of a lone tenant page if they reach no node.
 - [P22](bug-p22-an-election-refused-writes.md): an election in the catalog refused writes for longer than it lasted.
 - [P23](bug-p23-expired-points-in-an-election.md): expired points were returned while the catalog did not answer.
