@@ -97,7 +97,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 
 ### Nothing has been built for what is left
 
-For some part of each there is an idea that has not been tried, and no proof that it must fail.
+These have neither a failed attempt nor a proof for all that is left. A quick trial by hand, as for W85, does not count as an attempt.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
