@@ -29,6 +29,8 @@ A partition keeps 1,024 losses, which is some 500 restarts in a row. Any bound h
 
 It still forgets every other loss after an hour. So with a horizon of 4,000 s, a sender that has never been seen is given up within it after a single restart. That could be mended, and nothing has been built. `TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` is marked as failing.
 
+An outage of the load balancer is one of those other losses. So even a known sender gets only an hour after it. And a short outage does not keep an earlier loss from being forgotten. With a horizon of 3,000 s, a restart, and an outage of 100 s that began 1,000 s later, a sender was given up an hour after the restart, which is 500 s too soon. Both were so before losses were kept for longer. `TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage` has the two, and is marked as failing.
+
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
 
 ## The tests
@@ -36,7 +38,7 @@ A sender that roams gets one horizon if every try meets the end of the same node
 `TestAKnownSenderThatMeetsANewFailureAtEveryTryIsAwaited` restarts nodes for 70 minutes. It fails under the rules of version 3, and passes now. It also checks that a host which has gone on sending is not held.
 `TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone` fails without the rule for such a run, and `TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone` guards the other side.
 `TestASenderWithALongHorizonIsAwaitedThroughRestartsAsFarApart`, in the simulation, has an early watermark in 6 of 6 seeds without the long horizons, and none in 12 with them. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a run of over an hour, and a dead host that is given up after it.
-`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` was marked as failing, and passes now. In 24 random runs of losses with a horizon of 5,000 s, the watermark never went back. Horizons of over an hour were not played on real processes, and no second reader has attacked them.
+`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` was marked as failing, and passes now. In 24 random runs of losses with a horizon of 5,000 s, the watermark never went back. Horizons of over an hour were not played on real processes.
 `TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody` and `TestLossesFarApartNeverMoveTheWatermarkBack` guard the other side.
 `TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
 
@@ -70,3 +72,7 @@ That rule has no cluster version, and needs none. It decides only the outlook, w
 
 A reader of the long horizons changed a tenant's horizon in the middle of a run of restarts, 240 s apart. From 300 s to 900 s, and back, the sender was awaited throughout, and given up after the run. From 300 s to 90 s it was given up by the new horizon, and a rise from 90 s did not bring back a wait that had ended. In 40 random runs with a horizon that kept falling, the watermark never went back. They found that the limit of an hour also applied to a single loss.
 On three real nodes, with a horizon of 220 s, a series fell silent as one node was restarted, and another was restarted 197 s later. The old program paged after 224 s, and this one after 421 s, which is a horizon after the second. That is one run each.
+
+Another reader attacked the horizons of over an hour, on the watermark's state alone. They played 13 stories with horizons of 3,000 s, 5,000 s and a day. After a restart, a short or long absence, a clean stop, a process's end, a removal or a restart of all nodes, a silent series was awaited for one horizon, also once the ordinary loss was forgotten. No loss was left afterwards. A release ended the wait at once. The outages of the load balancer showed what is told above.
+In 60 random runs with a horizon of 6,000 s, the watermark never went back, nor did that of a neighbour with 90 s on the same rolls. A replica that was restored from a snapshot before each entry always agreed. It went back only for a reader with a horizon of 90 s while intakes still reported refusals with 6,000 s, and did so before this change too. The two changed tests fail without the change.
+By reading, a tenant with a horizon of a day is held for as long as different nodes restart less than a day apart and a stranded series stays silent. Its partitions keep those series meanwhile. That is what it has asked for, and a release ends it. What rules and queries cost after a hold of a day was not tried.

@@ -22,7 +22,7 @@ A route is now two plain histories, one of checks and one of writes, and judging
 ## The tests
 
 `TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost` has 3,000 routes, and fails with 256 places. The rules are meant to be the same as before. In 1,500 random histories of one route, each of 50 minutes, the old code and the new gave the same 11,414 signs at the same moments. That comparison was not kept, since it needs the old code.
-We ran no real processes, and no second reader has attacked this.
+We ran no real processes.
 
 ## What it cost
 
@@ -35,3 +35,10 @@ A tenant with more routes is held as before. `TestManyAddressesThatGoOnCheckingA
 ## Why the fix of F25 stays
 
 Without the hold, the loss of the route that has no place pages falsely. That needs a fault, and this delay needs none. But a page may be late and never false, and a fleet of that size whose pods come and go already has the same delay by H28. The remedy is the same too: let only load balancers and supervisors check `/-/ready`.
+
+## How it was attacked
+
+A second reader compared `hasStopped` and `hasLapsed` with the old rules by reading, and found no difference. They saw the new test fail with 256 places. They ran no real processes.
+
+They also filled all places of 20 tenants, in one run on a busy machine. The 81,920 routes took 89 MB, and ending an interval took 12 ms on average. Once all had stopped it took 66 ms, and 114 ms at most, since the gaps of a late route are sorted in every interval, for up to ten minutes. That is under the lock that each write takes. All routes were forgotten in the end.
+Nothing bounds the sum over tenants. But an address is one route however many tenants use it, so that takes 81,920 addresses which both check and write.

@@ -84,3 +84,4 @@ On three real nodes with twelve tenants, they killed one node, put a firewall th
 
 A reader of that change counted its calls, on a made-up network of 200 members of which 66 refused connections. At cluster version 6 a leader asked nobody. At 7 it made 13,068 calls once if no witness knew better, and a member that did not know the call changed nothing. But if one did know better, the leader made those 13,068 calls in every round.
 It now asks only that witness for as long as it says the same, which cannot change the verdict. `TestTheOtherMembersAreLeftAloneWhileOneSaysThatAnIntakeMayBeRunning` counts the calls. That reader ran no real processes, and found no new way for a witness to keep a dead host from paging, by reading alone.
+A further reader saw that test fail without the change, and otherwise only read it. The verdict is the same, since one witness that says an intake may be running already outweighed all others. If that witness hangs, one round of calls takes 2.5 s longer, and then all are asked as before.

@@ -40,7 +40,7 @@ Each node sees the same messages at the same times of its own monotonic clock. O
 
 ## What it cost
 
-For 9 s after such a refusal, each of the tenant's deletions takes 3 s. A node works on two at a time, so more of those that queue can get 503. The slow sender still gets one 503 whenever the 9 s have passed, and at a new leader.
+For 9 s after such a refusal, each of the tenant's deletions takes 3 s. A node works on two of the tenant's at a time, so more of those that queue can get 503. The slow sender still gets one 503 whenever the 9 s have passed, and at a new leader.
 
 ## What failed first
 
@@ -48,4 +48,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader had a deletion that waits 250 ms pass one that waits 3 s, on a fake clock. A write from before either call was refused, and one from after both was not. The slow one is then dated just after the quick one, which can only refuse more. `TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls` keeps that, and fails if the dates are not kept in order.
+
+The rest they only read, and they ran no real processes. Followers and a new leader date a deletion by the short wait, which is never too early. A deletion that is sent to a leader again keeps its first date, and waits again. The longer wait holds no lock, and no place that another tenant needs, so a tenant can slow only its own deletions.

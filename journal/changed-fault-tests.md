@@ -1414,4 +1414,6 @@ A second reader agrees. The old case had a dead node and one whose position does
 ## More places for routes, and horizons of over an hour
 
 The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, in place of 256 ([H30](bug-h30-a-tenant-with-many-routes-is-late.md)). They demand the same. The simulation's test with 256 hosts is as it was, and has a twin with 4,096.
-`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` lost its mark, and now also demands that the wait ends. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a third horizon, of 4,000 s. No second reader has checked these yet.
+`TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` lost its mark, and now also demands that the wait ends. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a third horizon, of 4,000 s.
+
+A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.

@@ -105,7 +105,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W23](bug-w23-a-long-group-interval-outside.md) | An alert that outlasts its silence while a question for the routes is unanswered. No fix is possible for a status that is hidden, and showing each page there for as long as it fired outlasted silences too | Asking while the late page still fires. Each question that hangs would hold up other pages |
 | [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
-| [F14](bug-f14-failure-at-every-try.md) | A new sender with a retry horizon of over an hour, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
+| [F14](bug-f14-failure-at-every-try.md) | A wait of over an hour for a new sender or after an outage of the load balancer, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 4,096 routes to one node is late while nothing has failed | A yet higher bound. Beyond any bound the choice is the same |

@@ -3,6 +3,7 @@ package partition
 import (
 	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -114,5 +115,29 @@ func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T
 		require.Equal(t, longGrace, takes(3))
 		time.Sleep(recentFor - longGrace)
 		require.Equal(t, deletionGrace, takes(4))
+	})
+}
+
+// The deletion that is called first waits for longer, and so is noted second.
+func TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		s.deleteMetric(t, 1, "other")
+		s.NoteOvertaken("team", time.Second)
+		time.Sleep(recentFor - time.Second)
+
+		beforeSlow := time.Now().Add(-1)
+		var slow sync.WaitGroup
+		slow.Go(func() { s.deleteMetric(t, 2, "load") })
+		time.Sleep(2 * time.Second)
+		beforeQuick := time.Now().Add(-1)
+		s.deleteMetric(t, 3, "heat")
+		require.False(t, s.refuses(t, "load", 1, beforeSlow), "the first is still waiting")
+		slow.Wait()
+
+		require.True(t, s.refuses(t, "load", 1, beforeSlow))
+		require.True(t, s.refuses(t, "heat", 1, beforeQuick))
+		require.False(t, s.refuses(t, "load", 1, time.Now()), "a write from after the answer")
 	})
 }

@@ -83,6 +83,28 @@ func TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
 	assert.Less(t, relative(s.state.MarkFor(s.terms)), 30.0, "given up within its horizon")
 }
 
+// The sender's last try meets an outage of the load balancer, and its next is due over an hour after its first failure.
+func TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage(t *testing.T) {
+	for name, story := range map[string][]string{
+		"a horizon of over an hour": {"horizon 4000"},
+		"a restart before it":       {"horizon 3000", "start 1", "wait 1000"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.Open(t, "F14", "given up within its horizon") {
+				return
+			}
+			s := newScenarioAt(t, release.LongHorizons)
+			s.playAll("roam 1 1 20")
+			s.playAll(story...)
+			s.playAll("unreachable 1", "wait 100", "reachable 1")
+			s.playAll(fmt.Sprint("wait ", 3500-(s.now-zero)/second))
+			require.Less(t, markOfASilentRoamer(s), 15.0)
+			s.playAll("wait 400")
+			assert.Less(t, markOfASilentRoamer(s), 15.0, "given up within its horizon")
+		})
+	}
+}
+
 // A pod ends some time after a restart. Over a horizon after that restart, a node is cut off.
 func TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody(t *testing.T) {
 	for _, horizon := range []int{90, 300} {
