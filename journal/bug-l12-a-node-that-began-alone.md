@@ -99,7 +99,7 @@ A process that finds another mark before a write, or none, makes a new note. And
 **The tests.** `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` has lost its mark, and [has two cases now](changed-fault-tests.md#a-restored-process-and-the-mark-of-its-folder). Both fail if marks are not compared, as do `TestAProcessWhoseFolderForStateHasGoneHasANewNoteBeforeItTakesAWrite` and `TestAProcessWhosePeersFileAloneHasGoneHasANewNoteBeforeItTakesAWrite` in `internal/server`.
 `TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine` passes unchanged. None restores real memory.
 
-**What it cost.** A node that has never had peers now leaves a small file outside its data folder too, and nothing deletes that. Each request that changes data on a single node reads it, beside the try to open the peers file. If the folder hangs, a run's first write waits 2 s as well.
+**What it cost.** A node that has never had peers now leaves a small file outside its data folder too, and nothing deletes that. Each request that changes data on a single node reads it, beside the try to open the peers file. If the folder hangs, a run's first write waits 2 s as well. With both reads, a single node under load took [a quarter more processor time](cost-of-the-fixes.md#on-a-single-node).
 A copy of a running disk waits for the operator if the node could not use its folder for state then, or got another before it grew, as a container does that is made anew. That looks just like a process which has never seen the real folder. It also waits if an earlier build has rewritten the peers file since, which drops the mark.
 
 **What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` shows that, and is marked as expected to fail. Nor does it cover a process of an earlier build.

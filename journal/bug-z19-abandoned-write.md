@@ -45,7 +45,7 @@ From cluster version 7 on:
 - A replica remembers 8 KiB of each tenant's deletions, which is about 50 short ones, or since [Z33](bug-z33-long-deletions-shut-out-other-series.md) a MiB of those of the last 9 s. For older ones, and for those that a snapshot has brought, it refuses a write from before them whatever its series. So after a restart, a tenant that has ever deleted series can get 503 for the writes that had been waiting.
 - A snapshot names those tenants.
 
-We did not measure the speed.
+On six nodes without deletions, [no cost in speed showed](cost-of-the-fixes.md#the-fifth-batch).
 
 ## What failed first
 

@@ -6,7 +6,7 @@ The fixes were measured on the stand-in in batches.
 - [The second](#the-second-batch), of cluster version 4, took the slowest write from 92 ms to 100. Every other median stayed within its old range, though the cores went from 4.28 to 4.53 and dashboard p99 from 26.6 ms to 32.2. A busy host made those ranges wide, so a cost of that size is neither shown nor ruled out.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
 - [The fourth](#the-fourth-batch), of cluster version 6, showed no cost without faults. [With a node paused](#with-a-node-paused), writes were slower as it woke, and one run of three was far slower.
-- [The fifth](#the-fifth-batch), of cluster version 7, showed no cost without faults.
+- [The fifth](#the-fifth-batch), of cluster version 7, showed no cost on six nodes without faults. [A single node](#on-a-single-node) takes a quarter more processor time.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -198,3 +198,21 @@ The median page took 29 to 36 s where it had taken 27 to 30, and the slowest 45 
 These runs cover what [Z19](bug-z19-abandoned-write.md) and [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) add to every write, and what the fixes to gaps add to every rule.
 They had no faults, no deletions, no pairs of senders and no single node. So they say nothing about the slower deletions of Z19, the rates of [Q40](bug-q40-a-pair-stretches-a-burst.md), or the files that a single node reads before each write for [L12](bug-l12-a-node-that-began-alone.md).
 The last few fixes came after `e39f27b8`, and of those [H30](bug-h30-a-tenant-with-many-routes-is-late.md) changes work that is done under a lock which every write takes.
+
+### On a single node
+
+We compared `5b0c127d` with `91bcbbf5` on one node, in turns:
+
+    bin/tidemark-lab bench --nodes 1 --scale 0.2 --no-cache --warmup 10s --duration 30s
+
+| Run | Code | Dashboard p99 | Write p50 | Write p99 | Cores |
+|---|---|---|---|---|---|
+| 1 | before | 26.4 | 41.4 | 72.2 | 0.77 |
+| 2 | after | 29.1 | 42.3 | 73.0 | 0.98 |
+| 3 | before | 26.3 | 41.2 | 71.8 | 0.75 |
+| 4 | after | 28.9 | 42.1 | 72.9 | 0.96 |
+| 5 | before | 27.6 | 41.5 | 72.1 | 0.77 |
+| 6 | after | 26.3 | 41.7 | 72.5 | 0.90 |
+
+The cores went from 0.77 to 0.96, the median write from 41.4 ms to 42.1, and dashboard p99 from 26.4 ms to 28.9. No answer was wrong.
+At about 950 requests a second, that is 0.2 ms of processor time for each. Six nodes show no such rise, so the likely cause is the fix of L12, which only a node that is alone pays for. We took no profile.
