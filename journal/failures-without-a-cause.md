@@ -39,8 +39,21 @@ These came from runs whose records we do not have, or from trials with changes t
 The checker's story `recover --seconds 120`, with seed 1, failed once after [W57's last fix](bug-w57-a-revived-catalog-forgets-a-gap.md), with one missed page (G11, P2, P5). Everything else held, and we did not run it again.
 An alert of the tenant with its own pager fired for 8 s, and 4 s later again for 4 s. `ALERTS` had both spells. Both were judged late, after the recovery and around a split of all three nodes. As that ended, the receiver was told once that the alert fired, with the start of the second spell, and then that it had resolved.
 
-By the code, a later spell replaces a resolved alert in the pager, and the page that is owed goes out with the later start, as in N4's `TestAShortSpellDoesNotEraseAPageThatIsOwed`. The judge takes spells for one incident only if it is told with the earlier start.
-That would explain the record, but the logs do not show that the first spell reached the pager. Neither the pager nor the judge was changed.
+A second reader traced it in the log of the pager's partition, which one node still had on its disk.
+
+| Time | What happened |
+|---|---|
+| 14:58:33.331 | The pager took the first spell. Its `group_wait` was 1 s. |
+| 14:58:33.736 | The split began, before that wait was over. |
+| 14:58:58.125 | The pager took the first spell's resolution, since that had been shown for its 8 s. |
+| 14:58:58.198 | It took the second spell, which replaced the first. |
+| 14:58:58.802 | The receiver was told that the alert fired, with the second spell's start. |
+
+So no notification was lost. The one that was owed went out as the split ended, sooner than the second spell's own wait would have allowed. But it gave the later start, and the receiver never learned of the first 8 s. `ALERTS` has them.
+Alertmanager does the same with two spells that reach it before one flush. `TestTwoSpellsBeforeAFlushPageOnceWithTheLaterStartAsInAlertmanager` shows that with its own dispatcher, and plays this order of events on the pager's planner, where it fails without the fix of [N4](bug-n4-a-flapping-alert-never-pages.md).
+The code of the pager and of its state is the same as in 5b0c127d, and the ruler sent the spells in turn, as it did then. We do not count it as a bug.
+
+The judge takes spells for one incident only if the receiver is told with the earlier start, so it asks more here than Alertmanager gives. It was not changed, the run stands as failed, and the story can fail so again.
 
 ## On a small machine
 

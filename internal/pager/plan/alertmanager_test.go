@@ -79,6 +79,8 @@ type listener struct {
 	// told has the alerts that each group's receiver believes to fire, and spells counts the flushes that found each ended.
 	told   map[groupAlert]bool
 	spells map[groupAlert]int
+	// starts has the start of each alert that was sent.
+	starts []time.Duration
 }
 
 type groupAlert struct{ group, alert string }
@@ -118,6 +120,7 @@ func (l *listener) Notify(ctx context.Context, alerts ...*alert.Alert) notify.No
 	for _, a := range alerts {
 		names[a.Resolved()] = append(names[a.Resolved()], nameOf(ctx, a).alert)
 		l.told[nameOf(ctx, a)] = !a.Resolved()
+		l.starts = append(l.starts, a.StartsAt.Sub(l.began))
 	}
 	receiver, _ := notify.ReceiverName(ctx)
 	labels, _ := notify.GroupLabels(ctx)
@@ -164,7 +167,7 @@ func startAlertmanager(t *testing.T, configuration string, l *listener) (*mem.Al
 	return alerts, silences
 }
 
-func playOnAlertmanager(t *testing.T, configuration string, changes []change) []string {
+func playOnAlertmanager(t *testing.T, configuration string, changes []change) *listener {
 	l := &listener{told: map[groupAlert]bool{}, spells: map[groupAlert]int{}}
 	bubble.Test(t, func(t *testing.T) {
 		l.began = time.Now()
@@ -189,7 +192,7 @@ func playOnAlertmanager(t *testing.T, configuration string, changes []change) []
 		}
 		time.Sleep(time.Until(l.began.Add(historyLength + 5*time.Minute)))
 	})
-	return l.lines
+	return l
 }
 
 func playOnPager(t *testing.T, configuration string, changes []change) (lines []string) {
@@ -222,6 +225,31 @@ func transcript(lines []string) string {
 func TestReceiversAreToldWhatAlertmanagerWouldTellThem(t *testing.T) {
 	for seed := range *histories {
 		configuration, changes := randomHistory(rand.New(rand.NewPCG(seed, 0)))
-		assert.Equal(t, transcript(playOnAlertmanager(t, configuration, changes)), transcript(playOnPager(t, configuration, changes)), "seed %d: %s", seed, configuration)
+		assert.Equal(t, transcript(playOnAlertmanager(t, configuration, changes).lines), transcript(playOnPager(t, configuration, changes)), "seed %d: %s", seed, configuration)
 	}
+}
+
+// An alert fires for 8 s, and again from 12 s on. Alertmanager's group is still waiting then, and the pager's has had no leader.
+func TestTwoSpellsBeforeAFlushPageOnceWithTheLaterStartAsInAlertmanager(t *testing.T) {
+	const configuration = `{route: {receiver: a, group_wait: 13s}, receivers: [{name: a, webhook_configs: [{url: "http://a"}]}], time_intervals: [{name: quiet}]}`
+	l := playOnAlertmanager(t, configuration, []change{
+		{name: "Down", fires: true}, {at: 8 * time.Second, name: "Down"}, {at: 12 * time.Second, name: "Down", fires: true},
+	})
+	require.Equal(t, []time.Duration{12 * time.Second}, l.starts)
+
+	w := newWorld(t)
+	w.configure(oneRoute("group_wait: 1s"))
+	w.post([]string{"Down"}, atTime(forLong))
+	require.Empty(t, w.run(w.now))
+	w.now = atTime(8 * time.Second)
+	w.post([]string{"Down"}, w.now)
+	w.now = atTime(12 * time.Second)
+	w.post([]string{"Down"}, atTime(forLong))
+	// The page is sent at once, since it has been owed since the first spell.
+	p, err := New(w.config, w.configuredAt).Plan(t.Context(), w.state.Tenant("t"), w.now, w.logBytes, func(uint64) bool { return false })
+	require.NoError(t, err)
+	require.Len(t, p.Notifications, 1)
+	require.Len(t, p.Notifications[0].Firing, 1)
+	require.Equal(t, atTime(12*time.Second), p.Notifications[0].Firing[0].StartsAt)
+	require.Len(t, w.run(atTime(time.Hour)), 1)
 }
