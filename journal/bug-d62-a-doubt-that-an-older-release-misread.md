@@ -27,4 +27,6 @@ Before cluster version 7, another leader can again delete the block in doubt (D5
 
 ## How it was attacked
 
-Nobody has attacked this fix yet.
+A second reader broke it in four ways, and tests failed for each: with the doubt written at version 6, with the leader not remembering it, and with either field not encoded. They ran no real nodes and no older program.
+The rest was only read, and showed nothing new. `doubtedID` is set and read under the lock of compactions. `Doubting` changes a copy that is never encoded, and can only keep more objects.
+A leader remembers one doubt, but comes to a second only after another leader has changed the ID. A doubt from before version 7 is not recorded when the upgrade is finalized. Both are within what is open of D59.

@@ -34,4 +34,5 @@ They name the same voters as a sound leader and a voter do at the start of a mov
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader saw the model's first test fail without the fix, and both pass with it. The rest was only read, and no real nodes were run.
+The change only adds to the count of silent replicas, so it confirms no list that was marked before. Only an answer for a list says that its replica is starting, so no rule waits for longer.

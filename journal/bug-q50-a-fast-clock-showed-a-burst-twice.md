@@ -26,4 +26,6 @@ Nothing that we could see. That count has as many lost pages as it had without t
 
 ## How it was attacked
 
-No second reader has checked the fix yet.
+A second reader saw the test fail without the fix, and compared `increase` with and without it in one process, over 30 s, one minute and two. That was at every second of 600 rolling restarts, with scrapes every 15 s and clocks up to 7 s apart.
+The counters rose evenly, had one burst, did both, were reset, or rose in steps. Of 936,000 answers none went missing, and 20 changed, all downwards and none for a counter that also rose evenly. One single burst was shown for 3 s less, and as high as before.
+The other 11 were of counters that rise in steps, and were not compared with one server's. Halves with different intervals, or with counters of their own, were not tried. No real nodes were run.

@@ -23,4 +23,4 @@ Such a total waits for its group again, which is part of D15.
 
 ## How it was attacked
 
-No second reader has checked the removal yet.
+A second reader checked the removal, as [the page of W95](bug-w95-a-late-write-hides-a-deletion.md#how-it-was-attacked) tells.

@@ -26,4 +26,5 @@ A total of its own group's recorded series waits again while another rule of the
 
 ## How it was attacked
 
-No second reader has checked the removal yet.
+A second reader compared the code with 5b0c127d. `rules/early.go` is the same. `early.go` differs only by the check for a catalog that is behind (W44, W57), and `checkGaps` in `rules/replay.go` only by the gaps of recorders that have left (W81, W84).
+They ran the ruler's tests of lost blocks, and three that had been removed. Those failed where they demand an early total, and [two are back](changed-fault-tests.md) without that demand. No real nodes were run.

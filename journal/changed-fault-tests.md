@@ -1379,7 +1379,10 @@ A second reader agrees. With the plain sum, an early pass could page where those
 
 The early totals were then taken out, for [W95](bug-w95-a-late-write-hides-a-deletion.md). So those two tests have their plain sum again, and the marked test its mark, just as before.
 Four tests that had come with the early totals, and demanded an early total, went with them: `TestTotalsBesideALostBlockPageOnlyForWhatIsTrue`, `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss`,
-`TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` and, on real nodes, `TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock`. No second reader has checked this yet.
+`TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` and, on real nodes, `TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock`.
+
+A second reader agrees for the last two, which need an early total. None of the four was in 5b0c127d, and every test of lost blocks in the two files that was is unchanged.
+But the first two also demanded that no page is false, and that every true one comes once the block is back. That still holds, so they are back, without their demands for a page while the block is lost. The first demands both of its pages by the end, and the second that there are pages to compare.
 
 ## A change of bucket outlasts a restart
 
@@ -1401,7 +1404,9 @@ A second reader agrees. The first only names the cluster version. The second gai
 With the first fix of [D59](bug-d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demanded the doubt at cluster version 6 too, where it had demanded that there be none.
 A second reader disagreed. The old demand was right: it kept a new format from the last release, which misread it ([D62](bug-d62-a-doubt-that-an-older-release-misread.md)). The test is as it was before.
 
-With that, `goBackWithoutThePointer` gained a follower, which collects in two new tests. The two older tests keep every step and demand. No second reader has checked this yet.
+With that, `goBackWithoutThePointer` gained a follower, which collects in two new tests. The two older tests keep every step and demand.
+A second reader agrees. The same replica collects in those two, and each still fails without its fix: one if the leader does not remember its doubt, and the other if the list does not record it.
+`TestAReleaseThatKnowsOfNoDoubtKeepsTheNextVersionsBlockAndTheDoubt` went with the form that it tested. Tests in `internal/shard` fail if either new field is not encoded.
 
 ## A restart beside a dead node, and a list
 

@@ -2,7 +2,9 @@ package ruler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -296,5 +298,89 @@ func TestATotalBesideALostBlockDoesNotPageForAHoleThatItsRecorderReads(t *testin
 			w.fail("block", lost)
 			assert.NotContains(t, pages+w.runTo(8000), "False", "a false page, with a lost block: %v", lost)
 		})
+	}
+}
+
+// The block is lost from 60 s on, and there is another trouble from 200 s to 500 s. Hosts begin and end in it, and one of them is late.
+// Only TrueTotal ever breaches. The second time is from 700 s on.
+func TestTotalsBesideALostBlockPageOnlyForWhatIsTrue(t *testing.T) {
+	t.Parallel()
+	const rules = weeklyAlert + `, {record: each, expr: heat}, {record: lost, expr: 'last_over_time(heat[1w])'}, {record: again, expr: each}` +
+		`, {alert: TrueTotal, expr: sum(each) > 20}, {alert: Fewer, expr: 'count(each) < count(heat)'}, {alert: More, expr: 'count(each) > count(heat)'}` +
+		`, {alert: Lacking, expr: 'heat unless each'}, {alert: Low, expr: 'sum(each) < 2'}, {alert: Gone, expr: 'absent(each{late="yes"})'}` +
+		`, {alert: OfLost, expr: 'heat unless lost'}, {alert: OfSecond, expr: 'heat unless again'}`
+	for _, trouble := range []string{"nothing", "sender", "agents", "headroom", "writes", "log", "answers", "leader"} {
+		t.Run(trouble, func(t *testing.T) {
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`heat{host="a"} 0-100=1 100-140=30 140-700=1 700-1000=30` + "\n" + `heat{host="b",late="yes"} 0-1000=1`)
+				w.send(`heat{host="c",late="yes"} 250-400=1` + "\n" + `heat{host="d"} 300-1000=1` + "\n" + `heat{host="e"} 0-330=1`)
+				w.loadRules(rules)
+				w.runTo(60)
+				w.fail("block", true)
+				pages := w.runTo(200)
+				w.fail(trouble, true)
+				if trouble == "leader" {
+					w.elect(0, 2, false)
+				}
+				pages += w.runTo(500)
+				w.fail(trouble, false)
+				pages += w.runTo(850)
+				w.fail("block", false)
+				pages += w.runTo(950)
+				assert.Regexp(t, `TrueTotal{} fires from 10\ds`, pages)
+				assert.Regexp(t, `TrueTotal{} fires from 70\ds`, pages)
+				assert.Regexp(t, `^(a: (TrueTotal|`+delayedAlert+`).*\n)*$`, pages, "a false page")
+			})
+		})
+	}
+}
+
+// Hosts come, go and change at random. While the block is lost, the group changes its leader, and some senders and writes fail.
+func TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss(t *testing.T) {
+	t.Parallel()
+	rules := weeklyAlert + `, {record: each, expr: heat}, {record: hot, expr: 'heat > 5 # a comment', labels: {kind: hot}}`
+	for i, expr := range []string{
+		`sum(each) > 12`, `count(each) < 3`, `absent(hot)`, `heat unless on (host) hot`, `sum(hot) / sum(each) > 0.6`,
+		`sum(avg_over_time(each[1m])) > 12`, `sum(each) > sum(each offset 30s)`, `topk(1, each) > 5`,
+	} {
+		rules += fmt.Sprintf(`, {alert: A%d, expr: '%s', for: %ds}`, i, expr, i%3*20)
+	}
+	for seed := range uint64(4) {
+		var pages [2][]string
+		for i, lost := range []bool{false, true} {
+			bubble.Test(t, func(t *testing.T) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				w := newWorld(t, "http://a")
+				for host := range 4 {
+					series := fmt.Sprintf(`heat{host="%d",late="%s"}`, host, []string{"yes", "no"}[host%2])
+					from := random.IntN(3) * 70
+					for range 1 + random.IntN(6) {
+						series += fmt.Sprintf(" %d-%d=%d.%d", from, from+70, random.IntN(10), host)
+						from += 70
+					}
+					w.send(series)
+				}
+				w.loadRules(rules)
+				heard := w.runTo(60)
+				w.fail("block", lost)
+				meanwhile := w.runTo(200)
+				trouble := []string{"sender", "agents", "writes", "answers"}[seed%4]
+				w.fail(trouble, lost)
+				w.elect(0, 2, false)
+				meanwhile += w.runTo(260)
+				w.fail(trouble, false)
+				meanwhile += w.runTo(500)
+				w.fail("block", false)
+				for line := range strings.Lines(heard + meanwhile + w.runTo(1100)) {
+					if !strings.Contains(line, delayedAlert) {
+						pages[i] = append(pages[i], line)
+					}
+				}
+			})
+		}
+		assert.NotEmpty(t, pages[0], "seed %d", seed)
+		assert.ElementsMatch(t, pages[0], pages[1], "seed %d", seed)
 	}
 }
