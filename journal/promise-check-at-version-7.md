@@ -3,6 +3,190 @@
 Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md), as [last time](promise-check-at-version-6.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. No run that failed was played again in the hope that it would pass.
 
+| Of the 132 promises, at 91bcbbf5 | | |
+|---|---|---|
+| Held. Some only in part, as the list says | 79 | B3, B4, B7, B8, G3, G5, G8, G9, G12, G13, G14, G19, G20, S1, S5, S6, S10, S11, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D9, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L4, L5, L6, L7 |
+| Broke in a run | 23 | B1, B5, B6, B10, B11, B12, B13, G1, G2, G4, G6, G10, G18, S2, S9, R1, R14, P1, D4, D6, O5, O11, A1 |
+| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 27 | B9, G7, G11, G16, G17, S3, S4, S7, S8, Q1, Q2, Q3, R5, R8, R10, R11, R12, R16, D1, D7, D8, D18, O3, O9, A4, A9, A12 |
+| Not checked | 3 | B2, B14, G15 |
+
+All 64 stories were played at 91bcbbf5, after the last fix of the server, by another reader than the one who made [the early runs](#the-early-runs).
+The list names the known issues for each promise. L56, Q51, W24 and W54 are open too, but we found no row whose words they break.
+
+Since last time, G3, D9 and R13 have lost their last known issue, and G16 no longer broke in a run. Q2 and O9 have gained one: [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), and [W90](bug-w90-rules-wait-for-a-revived-catalog.md), which a fix caused.
+
+## What broke
+
+| Bug | Promises | What was seen | Now |
+|---|---|---|---|
+| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
+| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
+| [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In the story of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name, and 11 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
+
+That upgrade's finalization was asked for 191.0 s into the run. The story then kills a node at once, so it was first seen to have ended at 197.8 s. The last request at fault was sent at 191.5 s.
+In the same story at ac976856, those times were 147.8, 155.9 and 149.3 s, and 5 deltas were acknowledged. Every upgrade from 5b0c127d, at cluster version 6, held throughout.
+
+## How it was run
+
+The runs at 91bcbbf5 shared 22 cores, up to 41 at a time, with their disks in memory, so they say nothing about power cuts. A run was started only while over 30% of the cores' time was idle.
+The load of a story grows as it goes, so the idle time still fell to 15% at the least, taken over 5 s. The runs before it had four cores, with 0% at the least. We traced no failure to that.
+
+## The 79 runs of the second checker at 91bcbbf5
+
+| Story | Seed | Result |
+|---|---|---|
+| `late-long-outage` | 710026 | held |
+| `grow` | 710027 | held |
+| `storm` | 710028 | held |
+| `upgrade`, from 5b0c127d | 710029 | held |
+| `upgrade`, from 0.1.0 | 710030 | **Failed before the finalization had ended:** P11 and Y9, bugs of 0.1.0 |
+| `late-always` | 710031 | held |
+| `late-full` | 710032 | held |
+| `purge` | 710033 | held |
+| `shared-bucket` | 710034 | held |
+| `recover` | 710035 | held |
+| `from-bucket` | 710036 | held |
+| `five` | 710037 | held |
+| `roles` | 710038 | held |
+| `reroles` | 710039 | held |
+| `recover-five` | 710040 | held |
+| `late-small-sender` | 710046 | held |
+| `late-split` | 710047 | held |
+| `pairs` | 710048 | held |
+| `reject-room` | 710049 | held |
+| `wipe-two` | 710050 | held |
+| `grow-wipe` | 710051 | held |
+| `edits` | 710052 | held |
+| `downsampled-apart` | 710053 | held |
+| `rebirth` | 710054 | held |
+| `crowded` | 710055 | held |
+| `late-unreached` | 710056 | **A false page** after 35 s: P16 |
+| `recover-marks` | 710057 | held |
+| `old-copy` | 710063 | held |
+| `deltas` | 710064 | held |
+| `edits-in-a-hold` | 710065 | held |
+| `recover-stale` | 710066 | held |
+| `recover-reset` | 710067 | held |
+| `recover-choice` | 710068 | held |
+| `stale-layout` | 710069 | held |
+| `failing-rule` | 710070 | held |
+| `downsampled` | 710071 | held |
+| `expiry` | 710072 | held |
+| `removed-return` | 710073 | held |
+| `greedy` | 710074 | held |
+| `bad-entry` | 710075 | held |
+| `commands` | 710076 | held |
+| `quotas` | 710077 | held |
+| `external-labels` | 710078 | held |
+| `stale-request` | 710079 | held |
+| `revoked-restart` | 710080 | held |
+| `alone-joined` | 710081 | held |
+| `alone` | 710082 | held |
+| `full-reshard` | 710083 | held |
+| `recover-behind` | 710084 | held |
+| `overlap` | 710085 | held |
+| `stale-pager` | 710086 | held |
+| `zone-wiped` | 710087 | held |
+| `grow-pause` | 710088 | held |
+| `half-deleted` | 710089 | held |
+| `pager-trouble` | 710090 | held |
+| `guards` | 710091 | held |
+| `transfer` | 710092 | held |
+| `backup-cut` | 710093 | held |
+| `revoked-replay` | 710094 | held |
+| `stale-settings` | 710095 | held |
+| `revoked-paused` | 710096 | held |
+| `remove-race` | 710097 | held |
+| `revoked-lag` | 710098 | held |
+| `overlap-slow` | 710099 | held |
+| `restore-defaults` | 710100 | held |
+| `alone --new-machines` | 710101 | **Complete answers from an empty disk:** L12 |
+| `storm --new-machines --seconds 90 --faults wipe,old-disk,kill,isolate` | 710110 | held |
+| `recover --new-machines --seconds 90 --faults wipe,old-disk,kill,isolate` | 710111 | held |
+| `upgrade --new-machines --seconds 90 --faults wipe,old-disk,kill,isolate`, from 5b0c127d | 710112 | held |
+| `wipe-two --new-machines` | 710113 | held |
+| `grow-wipe --new-machines` | 710114 | held |
+| `old-copy --new-machines` | 710115 | held |
+| `recover-marks --new-machines` | 710116 | held |
+| `recover-reset --new-machines` | 710117 | held |
+| `alone-joined --new-machines` | 710118 | held |
+| `zone-wiped --new-machines` | 710119 | held |
+| `recover-marks --new-machines`, with a bucket and remote reads of our own | 710124 | held |
+| `recover --seconds 120` | 710125 | held |
+| `five --new-machines --seconds 90 --faults wipe,old-disk,kill,isolate` | 710127 | held |
+
+## The 25 runs of `tidemark-lab verify` at 91bcbbf5
+
+Between them they drew every kind of fault that `verify list` names, if the scenario `backup` counts for the fault of that name, which no run drew at random.
+
+| Flags | Seed | Result |
+|---|---|---|
+| `--items --delete --varied --speed 2 --duration 3m` | 710041 | held |
+| `--bucket --block-duration 5s --items --delete --faults bucket-down,bucket-slow,bucket-damaged,bit-rot,kill,wipe,backup,old-disk --speed 2 --duration 3m` | 710042 | held |
+| `--pairs --panels --faults kill,pause,isolate,reshard,cut-link,restart-all --speed 2 --duration 3m` | 710043 | held |
+| `--faults wipe,amnesia,old-disk,relapse,hidden-relapse,late-mount,kill-all,full-disk --speed 2 --duration 3m --block-duration 5s --delete` | 710044 | held |
+| `--items --delete --faults late-calls,old-catalog,kill,pause,isolate,reshard --speed 2 --duration 3m` | 710045 | held |
+| `--nodes 4 --faults join,drain,outstay,kill,wipe,cut-link --speed 2 --duration 3m` | 710058 | held |
+| `--items --faults wrong-date,wrong-date-and-kill,clock-ahead,clock-behind --speed 2 --duration 3m` | 710059 | held |
+| `--faults isolate,deaf,mute,cut-link,shatter,refuse,lossy,stutter --speed 2 --duration 3m` | 710060 | held |
+| `--faults slow-disk,slow-reads,stalled-disk,full-disk,stalled-disks,full-disks,stall-partition,failover --speed 2 --duration 3m` | 710061 | held |
+| `--faults kill,kill-majority,kill-all,restart,restart-all,starve,edit-rules,receiver-down --varied --speed 2 --duration 3m` | 710062 | held |
+| `--scenario lagging-partition --speed 2` | 710102 | held |
+| `--scenario rolling-restart --speed 1` | 710103 | held |
+| `--scenario upgrade --speed 3 --block-duration 5s --bucket --delete --items`, from 0.1.0 | 710104 | held |
+| `--scenario burst --speed 2` | 710105 | held |
+| `--scenario overload --speed 3` | 710106 | held |
+| `--scenario zone-down --speed 3` | 710107 | held |
+| `--scenario catalog-down --speed 3` | 710108 | held |
+| `--scenario recording-chain --speed 3` | 710109 | held |
+| `--scenario backup --speed 3` | 710120 | held |
+| `--scenario pinned-down-again --speed 3` | 710121 | held |
+| `--scenario single-node --speed 3` | 710122 | held |
+| `--scenario tenant-refused --speed 3` | 710123 | held |
+| `--scenario upgrade --speed 3 --block-duration 5s --bucket --delete --items`, from 5b0c127d | 710126 | held |
+| `--faults amnesia --speed 2 --duration 1m` | 710128 | held |
+| `--faults slow-reads,backup --items --speed 2 --duration 90s` | 710129 | held |
+
+## The 25 runs just before the last fixes
+
+These looked for regressions while the last fixes were still being made.
+
+| Commit | Story, or flags of `verify` | Seed | Result |
+|---|---|---|---|
+| ac976856 | `upgrade --seconds 150`, from 5b0c127d | 710001 | held |
+| ac976856 | `upgrade --seconds 150`, from 0.1.0 | 710002 | **Failed before the finalization had ended:** P11 and Y9, bugs of 0.1.0 |
+| ac976856 | `pairs` | 710003 | held |
+| ac976856 | `recover --seconds 150` | 710004 | held |
+| ac976856 | `failing-rule` | 710005 | held |
+| ac976856 | `edits-in-a-hold` | 710006 | held |
+| ac976856 | `alone --new-machines` | 710007 | **Complete answers from an empty disk:** L12 |
+| ac976856 | `alone` | 710008 | held |
+| ac976856 | `overlap` | 710009 | held |
+| ac976856 | `deltas` | 710010 | held |
+| ac976856 | `recover-marks --new-machines`, with a bucket and remote reads of our own | 710011 | held |
+| ac976856 | `verify --pairs --items --delete --faults kill,pause,isolate,reshard,edit-rules,late-calls --speed 2 --duration 2m` | 710012 | held |
+| ac976856 | `recover-behind` | 710013 | held |
+| ac976856 | `edits` | 710014 | held |
+| ac976856 | `grow-pause` | 710015 | held |
+| ac976856 | `recover-reset` | 710016 | held |
+| ac976856 | `five --seconds 100` | 710017 | held |
+| 6989d875 | `stale-request` | 710018 | held |
+| 6989d875 | `half-deleted` | 710019 | held |
+| 6989d875 | `recover-choice` | 710020 | held |
+| 6989d875 | `verify --delete --faults slow-disk,lossy,late-calls,kill --speed 2 --duration 2m` | 710021 | held |
+| 6989d875 | `external-labels` | 710022 | held |
+| 6989d875 | `upgrade --seconds 60`, from 5b0c127d | 710023 | held |
+| 6989d875 | `storm --seconds 90` | 710024 | held |
+| 6989d875 | `recover-stale` | 710025 | held |
+
+## Not checked
+
+- Harborlight's own size, power cuts, real S3, real senders, and hours of load.
+- The cases of most fixes that came with version 7. No story has an unreadable `latest`, a copy of the bucket, a lost block, gaps in recorded series, a load balancer that loses one node, a pair's rate at a change of half, or a step of all clocks. Those fixes have only their own tests and attacks, and these runs show only that they broke nothing common.
+- The scenarios of page delay, the other scenarios of `verify` that the table lacks, and most of the exceptions X1 to X30. The list says which. So R14 was judged only by `late-unreached`, and by one early run with a load balancer.
+- Whether a list of rules is marked without need, or late, while a majority is away or being rebuilt. The judge excuses any mark then.
+- `recover --seconds 120` with seed 1, in which another reader saw [a page with a later start](failures-without-a-cause.md) than the judge allows (G11, P2, P5). That was traced, and is not counted as a bug. No run of ours met it.
+
 ## The early runs
 
 These ran on the server of 5b0c127d, before any fix of cluster version 7, to find bugs while there was time to fix them. They began with what the last check had left out, and with the stories about recovery and buckets.
