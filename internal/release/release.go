@@ -209,4 +209,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 7} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: 8} }
