@@ -444,7 +444,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
 - [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
 - [W90](bug-w90-rules-wait-for-a-revived-catalog.md) **(open)**: rules wait for a revived catalog that fails again before a partition is back.
-- [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats old pages.
+- [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats the pages of its last minutes.
 - [W94](bug-w94-two-deletions-even-out.md): a total beside a lost block paged when two deletions evened out.
 - [W95](bug-w95-a-late-write-hides-a-deletion.md): a total beside a lost block paged for a deletion that a late write undid. The early totals were taken out for it.
 

@@ -1422,3 +1422,5 @@ The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, i
 `TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` lost its mark, and now also demands that the wait ends. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a third horizon, of 4,000 s.
 
 A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
+
+`TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.

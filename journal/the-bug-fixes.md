@@ -54,6 +54,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
+| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | A page that was sent just before its partition was lost, and one that was not | |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
 | [K19](bug-k19-wrong-date-that-nobody-contradicts.md) | A date that leaps for everybody, and a long stop | |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A client that has stepped and means the present, and one that plans a silence for that time | |
@@ -113,7 +114,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W81](bug-w81-a-failing-recorder-moves.md) | A recorder of a shared metric that moves while all its series are left out, and whose successor fails | Keeping the window of each rule's first result, which is a new format. The points alone look like those of a rule that was dropped |
 | [W85](bug-w85-a-successor-without-series-holds-its-readers.md) | A missed breach while a moved recorder works and has no series | The same as for W81. Not holding the readers pages falsely if the successor fails |
 | [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
-| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Old pages that a partition repeats after it is reset | Going by the last points that each group wrote, which may be lost too. To begin at the reset would lose pages |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
 | [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Such a list is only late, and rightly marked |
 

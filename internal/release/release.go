@@ -102,6 +102,8 @@ const (
 	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.
 	AlertNames Version = 3
+	// NotedPages has the catalog know how far each partition has paged, so that one which is reset does not repeat those pages.
+	NotedPages Version = 8
 	// StampedPages has each page keep the external labels with which it was first sent.
 	StampedPages Version = 3
 	// GroupMemory has a pager's records say when a group began to wait, and which alerts share it for lack of room.

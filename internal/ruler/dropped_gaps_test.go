@@ -332,9 +332,6 @@ func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 
 // The breach pages and resolves long before the partition loses its replicas.
 func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
-	if knownbug.Open(t, "W91", "a page is repeated") {
-		return
-	}
 	for name, meanwhile := range map[string]func(*world){
 		"the group stays":      func(*world) {},
 		"the group is deleted": func(w *world) { w.delete("g") },
@@ -352,14 +349,7 @@ func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
 				w.elect(0, 9, false)
 				w.runTo(1010)
 				meanwhile(w)
-				for i, n := range w.nodes {
-					n.stop()
-					w.mu.Lock()
-					n.replicas[0] = &fakeReplica{w: w, node: i, state: rulestate.New()}
-					w.mu.Unlock()
-					w.start(i)
-				}
-				w.elect(0, 0, false)
+				w.resetPartition()
 				assert.NotContains(t, w.runTo(1300), "High", "a page is repeated")
 			})
 		})

@@ -72,6 +72,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.testifyWhileAbsent(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
+	s.tasks.Go(func() { s.notePaged(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
