@@ -398,7 +398,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W24](bug-w24-a-cut-off-node-reports-a-delay.md) **(open)**: a node that is cut off reports a delay that there is not.
 - [W25](bug-w25-an-edit-without-a-kept-revision.md) **(open)**: before an upgrade is finalized, an edit can still reach back into a hold.
 - [W26](bug-w26-a-leadership-that-is-handed-back.md): a slow notification came twice when a leadership was handed back.
-- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out, or if several faults meet.
+- [W27](bug-w27-a-renamed-group-resolves-its-successor.md) **(open)**: the last page of a renamed group resolved the same alert of its successor. It still can by a request that has timed out.
 - [W28](bug-w28-a-long-offset-cannot-be-taken-back.md): a long `query_offset` or negative `offset` could not be taken back.
 - [W29](bug-w29-a-future-time-cannot-be-taken-back.md): an `@` in the future could not be taken back.
 - [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) **(open)**: a rule that reads left-out series goes on for the others, though promise R12 says that it stops.

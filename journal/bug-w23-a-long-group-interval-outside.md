@@ -17,6 +17,10 @@ Just before it resolves a page that has been shown for less time than it really 
 At first, one question that failed meant the defaults. Now a question that gets no answer, or 429, 500, 502, 503 or 504, is asked again every 10 s for a minute, and the page is left firing meanwhile.
 From cluster version 7, a leader that posts through another node reads the status through that one too. And the routes are read for the very plan that is then sent: a page that came due during the commit between them was resolved without a question.
 
+That minute made an alert outlast its silence. A breach of an hour, whose first page was half an hour late, was left firing after its end until the questions were given up, though it had long had its turn.
+So the routes are now also asked for as soon as a late page that still fires has been shown for a whole turn, and once a minute after that until there is an answer. When it ends, it is asked about once more, but waits for no answer that does not come.
+From cluster version 8 the rule state marks such a page as `checked`, so that a new leader does not wait either.
+
 ## The tests
 
 `TestALatePageIsShownForAsLongAsItsAlertmanagersRoutesNeed`, in `internal/ruler/notify`, runs a dispatcher against five configurations, and fails if the routes are not read.
@@ -25,10 +29,16 @@ From cluster version 7, a leader that posts through another node reads the statu
 `TestALatePageIsNotCutShortBecauseOneQuestionForTheRoutesFailed` and `TestALatePageOutlastsALongGroupIntervalThoughItsLeaderIsCutOffFromAlertmanager` fail without the further questions, and without the relay.
 `TestALatePageThatComesDueDuringACommitIsNotCutShort` fails if the routes are read before the commit.
 
+`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` was marked as expected to fail. It now has a status that never answers, one that stops answering and one that had been hidden, and each fails without the questions ahead.
+Its neighbour with a new leader fails without the mark in the rule state. `TestAPageThatBeganLateGetsALongTurnThoughSomeQuestionsFail` guards the other side, and another test counts the questions. All look at the time of the resolution, and run no real Alertmanager.
+
 ## What it cost
 
 One more request, at most once a minute for each tenant, partition and Alertmanager, and only for such a resolution. One slow route makes the late resolutions of all routes later, though never by more than the alert fired.
 Where the question is never answered, such a resolution can be a minute later. A question that hangs holds up its tenant's other pages from that partition for 3 s. The relay is a new method between nodes, `notify.status`.
+
+Asking ahead costs one more question and one log entry for the late pages that reach their turn together, and none for pages that came on time. It is done only while there is nothing to send.
+Where questions hang for good, one holds up the tenant's other pages for 3 s in every minute, for as long as a late page fires. The last question also makes that page's resolution 3 s later.
 
 ## What failed first
 
@@ -41,7 +51,7 @@ Alertmanager pages for it, only because data was late. `TestAPageThatBeganLateDo
 A second reader saw the first test fail when the routes are ignored. They broke the fix in two ways: with a renamed group, which is [W33](bug-w33-a-namesake-cuts-a-long-turn-short.md),
 and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-not-repeated.md). They did not run a real Alertmanager either.
 A question that hung then took its time from the next post, which is [W89](bug-w89-a-question-uses-up-a-posts-time.md). That reader agrees with the argument below.
-Another showed that the further questions can make an alert outlast its silence, as told below.
+Another showed that the further questions can make an alert outlast its silence, which led to asking ahead.
 
 ## What is left
 
@@ -51,7 +61,8 @@ No fix is possible for that. Take the test's breach, and a proxy that passes onl
 In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows within 5 minutes, or it pages falsely.
 Tidemark gets the same answers in both. Only whoever runs the proxy can tell them apart, by letting `/api/v2/status` through, or by answering it with `{"config": {"original": "route: {group_interval: 15m}"}}`.
 
-The minute of further questions is the same choice on a smaller scale. A breach of an hour, whose first page was half an hour late, ends while the status is unanswered. It is left firing until the questions are given up, and pages if its silence ends meanwhile.
-`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` is marked as expected to fail. It looks at the time of the resolution, and runs no real Alertmanager.
+The minute of further questions is the same choice on a smaller scale. It is left only for a late page that ends before its turn is over, or within a minute and a half after that.
+`TestAPageThatBeganLateDoesNotOutlastASilenceThatEndsJustAfterItsTurn` is marked as expected to fail. In its history no question has been answered so far, and the alert must be resolved before its silence ends.
+In another, the Alertmanager has `group_interval: 15m` and will say so half a minute later, so the page is lost if it is resolved now. An earlier answer would not settle it either, since the Alertmanager may have restarted and forgotten the page.
 The questions were kept: without them one failed question loses a page for good, while this needs a silence that ends in that very time as well.
-Asking while the late page still fires would have the answer, or its lack, at hand when it ends. That has not been built. It would not help a status that has only just stopped answering, and each question that hangs holds up the tenant's other pages.
+Until the cluster is finalized at version 8, a new leader also begins that minute afresh.

@@ -32,6 +32,11 @@ That left a race. A successor's page that was opened just after the question cou
 - A node also asks the partitions that have asked it within that time, since its catalog may lack the old group's deletion.
 - The catalog keeps the revision until every destination has the resolution and it is no longer repeated, or for 10 minutes after the first took it.
 
+The successor could still fail to know whom to ask, if its leader changed or it was made during that one request, and a catalog lagged or had forgotten the old group. Two more rules close that:
+
+- From cluster version 8, the entry that confirms an answer also says which partition has asked. For its first 15 s, a new leader asks those that did so within a minute, whatever its catalog says.
+- A resolution that comes over nine minutes after another destination's no longer relies on the catalog's revision. It asks every partition of its tenant, so a successor has heard of it wherever that is made.
+
 The old group still evaluates its windows and pages for them, so W19 stays fixed.
 
 ## The tests
@@ -40,7 +45,8 @@ The old group still evaluates its windows and pages for them, so W19 stays fixed
 a successor without a leader, and the repeated resolution. All but the first of those four, which guards against an alert that is left firing, fail when the dispatcher asks for no namesakes.
 
 `TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage`, in `internal/ruler/notify`, showed the race and was marked too. `TestASuccessorsPageDoesNotOvertakeAResolution` plays it with whole schedulers, changes of leader and a catalog that lags,
-and its neighbours with a second Alertmanager that comes back late, and with an old partition that has no leader. Taking out the question, the new leader's answer, the 15 s, the askers or the longer revision each fails one of them. All of that is simulated.
+and its neighbours with a second Alertmanager that comes back late, and with an old partition that has no leader. Taking out the question, the new leader's answer, the 15 s, the askers or the longer revision each fails one of them.
+`TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf` was marked, and fails without the askers in the log. `TestASuccessorsPageDoesNotOvertakeTheResolutionOfAGroupThatTheCatalogHasForgotten` has a case for each of the last two rules, and its neighbour demands that the resolution still comes. All of that is simulated.
 
 ## What it cost
 
@@ -50,11 +56,15 @@ While it waits for a node that is silent, other pages of its tenant from the sam
 The ordering adds two fields to that method, at cluster version 7. While a group is edited or deleted, a new page of a rule that has a namesake in another group takes the same call and entry. It is up to 15 s later if the other partition has no leader or a new one,
 and the pages that share its request 2 s. A deleted rule's revision stays up to 10 minutes longer after a change of leader, or while one of several destinations is down.
 
+The askers are a new operation in the log and a new field in the snapshot. If a leader changes within a minute of being asked, that tenant's new pages there take one more call in its first 15 s, and wait for that long at most.
+While one destination stays down with a deleted rule's alert firing there, each try, every 5 s, takes a call and an entry in each of the tenant's partitions. That resolution also waits while any of them has no leader, as the tenant's rules do.
+
 ## What failed first
 
 Within one partition, a page was not looked at while an earlier one of its labels was unfinished. So the earlier could not wait for it. Now only a page that has yet to be sent waits for its turn.
 
 Having the successor repeat its page once the resolution has arrived was weighed, and not built. It only shortens the false resolution.
+So was having every page ask every partition, which would make each wait for the slowest.
 
 ## How it was attacked
 
@@ -70,7 +80,3 @@ A resolution whose request has timed out can still arrive later, as from a proxy
 
 No fix is possible for that. In one history the request was lost, and the successor's page must be sent, or it never comes. In another the request is still on its way, and arrives just after the page, however long that waits.
 Tidemark sees no answer in both. Alertmanager takes whatever arrives last, and its API has no way to make a request conditional or to take it back.
-
-The successor can also fail to know whom to ask. That takes a change of its leader, or its being made, during that one request, and besides either a catalog that lags on one of the two nodes or a resolution that comes over 10 minutes after another destination's.
-`TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf`, in `internal/ruler`, shows it with a new leader whose catalog lacks the deletion, and is marked as expected to fail. The other combinations were only read.
-The argument above does not cover it: a page could ask every partition, at the cost of a call to each before every page. That has not been built.

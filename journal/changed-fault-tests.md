@@ -1424,3 +1424,8 @@ The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, i
 A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
 
 `TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
+
+## A late page whose routes are asked for ahead
+
+`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` lost its mark with the fix of [W23](bug-w23-a-long-group-interval-outside.md). Its group used to evaluate one window at the start of the breach and the next at its end, an hour later.
+It now evaluates one every ten seconds, as a group that has caught up does, because the dispatcher tells a late page by its group's last window. The silence now ends after 10 s, where it was 30 s, and there are two more cases. It has yet to have a second reader.

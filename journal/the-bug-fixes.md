@@ -51,6 +51,8 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
+| [W23](bug-w23-a-long-group-interval-outside.md) | A long `group_interval`, and a silence that is about to end, while an Alertmanager does not show its status | Showing each page there for as long as it fired. That outlasted silences |
+| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that will arrive after its timeout | |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
@@ -103,9 +105,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
-| [W23](bug-w23-a-long-group-interval-outside.md) | An alert that outlasts its silence while a question for the routes is unanswered. No fix is possible for a status that is hidden, and showing each page there for as long as it fired outlasted silences too | Asking while the late page still fires. Each question that hangs would hold up other pages |
 | [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
-| [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A successor that does not know whom to ask, when several faults meet. No fix is possible for a resolution that arrives after its timeout | Asking every partition. Every page would then wait for the slowest |
 | [F14](bug-f14-failure-at-every-try.md) | A wait of over an hour for a new sender or after an outage of the load balancer, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |

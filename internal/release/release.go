@@ -96,6 +96,10 @@ const (
 	Namesakes Version = 4
 	// OrderedNamesakes lets it also ask, before it sends a page, whether the other has a resolution with the same labels on its way.
 	OrderedNamesakes Version = 7
+	// LoggedAskers has a partition's log say who has asked it for namesakes, so that its next leader knows whom to ask in turn.
+	LoggedAskers Version = 8
+	// CheckedTurns has the rule state say that the routes have been asked for after a late page's turn, so that no later leader waits for them.
+	CheckedTurns Version = 8
 	// RelayedStatus lets a node that posts its alerts through another also read Alertmanager's status through that one.
 	RelayedStatus Version = 7
 	// PagerHandover has a new leader ask the other replicas which tenants' notifications they have under way.

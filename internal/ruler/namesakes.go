@@ -43,17 +43,39 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 	if s.cfg.allows(release.OrderedNamesakes) {
 		question.From = new(r.ID())
 	}
-	return s.askForNamesakes(ctx, question, s.placesOfNamesakes(r.Rules(), tenant, ending))
+	places := s.placesOfNamesakes(r.Rules(), tenant, ending)
+	if t, ok := s.cfg.Catalog.Tenant(tenant); ok && question.From != nil {
+		// Where the catalog no longer leads a successor to this partition, one that is yet to be made must have heard from it.
+		for _, page := range ending {
+			if !hasRule(r.Rules(), page.Rule) && resolvedFor(page, s.Now(), otherDestinationsWait-revisionMargin) {
+				addPlaces(places, t.Layout.Partitions(), page)
+			}
+		}
+	}
+	return s.askForNamesakes(ctx, question, places)
 }
 
 // resolutions implements notify.DispatcherConfig.Resolutions.
-func (s *Scheduler) resolutions(ctx context.Context, r Replica, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
+func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
 	if !s.cfg.allows(release.OrderedNamesakes) {
 		return nil
 	}
 	places := s.placesOfNamesakes(r.Rules(), tenant, opening)
 	s.askers.addPlaces(places, r.ID(), tenant, opening, s.cfg.Clock.Mono())
+	if s.cfg.Clock.Mono()-r.ledSince < notify.LongestOnItsWay {
+		// These have asked an earlier leader.
+		addPlaces(places, r.Rules().Askers(tenant, s.time.now()), opening...)
+	}
 	return s.askForNamesakes(ctx, namesakesRequest{Tenant: tenant, To: to, Resolving: true}, places)
+}
+
+// addPlaces has each of some partitions asked about some pages too.
+func addPlaces(places map[model.Partition][]model.Labels, partitions []model.Partition, pages ...*rulestate.Page) {
+	for _, p := range partitions {
+		for _, page := range pages {
+			places[p] = append(places[p], page.Labels)
+		}
+	}
 }
 
 // askForNamesakes puts a question to some partitions, each about its own labels.
@@ -133,8 +155,12 @@ func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request na
 	if r == nil || !r.Status().Leading {
 		return nil, errors.New("this node does not lead the partition")
 	}
+	var ops []rulestate.Op
+	if request.From != nil && s.cfg.allows(release.LoggedAskers) {
+		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.Now()})
+	}
 	confirmed := make(chan error, 1)
-	r.ProposeRules(rulestate.Entry(), func(_ any, err error) { confirmed <- err })
+	r.ProposeRules(rulestate.Entry(ops...), func(_ any, err error) { confirmed <- err })
 	select {
 	case err := <-confirmed:
 		if err != nil {
@@ -206,16 +232,22 @@ func (a *recentAskers) addPlaces(places map[model.Partition][]model.Labels, p mo
 // others, and of the repeats. Without a bound, one dead Alertmanager would use up its tenants' room for edits.
 const otherDestinationsWait = 10 * time.Minute
 
+// revisionMargin is how long before that a resolution stops relying on the revision. It is more than a request takes.
+const revisionMargin = time.Minute
+
+// resolvedFor reports whether a destination has had a page's resolution for some time. A time far ahead is from a wrong date.
+func resolvedFor(page *rulestate.Page, now int64, least time.Duration) bool {
+	return slices.ContainsFunc(page.Deliveries, func(d rulestate.Delivery) bool {
+		return d.Resolved && max(now-d.At, d.At-now) >= least.Milliseconds()
+	})
+}
+
 // stillShown returns the groups that have lost a rule, and of whose last pages some may yet be resolved. The catalog must
 // keep their superseded revisions, since it is by those that other groups know where to ask. A page that needs nothing more is discarded.
 func stillShown(state *rulestate.State, tenant string, now int64) map[uint64]bool {
 	groups := map[uint64]bool{}
 	for _, page := range state.Pages(tenant) {
-		resolved := slices.ContainsFunc(page.Deliveries, func(d rulestate.Delivery) bool {
-			// A time far ahead is from a wrong date.
-			return d.Resolved && max(now-d.At, d.At-now) >= otherDestinationsWait.Milliseconds()
-		})
-		if !resolved && !hasRule(state, page.Rule) {
+		if !resolvedFor(page, now, otherDestinationsWait) && !hasRule(state, page.Rule) {
 			groups[page.Rule.Group] = true
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
-	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 const highLoad = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
@@ -252,9 +251,6 @@ func TestASuccessorPagesThoughTheOldGroupsPartitionHasNoLeader(t *testing.T) {
 
 // The successor's leader changes while the resolution is on its way, to a node whose catalog lacks the old group's deletion.
 func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(t *testing.T) {
-	if knownbug.Open(t, "W27", "the successor's page is ended") {
-		return
-	}
 	for deleted := 101; deleted < 130; deleted += 3 {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a", "http://b")
@@ -274,4 +270,54 @@ func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(
 			assert.NotContains(t, later, `b: High{host="a"} resolved`, "deleted at %d s: the successor's page is ended", deleted)
 		})
 	}
+}
+
+// One Alertmanager comes back after the catalog has forgotten the old group, at every moment around the successor's first page.
+func TestASuccessorsPageDoesNotOvertakeTheResolutionOfAGroupThatTheCatalogHasForgotten(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ before, after func(*world) }{
+		"the successor's leader changes": {func(*world) {}, func(w *world) { w.elect(1, 2, false) }},
+		"the old group's catalog lacks the successor": {func(w *world) {
+			w.nodes[0].catalog = &world{tenant: w.tenant, version: w.RulesVersion()}
+			w.restart(0)
+		}, func(*world) {}},
+	} {
+		for back := 805; back < 835; back += 3 {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a", "http://b")
+				w.send(`load{host="a"} 0-1000=9`)
+				w.load(`{name: old, `+highLoad, 0)
+				w.runTo(100)
+				w.fail("b", true)
+				w.delete("old")
+				w.runTo(750)
+				require.Empty(t, w.RuleRevisions(""))
+				c.before(w)
+				w.runTo(800)
+				w.load(`{name: new, interval: 10s, rules: [{alert: High, expr: load > 5, for: 10s}]}`, 1)
+				w.runTo(back)
+				w.fail("resolutions to b", true)
+				w.fail("b", false)
+				pages := w.runTo(back + 5)
+				c.after(w)
+				pages += w.runTo(950)
+				assert.NotRegexp(t, `(?s)b: High{host="a"} fires.*b: High{host="a"} resolved`, pages, "%s, back at %d s: the successor's page is ended", name, back)
+				assert.Contains(t, pages, `b: High{host="a"} fires`, "%s, back at %d s", name, back)
+			})
+		}
+	}
+}
+
+func TestAnAlertmanagerThatComesBackLateGetsTheResolutionOfAGroupThatTheCatalogHasForgotten(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a", "http://b")
+		w.send(`load{host="a"} 0-900=9`)
+		w.load(`{name: old, `+highLoad, 0)
+		w.runTo(100)
+		w.fail("b", true)
+		w.delete("old")
+		w.runTo(800)
+		w.fail("b", false)
+		assert.Contains(t, w.runTo(810), `b: High{host="a"} resolved`)
+	})
 }

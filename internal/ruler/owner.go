@@ -19,6 +19,7 @@ const linger = 100 * time.Microsecond
 type ownerPartition struct {
 	Replica
 	term       uint64
+	ledSince   time.Duration
 	ctx        context.Context
 	cancel     context.CancelFunc
 	dispatcher *notify.Dispatcher

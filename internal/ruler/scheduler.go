@@ -155,7 +155,7 @@ func (s *Scheduler) followClocks() {
 }
 
 func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
-	h := &ownerPartition{Replica: r, term: term, jobs: map[uint64]*job{}}
+	h := &ownerPartition{Replica: r, term: term, ledSince: s.cfg.Clock.Mono(), jobs: map[uint64]*job{}}
 	h.ctx, h.cancel = context.WithCancel(ctx)
 	h.dispatcher = notify.NewDispatcher(notify.DispatcherConfig{
 		Client: s.cfg.Notifier, State: r.Rules(), Log: h, Clock: s.cfg.Clock, Now: s.time.now, Logger: s.cfg.Logger, Guard: s.cfg.Guard,
@@ -164,7 +164,7 @@ func (s *Scheduler) lead(ctx context.Context, r Replica, term uint64) {
 			return s.namesakes(ctx, r, tenant, to, ending)
 		},
 		Resolutions: func(ctx context.Context, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
-			return s.resolutions(ctx, r, tenant, to, opening)
+			return s.resolutions(ctx, h, tenant, to, opening)
 		},
 	})
 	s.dispatching.Store(r.ID(), h)

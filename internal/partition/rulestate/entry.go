@@ -63,6 +63,8 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return RecordAhead{Group: m.Group, Expect: m.Expect, Ahead: *aheadFromProto(m.Ahead)}
 	case *rulestatepb.Op_Announce:
 		return Announce{Announcement: d.announcement(op.Announce.Announcement), Over: op.Announce.Over}
+	case *rulestatepb.Op_Asker:
+		return askerFromProto(op.Asker)
 	case *rulestatepb.Op_Stamp:
 		return Stamp{Tenant: op.Stamp.Tenant, External: d.labels(op.Stamp.External)}
 	case *rulestatepb.Op_Rewind:
@@ -73,7 +75,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 		return Remove{Group: m.Group, Catalog: m.Catalog, Expect: m.Expect, FormerGaps: m.FormerGaps}
 	case *rulestatepb.Op_Deliver:
 		m := op.Deliver
-		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved}
+		return Deliver{Tenant: m.Tenant, To: m.To, At: m.At, Firing: m.Firing, Resolved: m.Resolved, Checked: m.Checked}
 	case *rulestatepb.Op_Discard:
 		return Discard{Tenant: op.Discard.Tenant, Pages: op.Discard.Pages, Settled: op.Discard.Settled}
 	}
@@ -133,7 +135,7 @@ func (r Remove) toProto() *rulestatepb.Op {
 
 func (d Deliver) toProto() *rulestatepb.Op {
 	return &rulestatepb.Op{Op: &rulestatepb.Op_Deliver{Deliver: &rulestatepb.Deliver{
-		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved,
+		Tenant: d.Tenant, To: d.To, At: d.At, Firing: d.Firing, Resolved: d.Resolved, Checked: d.Checked,
 	}}}
 }
 

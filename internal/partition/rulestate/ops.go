@@ -10,7 +10,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// An Op is one change to a rule state: a Define, Advance, Early, RecordAhead, Rewind, Remove, Stamp, Deliver, Discard or Announce.
+// An Op is one change to a rule state: a Define, Advance, Early, RecordAhead, Rewind, Remove, Stamp, Deliver, Discard, Announce or Asker.
 type Op interface {
 	toProto() *rulestatepb.Op
 	apply(s *State) bool

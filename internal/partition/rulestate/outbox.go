@@ -32,6 +32,8 @@ type Delivery struct {
 	At int64
 	// Resolved is set once it has taken the resolution too.
 	Resolved bool
+	// Checked says that a leader has asked for the destination's routes after the page's turn, so that its resolution need wait for no answer.
+	Checked bool
 }
 
 // Delivery returns what a destination has taken of the page, if anything.
@@ -129,6 +131,8 @@ type Deliver struct {
 	To               uint64
 	At               int64
 	Firing, Resolved []uint64
+	// Checked needs release.CheckedTurns.
+	Checked []uint64
 }
 
 func (d Deliver) apply(s *State) bool {
@@ -144,6 +148,14 @@ func (d Deliver) apply(s *State) bool {
 			p.Deliveries = slices.Clone(p.Deliveries)
 			for i, r := range p.Deliveries {
 				p.Deliveries[i].Resolved = r.Resolved || (r.To == d.To && p.EndsAt != 0)
+			}
+		})
+	}
+	for _, id := range d.Checked {
+		s.outbox.edit(d.Tenant, id, func(p *Page) {
+			p.Deliveries = slices.Clone(p.Deliveries)
+			for i, r := range p.Deliveries {
+				p.Deliveries[i].Checked = r.Checked || r.To == d.To
 			}
 		})
 	}

@@ -16,6 +16,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
+	m.Askers = codec.Convert(s.askers, Asker.message)
 	m.FormerGaps, m.GapsForgottenAt = s.formerGapsToProto(), s.gapsForgottenAt
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
 		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
@@ -32,6 +33,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s := New()
 	s.removedAt = m.RemovedAt
 	s.outbox.lastID = m.LastPage
+	s.askers = codec.Convert(m.Askers, askerFromProto)
 	var d decoder
 	for _, g := range m.Groups {
 		s.groups[g.Id] = d.group(g)
@@ -121,7 +123,7 @@ func (p *Page) toProto(tenant string) *rulestatepb.Page {
 		Tenant: tenant, Id: p.ID, Labels: p.Labels, Annotations: p.Annotations, StartsAt: p.StartsAt, EndsAt: p.EndsAt,
 		Group: p.Rule.Group, Rule: uint64(p.Rule.Key), Settled: p.Settled, External: p.External, Stamped: p.Stamped,
 		Deliveries: codec.Convert(p.Deliveries, func(d Delivery) *rulestatepb.Delivery {
-			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved}
+			return &rulestatepb.Delivery{To: d.To, At: d.At, Resolved: d.Resolved, Checked: d.Checked}
 		}),
 	}
 }
@@ -130,6 +132,8 @@ func (d *decoder) page(m *rulestatepb.Page) *Page {
 	return &Page{
 		ID: m.Id, Labels: d.labels(m.Labels), Annotations: d.labels(m.Annotations), StartsAt: m.StartsAt, EndsAt: m.EndsAt,
 		Rule: RuleID{m.Group, RuleKey(m.Rule)}, Settled: m.Settled, External: d.labels(m.External), Stamped: m.Stamped,
-		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery { return Delivery{To: m.To, At: m.At, Resolved: m.Resolved} }),
+		Deliveries: codec.Convert(m.Deliveries, func(m *rulestatepb.Delivery) Delivery {
+			return Delivery{To: m.To, At: m.At, Resolved: m.Resolved, Checked: m.Checked}
+		}),
 	}
 }

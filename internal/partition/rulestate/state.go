@@ -203,6 +203,8 @@ type State struct {
 	outbox    outbox
 	// announcements are by tenant and labels.
 	announcements map[string]Announcement
+	// askers are in the order of the log.
+	askers []Asker
 	// formerGaps are by group and rule. See former_gaps.go.
 	formerGaps      map[uint64]map[RuleKey]FormerGap
 	gapsForgottenAt uint64
@@ -256,6 +258,7 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	maps.DeleteFunc(s.ahead, func(id uint64, _ *Ahead) bool { return s.groups[id] == nil })
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
+	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
 	for _, f := range s.allFormerGaps() {
 		if f.Tenant == tenant {
 			s.forgetFormerGap(f.Rule)

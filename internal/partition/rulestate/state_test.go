@@ -83,6 +83,20 @@ func TestARestoredStateCarriesOnAlike(t *testing.T) {
 	require.Equal(t, s.Pages("acme"), restored.Pages("acme"))
 }
 
+func TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns(t *testing.T) {
+	minute := askerMemory.Milliseconds()
+	s, err := Restore(stateAfter(t, define, fire, deliver, Deliver{Tenant: "acme", To: 7, Checked: []uint64{1}},
+		Asker{"acme", 1, 100}, Asker{"acme", 2, 200}, Asker{"other", 3, 200}, Asker{"acme", 2, 150 + minute}).Snapshot())
+	require.NoError(t, err)
+	require.Equal(t, []Delivery{{To: 7, At: 120, Checked: true}}, s.Pages("acme")[0].Deliveries)
+	require.Equal(t, []model.Partition{2}, s.Askers("acme", 0))
+	require.Empty(t, s.Askers("acme", 200+2*minute))
+
+	s.DeleteTenant("acme", 9)
+	require.Empty(t, s.Askers("acme", 0))
+	require.Equal(t, []model.Partition{3}, s.Askers("other", 0))
+}
+
 func TestAMalformedEntryChangesNothing(t *testing.T) {
 	s, entry := New(), Entry(define, fire)
 	require.Error(t, s.Apply(entry[:len(entry)-1]).(error))

@@ -147,6 +147,8 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			}
 			if repeat || len(state.batchesToTry(d.news(r, state, p), mono)) > 0 {
 				d.start(ctx, r, state, repeat, func() error { return d.deliver(ctx, r, state, repeat) })
+			} else if task := d.checkAhead(ctx, r, state, p); task != nil {
+				d.start(ctx, r, state, false, task)
 			} else if p.wait > 0 {
 				next = min(next, p.wait)
 			}

@@ -42,6 +42,9 @@ type plan struct {
 	finished []*rulestate.Page
 	// lingering have ended, but are left firing for now.
 	lingering []*rulestate.Page
+	// unchecked still fire, and should have had their turn by now, though no answer about the routes has shown that.
+	// newlyChecked still fire and need wait for no answer, but the rule state does not yet say so.
+	unchecked, newlyChecked []*rulestate.Page
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
 }
@@ -53,9 +56,13 @@ type shownTimer struct {
 	seen map[uint64]time.Duration
 	// longestTurn takes the place of maxShown if it is longer. It is from the destination's routes, which are read again from learnAt on.
 	longestTurn, learnAt time.Duration
-	// unanswered counts the questions for the routes in a row that got no answer. No page is cut short before unknownUntil, when the next is due.
+	// unanswered counts the questions for the routes in a row that got no answer. Before unknownUntil, when the next is due, a page
+	// is cut short only if it had already had its turn at the last answer.
 	unanswered   int
 	unknownUntil time.Duration
+	// answeredAt is when that answer came, if answered.
+	answeredAt time.Duration
+	answered   bool
 	// started is when the destination last started, if knowsStart.
 	started    time.Duration
 	knowsStart bool
@@ -68,7 +75,8 @@ type shownTimer struct {
 // The delay is skipped if later pages of the same alert will together be shown for maxShown, so that an alert
 // that flapped for hours is not replayed for hours.
 func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono time.Duration) (p plan) {
-	bound := max(maxShown, h.longestTurn)
+	turn := max(maxShown, h.longestTurn)
+	bound := turn
 	if mono < h.unknownUntil {
 		bound = anyTurn
 	}
@@ -104,10 +112,19 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		}
 		h.seen[page.ID] = since
 		shown := max(mono-since, time.Duration(now-delivery.At)*time.Millisecond)
-		switch left := h.stillToShow(page, bound, shown, mono); {
+		wholeTurn := h.afterRestart(turn, shown, mono)
+		hadTurn := shown >= wholeTurn
+		checked := h.answered && shown-(mono-h.answeredAt) >= wholeTurn
+		switch left := leastShown(page, h.afterRestart(bound, shown, mono)) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)
-		case left <= 0 || ahead[string(page.Labels)] >= bound:
+			if hadTurn && !checked {
+				p.unchecked = append(p.unchecked, page)
+			}
+			if hadTurn && (checked || h.unanswered >= statusTries) && !delivery.Checked {
+				p.newlyChecked = append(p.newlyChecked, page)
+			}
+		case left <= 0 || checked || (hadTurn && delivery.Checked) || ahead[string(page.Labels)] >= bound:
 			p.resolved = append(p.resolved, page)
 		default:
 			p.lingering = append(p.lingering, page)
@@ -117,13 +134,13 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 	return p
 }
 
-// stillToShow returns for how much longer a page must be left firing. A destination that has restarted since it took the page has it
-// only from the next repeat, and needs a whole turn from then. But no page is shown for longer than it really fired.
-func (h *shownTimer) stillToShow(page *rulestate.Page, bound, shown, mono time.Duration) time.Duration {
+// afterRestart returns for how long in all a page must be shown to have a turn. A destination that has restarted since it took
+// the page has it only from the next repeat, and needs a whole turn from then.
+func (h *shownTimer) afterRestart(turn, shown, mono time.Duration) time.Duration {
 	if uptime := mono - h.started; h.knowsStart && uptime < shown {
-		bound += shown - uptime + repeatEvery + betweenRepeats
+		turn += shown - uptime + repeatEvery + betweenRepeats
 	}
-	return leastShown(page, bound) - shown
+	return turn
 }
 
 // leastShown is for how long a destination must have had a page before it is resolved. That of a page that still fires is not yet known, and zero.

@@ -22,7 +22,8 @@ import (
 
 // A late page is resolved before it has been shown for as long as it really fired only if Alertmanager has surely had
 // a turn for it. How long that takes depends on its routes, so those are read just before such a resolution. So is its
-// uptime, since a restart makes it forget the page.
+// uptime, since a restart makes it forget the page. If that question goes unanswered, the resolution waits, and the alert may outlast
+// its silence. So a late page that still fires after its turn is asked about then, and need not wait when it ends.
 
 const (
 	statusPath = "/api/v2/status"
@@ -151,18 +152,54 @@ func (c *Client) serveStatus(ctx context.Context, _ rpc.NodeID, r statusRequest)
 	return c.statusDirectly(ctx, destination, r.Tenant)
 }
 
+// cutShort reports whether a page that ends at some time would be shown for less time than it fired, if it were resolved now.
+func (d *Dispatcher) cutShort(r route, page *rulestate.Page, endsAt int64) bool {
+	delivery, _ := page.Delivery(d.Client.destinationID(r.destination))
+	return d.Now()-delivery.At+turnSlack.Milliseconds() < endsAt-page.StartsAt
+}
+
+func (d *Dispatcher) mayAsk(r route, state *routeState) bool {
+	return !IsPager(r.destination) && d.Clock.Mono() >= state.learnAt
+}
+
 // learnRoutes reads an outside Alertmanager's routes if one of some resolved pages is about to be cut short there, and they have
-// not been read lately. It reports whether it has asked. One that hides them is taken to have what it last showed, or the defaults.
+// not been read lately. It reports whether it has asked.
 func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState, resolved []*rulestate.Page) (asked bool) {
-	mono := d.Clock.Mono()
-	to, now := d.Client.destinationID(r.destination), d.Now()
-	cutShort := func(page *rulestate.Page) bool {
-		delivery, _ := page.Delivery(to)
-		return now-delivery.At+turnSlack.Milliseconds() < page.EndsAt-page.StartsAt
-	}
-	if IsPager(r.destination) || mono < state.learnAt || !slices.ContainsFunc(resolved, cutShort) {
+	if !d.mayAsk(r, state) || !slices.ContainsFunc(resolved, func(page *rulestate.Page) bool { return d.cutShort(r, page, page.EndsAt) }) {
 		return false
 	}
+	d.askForRoutes(ctx, r, state)
+	return true
+}
+
+// checkAhead returns the task, if one is due, that spares the late pages which still fire a wait for the routes when they end.
+// It asks for the routes, or records for later leaders that this has been done. Pages that came on time need neither.
+func (d *Dispatcher) checkAhead(ctx context.Context, r route, state *routeState, p plan) func() error {
+	late := func(page *rulestate.Page) bool {
+		g := d.State.Group(page.Rule.Group)
+		return g != nil && d.cutShort(r, page, g.Last)
+	}
+	op := rulestate.Deliver{Tenant: r.tenant, To: d.Client.destinationID(r.destination)}
+	for _, page := range p.newlyChecked {
+		if d.Client.Allows(release.CheckedTurns) && late(page) {
+			op.Checked = append(op.Checked, page.ID)
+		}
+	}
+	switch {
+	case len(op.Checked) > 0:
+		return func() error { return d.Log.Commit(ctx, op) }
+	case d.mayAsk(r, state) && slices.ContainsFunc(p.unchecked, late):
+		return func() error {
+			d.askForRoutes(ctx, r, state)
+			return nil
+		}
+	}
+	return nil
+}
+
+// askForRoutes asks once. An Alertmanager that hides its routes is taken to have what it last showed, or the defaults.
+func (d *Dispatcher) askForRoutes(ctx context.Context, r route, state *routeState) {
+	mono := d.Clock.Mono()
 	state.learnAt = mono + repeatEvery
 	status, err := d.Client.statusByAnyNode(ctx, r.destination, r.tenant)
 	if err != nil {
@@ -170,16 +207,15 @@ func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState
 			state.learnAt = mono + turnSlack
 			state.unknownUntil = state.learnAt
 		}
-		return true
+		return
 	}
-	state.unanswered = 0
+	state.unanswered, state.answeredAt, state.answered = 0, mono, true
 	if status.Hidden {
-		return true
+		return
 	}
 	state.longestTurn = status.LongestWait + turnSlack
 	if status.Uptime > 0 {
 		state.started, state.knowsStart = d.Clock.Mono()-status.Uptime, true
 		state.learnAt = mono + turnSlack
 	}
-	return true
 }

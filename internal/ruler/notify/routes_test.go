@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -328,21 +329,118 @@ func TestALatePageThatComesDueDuringACommitIsNotCutShort(t *testing.T) {
 	}
 }
 
-// A breach of an hour lies within a silence, which ends 30 s after it. A hold makes its first page half an hour late.
-// The Alertmanager takes alerts, but never answers a question.
-func TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor(t *testing.T) {
-	if knownbug.Open(t, "W23", "it still fires when its silence ends") {
-		return
+// A questioned Alertmanager takes alerts, and counts the questions for its status. Those hang from one time until another.
+type questioned struct {
+	configured
+	from, until time.Duration
+	questions   atomic.Int64
+}
+
+func (a *questioned) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost {
+		a.questions.Add(1)
 	}
+	if time.Since(a.began) < a.from {
+		return a.configured.RoundTrip(r)
+	}
+	return overloaded{a.configured, a.until, 0}.RoundTrip(r)
+}
+
+// evaluateUntil evaluates a window of sendPage's group every ten seconds, on time, and then the one in which its breach is over.
+func evaluateUntil(t *testing.T, r *recorder, end time.Time) {
+	advance := func(changes ...rulestate.Change) {
+		_ = r.Commit(t.Context(), rulestate.Advance{Group: 1, Revision: 1, Window: r.state.Group(1).Next, Next: time.Now().UnixMilli() + 10_000, Changes: changes})
+	}
+	for ; time.Now().Before(end); time.Sleep(10 * time.Second) {
+		advance()
+	}
+	advance(rulestate.Change{Rule: 1, Drop: []model.Labels{model.FromStrings("alertname", "A")}})
+}
+
+// resolvedAfter plays a breach whose first page is sent late, and which lasts for some time after that and ends on time.
+// It returns how long after its end it is resolved.
+func resolvedAfter(t *testing.T, late, lasts time.Duration, a *questioned) (after time.Duration) {
 	bubble.Test(t, func(t *testing.T) {
 		r := &recorder{state: rulestate.New(), began: time.Now()}
-		end := sendPage(t, r, clientOf(overloaded{configured{recorder: r}, time.Hour, 0}), r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
-		time.Sleep(30 * time.Minute)
-		end()
-		time.Sleep(30 * time.Second)
+		a.recorder = r
+		sendPage(t, r, clientOf(a), r.began.Add(-late), r.began.Add(time.Millisecond))
+		evaluateUntil(t, r, r.began.Add(lasts))
+		time.Sleep(time.Hour)
 
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
+		require.NotEmpty(t, r.resolved)
+		after = r.resolved[0] - lasts
 	})
+	return after
+}
+
+// A breach of an hour lies within a silence, which ends 10 s after it. A hold makes its first page half an hour late.
+func TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor(t *testing.T) {
+	for name, a := range map[string]*questioned{
+		"no question is answered":  {until: time.Hour},
+		"it stops answering":       {configured: configured{config: "route: {group_interval: 15m}"}, from: 30 * time.Minute, until: time.Hour},
+		"it had hidden its status": {from: 30 * time.Minute, until: time.Hour},
+	} {
+		assert.Less(t, resolvedAfter(t, 30*time.Minute, 30*time.Minute, a), 10*time.Second, "%s: it still fires when its silence ends", name)
+	}
+}
+
+func TestAPageThatBeganLateGetsALongTurnThoughSomeQuestionsFail(t *testing.T) {
+	for name, a := range map[string]*questioned{
+		"the first ones": {until: 20 * time.Minute},
+		"the last ones":  {from: 20 * time.Minute, until: time.Hour},
+	} {
+		a.config = "route: {group_interval: 45m}"
+		assert.GreaterOrEqual(t, resolvedAfter(t, 30*time.Minute, 30*time.Minute, a), 15*time.Minute, "%s: it is resolved before its group's turn", name)
+	}
+}
+
+func TestTheRoutesAreAskedForOnlyTwiceForALatePageAndNeverForOneOnTime(t *testing.T) {
+	for late, want := range map[time.Duration]int64{0: 0, 30 * time.Minute: 2} {
+		a := &questioned{configured: configured{config: "route: {group_interval: 1m}"}}
+		resolvedAfter(t, late, 30*time.Minute, a)
+		assert.Equal(t, want, a.questions.Load(), "%v late", late)
+	}
+}
+
+// The leader changes just before the breach ends.
+func TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileANewLeaderAsksForItsRoutes(t *testing.T) {
+	for _, answeredUntil := range []time.Duration{0, 20 * time.Minute} {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			a := &questioned{configured: configured{r, "route: {group_interval: 15m}"}, from: answeredUntil, until: time.Hour}
+			start := r.began.Add(-30 * time.Minute).UnixMilli()
+			alert := rulestate.Alert{Labels: model.FromStrings("alertname", "A"), FiredAt: start}
+			_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: start + 1, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}}})
+			lead := func(ctx context.Context) {
+				NewDispatcher(DispatcherConfig{
+					Client: clientOf(a), State: r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+					Now: func() int64 { return time.Now().UnixMilli() }, Expr: func(rulestate.RuleID) string { return "" },
+				}).Run(ctx)
+			}
+			go func() {
+				first, cancel := context.WithTimeout(t.Context(), 30*time.Minute-5*time.Second)
+				defer cancel()
+				lead(first)
+				lead(t.Context())
+			}()
+			evaluateUntil(t, r, r.began.Add(30*time.Minute))
+			time.Sleep(10 * time.Second)
+
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
+		})
+	}
+}
+
+// The breach, and 10 s later its silence, end just after the page's turn, while the first questions are unanswered.
+func TestAPageThatBeganLateDoesNotOutlastASilenceThatEndsJustAfterItsTurn(t *testing.T) {
+	if knownbug.Open(t, "W23", "it still fires when its silence ends") {
+		return
+	}
+	after := resolvedAfter(t, 30*time.Minute, maxShown+10*time.Second, &questioned{until: time.Hour})
+	require.Less(t, after, 10*time.Second, "it still fires when its silence ends")
 }

@@ -81,6 +81,7 @@ type Op struct {
 	//	*Op_RecordAhead
 	//	*Op_Stamp
 	//	*Op_Announce
+	//	*Op_Asker
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -213,6 +214,15 @@ func (x *Op) GetAnnounce() *Announce {
 	return nil
 }
 
+func (x *Op) GetAsker() *Asker {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Asker); ok {
+			return x.Asker
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -257,6 +267,10 @@ type Op_Announce struct {
 	Announce *Announce `protobuf:"bytes,10,opt,name=announce,proto3,oneof"`
 }
 
+type Op_Asker struct {
+	Asker *Asker `protobuf:"bytes,12,opt,name=asker,proto3,oneof"`
+}
+
 func (*Op_Define) isOp_Op() {}
 
 func (*Op_Advance) isOp_Op() {}
@@ -276,6 +290,8 @@ func (*Op_RecordAhead) isOp_Op() {}
 func (*Op_Stamp) isOp_Op() {}
 
 func (*Op_Announce) isOp_Op() {}
+
+func (*Op_Asker) isOp_Op() {}
 
 // Define creates a group, or moves it to a newer revision.
 type Define struct {
@@ -1216,12 +1232,14 @@ func (x *Remove) GetFormerGaps() bool {
 
 // Deliver records which pages an Alertmanager has accepted.
 type Deliver struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
-	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
-	Firing        []uint64               `protobuf:"varint,4,rep,packed,name=firing,proto3" json:"firing,omitempty"`
-	Resolved      []uint64               `protobuf:"varint,5,rep,packed,name=resolved,proto3" json:"resolved,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	To       uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	At       int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Firing   []uint64               `protobuf:"varint,4,rep,packed,name=firing,proto3" json:"firing,omitempty"`
+	Resolved []uint64               `protobuf:"varint,5,rep,packed,name=resolved,proto3" json:"resolved,omitempty"`
+	// From cluster version 8.
+	Checked       []uint64 `protobuf:"varint,6,rep,packed,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1309,13 @@ func (x *Deliver) GetResolved() []uint64 {
 	return nil
 }
 
+func (x *Deliver) GetChecked() []uint64 {
+	if x != nil {
+		return x.Checked
+	}
+	return nil
+}
+
 // Stamp gives external labels to those of a tenant's pages that have none yet. It needs cluster version 3.
 type Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1344,6 +1369,67 @@ func (x *Stamp) GetExternal() []byte {
 	return nil
 }
 
+// An Asker is a partition that has asked this one for namesakes. It needs cluster version 8.
+type Asker struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Asker) Reset() {
+	*x = Asker{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Asker) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Asker) ProtoMessage() {}
+
+func (x *Asker) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Asker.ProtoReflect.Descriptor instead.
+func (*Asker) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Asker) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Asker) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Asker) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // Announce notes that one of Tidemark's own alerts fires, or that it is over. It needs cluster version 3.
 type Announce struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1355,7 +1441,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1453,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1466,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -1410,7 +1496,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1508,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1521,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -1485,7 +1571,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1583,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1596,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Discard) GetTenant() string {
@@ -1547,13 +1633,15 @@ type Snapshot struct {
 	FormerGaps []*FormerGap `protobuf:"bytes,6,rep,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
 	// The newest catalog of a former gap that was forgotten for lack of room.
 	GapsForgottenAt uint64 `protobuf:"varint,7,opt,name=gaps_forgotten_at,json=gapsForgottenAt,proto3" json:"gaps_forgotten_at,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From cluster version 8.
+	Askers        []*Asker `protobuf:"bytes,12,rep,name=askers,proto3" json:"askers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1653,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1666,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -1630,6 +1718,13 @@ func (x *Snapshot) GetGapsForgottenAt() uint64 {
 	return 0
 }
 
+func (x *Snapshot) GetAskers() []*Asker {
+	if x != nil {
+		return x.Askers
+	}
+	return nil
+}
+
 // A FormerGap has left its group.
 type FormerGap struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1645,7 +1740,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1752,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1765,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -1730,7 +1825,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1837,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1850,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1860,7 +1955,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1872,7 +1967,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1885,7 +1980,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -1979,7 +2074,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2086,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2099,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Page) GetTenant() string {
@@ -2092,17 +2187,19 @@ func (x *Page) GetStamped() bool {
 }
 
 type Delivery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	To            uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
-	At            int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Resolved      bool                   `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	To       uint64                 `protobuf:"fixed64,1,opt,name=to,proto3" json:"to,omitempty"`
+	At       int64                  `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Resolved bool                   `protobuf:"varint,3,opt,name=resolved,proto3" json:"resolved,omitempty"`
+	// From cluster version 8.
+	Checked       bool `protobuf:"varint,4,opt,name=checked,proto3" json:"checked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2211,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2224,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2151,13 +2248,20 @@ func (x *Delivery) GetResolved() bool {
 	return false
 }
 
+func (x *Delivery) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
 var File_internal_partition_rulestate_rulestatepb_rulestate_proto protoreflect.FileDescriptor
 
 const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = "" +
 	"\n" +
 	"8internal/partition/rulestate/rulestatepb/rulestate.proto\x12\x12tidemark.rulestate\"1\n" +
 	"\x05Entry\x12(\n" +
-	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xbf\x04\n" +
+	"\x03ops\x18\x01 \x03(\v2\x16.tidemark.rulestate.OpR\x03ops\"\xf2\x04\n" +
 	"\x02Op\x124\n" +
 	"\x06define\x18\x01 \x01(\v2\x1a.tidemark.rulestate.DefineH\x00R\x06define\x127\n" +
 	"\aadvance\x18\x02 \x01(\v2\x1b.tidemark.rulestate.AdvanceH\x00R\aadvance\x121\n" +
@@ -2169,7 +2273,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\frecord_ahead\x18\b \x01(\v2\x1f.tidemark.rulestate.RecordAheadH\x00R\vrecordAhead\x121\n" +
 	"\x05stamp\x18\t \x01(\v2\x19.tidemark.rulestate.StampH\x00R\x05stamp\x12:\n" +
 	"\bannounce\x18\n" +
-	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounceB\x04\n" +
+	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounce\x121\n" +
+	"\x05asker\x18\f \x01(\v2\x19.tidemark.rulestate.AskerH\x00R\x05askerB\x04\n" +
 	"\x02op\"\xc9\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
@@ -2252,16 +2357,21 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\acatalog\x18\x02 \x01(\x04R\acatalog\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x1f\n" +
 	"\vformer_gaps\x18\x04 \x01(\bR\n" +
-	"formerGaps\"u\n" +
+	"formerGaps\"\x8f\x01\n" +
 	"\aDeliver\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06firing\x18\x04 \x03(\x04R\x06firing\x12\x1a\n" +
-	"\bresolved\x18\x05 \x03(\x04R\bresolved\";\n" +
+	"\bresolved\x18\x05 \x03(\x04R\bresolved\x12\x18\n" +
+	"\achecked\x18\x06 \x03(\x04R\achecked\";\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\bexternal\x18\x02 \x01(\fR\bexternal\"d\n" +
+	"\bexternal\x18\x02 \x01(\fR\bexternal\"C\n" +
+	"\x05Asker\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"d\n" +
 	"\bAnnounce\x12D\n" +
 	"\fannouncement\x18\x01 \x01(\v2 .tidemark.rulestate.AnnouncementR\fannouncement\x12\x12\n" +
 	"\x04over\x18\x02 \x01(\bR\x04over\"\x9a\x01\n" +
@@ -2274,7 +2384,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"\xdd\x02\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"\x90\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -2284,7 +2394,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\rannouncements\x18\x05 \x03(\v2 .tidemark.rulestate.AnnouncementR\rannouncements\x12>\n" +
 	"\vformer_gaps\x18\x06 \x03(\v2\x1d.tidemark.rulestate.FormerGapR\n" +
 	"formerGaps\x12*\n" +
-	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\"\x92\x01\n" +
+	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\x121\n" +
+	"\x06askers\x18\f \x03(\v2\x19.tidemark.rulestate.AskerR\x06askers\"\x92\x01\n" +
 	"\tFormerGap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
@@ -2332,11 +2443,12 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\asettled\x18\n" +
 	" \x01(\bR\asettled\x12\x1a\n" +
 	"\bexternal\x18\v \x01(\fR\bexternal\x12\x18\n" +
-	"\astamped\x18\f \x01(\bR\astamped\"F\n" +
+	"\astamped\x18\f \x01(\bR\astamped\"`\n" +
 	"\bDelivery\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x1a\n" +
-	"\bresolved\x18\x03 \x01(\bR\bresolvedBJZHgithub.com/harborlight/tidemark/internal/partition/rulestate/rulestatepbb\x06proto3"
+	"\bresolved\x18\x03 \x01(\bR\bresolved\x12\x18\n" +
+	"\achecked\x18\x04 \x01(\bR\acheckedBJZHgithub.com/harborlight/tidemark/internal/partition/rulestate/rulestatepbb\x06proto3"
 
 var (
 	file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescOnce sync.Once
@@ -2350,7 +2462,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -2367,15 +2479,16 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Remove)(nil),       // 12: tidemark.rulestate.Remove
 	(*Deliver)(nil),      // 13: tidemark.rulestate.Deliver
 	(*Stamp)(nil),        // 14: tidemark.rulestate.Stamp
-	(*Announce)(nil),     // 15: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 16: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 17: tidemark.rulestate.Discard
-	(*Snapshot)(nil),     // 18: tidemark.rulestate.Snapshot
-	(*FormerGap)(nil),    // 19: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 20: tidemark.rulestate.Group
-	(*Rule)(nil),         // 21: tidemark.rulestate.Rule
-	(*Page)(nil),         // 22: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 23: tidemark.rulestate.Delivery
+	(*Asker)(nil),        // 15: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 16: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 17: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 18: tidemark.rulestate.Discard
+	(*Snapshot)(nil),     // 19: tidemark.rulestate.Snapshot
+	(*FormerGap)(nil),    // 20: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 21: tidemark.rulestate.Group
+	(*Rule)(nil),         // 22: tidemark.rulestate.Rule
+	(*Page)(nil),         // 23: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 24: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -2385,34 +2498,36 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	11, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
 	12, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
 	13, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	17, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	18, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
 	9,  // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
 	14, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	15, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	4,  // 11: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 12: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	5,  // 13: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	5,  // 14: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	8,  // 15: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	6,  // 16: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	10, // 17: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	16, // 18: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	20, // 19: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	22, // 20: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	16, // 21: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	19, // 22: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	5,  // 23: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	21, // 24: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	10, // 25: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	6,  // 26: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 27: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 28: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	23, // 29: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	16, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	15, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	4,  // 12: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
+	6,  // 13: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	5,  // 14: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	5,  // 15: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	8,  // 16: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	6,  // 17: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	10, // 18: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	17, // 19: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	21, // 20: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	23, // 21: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	17, // 22: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	20, // 23: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	15, // 24: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	5,  // 25: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	22, // 26: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	10, // 27: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	6,  // 28: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	8,  // 29: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	5,  // 30: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	24, // 31: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2431,6 +2546,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 		(*Op_RecordAhead)(nil),
 		(*Op_Stamp)(nil),
 		(*Op_Announce)(nil),
+		(*Op_Asker)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2438,7 +2554,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
