@@ -434,11 +434,11 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W70](bug-w70-two-recorders-of-a-left-out-series.md): an alert went on with the wrong one of two values that were left out.
 - [W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md): a receiver that is no Alertmanager was posted a silence.
 - [W72](bug-w72-a-silent-witness-delays-pages.md): a witness that did not answer delayed pages.
-- [W81](bug-w81-a-failing-recorder-moves.md) **(open)**: a failing recorder moved, and its readers paged for the series that had been left out. They still can if it had stored none of a metric that it shares.
+- [W81](bug-w81-a-failing-recorder-moves.md): a failing recorder moved, and its readers paged for the series that had been left out.
 - [W82](bug-w82-endless-edits-hold-a-reader.md): before an upgrade was finalized, endless edits of a group held the readers of its alerts.
 - [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md): a merged gap held all its readers for the longest interval of its parts.
 - [W84](bug-w84-a-mended-recorder-holds-its-readers.md): a failing recorder was mended or dropped, and its readers missed a breach.
-- [W85](bug-w85-a-successor-without-series-holds-its-readers.md) **(open)**: a moved recorder that has no series holds its readers, which miss a breach.
+- [W85](bug-w85-a-successor-without-series-holds-its-readers.md): a moved recorder that had no series held its readers, which missed a breach.
 - [W86](bug-w86-an-early-total-pages-for-its-recorders-hole.md): a total beside a lost block paged for a hole that its recorder read.
 - [W87](bug-w87-an-early-total-reads-an-older-view.md): a total beside a lost block could read less than was checked for it.
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.

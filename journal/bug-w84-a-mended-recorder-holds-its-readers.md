@@ -23,4 +23,4 @@ Nothing beyond what W81's page says.
 
 ## How it was attacked
 
-A second reader found that a working successor still holds the readers if it has no series, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md).
+A second reader found that a working successor still held the readers if it had no series, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md).

@@ -1,6 +1,4 @@
-# W85: a moved recorder that has no series holds its readers
-
-**This bug is open.**
+# W85: a moved recorder that had no series held its readers
 
 ## How it showed
 
@@ -9,13 +7,18 @@ An alert that counts its metric had a breach of 40 s some two minutes after the 
 
 ## The cause
 
-If a rule has left its group and another records its metric, the gap lasts while that metric has no series, for up to five minutes. A successor that gives nothing leaves the same points as one that fails.
+If a rule had left its group and another recorded its metric, the gap lasted while that metric had no series, for up to five minutes. A successor that gives nothing leaves the same points as one that fails.
 
-## What was tried
+## The fix
 
-We took out that clause of `seesLastPoints`. The breach then paged, but the case of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced` in which all series were left out paged falsely. That is worse, so the clause stays.
-As for what is left of W81, a rule would have to keep the window of its first result. That is a new format, and was not built.
+From cluster version 8 the reader goes by whether the successor has had a result, and by whether the old rule had one after its gap. [W81's page](bug-w81-a-failing-recorder-moves.md#the-fix) has the design and its cost.
+A gap from before that version is treated as it was, and so is a merged one.
 
-## The test
+## The tests
 
-`TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries`, in `internal/ruler`, is marked as expected to fail.
+`TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries`, in `internal/ruler`, is the first case, whose gap ends before the move. The first case of `TestAReaderOfAMovedRecorderGoesOnUnlessASuccessorOwesAResult` has a gap that lasts until the move.
+`TestAReaderAsksAnotherNodeForTheResultsThatItsOwnReplicaLacks` has the request between nodes. All three miss their page without the fix.
+
+## What failed first
+
+We took out that clause of `seesLastPoints`, with nothing in its place. The breach then paged, but the case of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced` in which all series were left out paged falsely.

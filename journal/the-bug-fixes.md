@@ -100,7 +100,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 
 ### Nothing has been built for what is left
 
-These have neither a failed attempt nor a proof for all that is left. A quick trial by hand, as for W85, does not count as an attempt.
+These have neither a failed attempt nor a proof for all that is left. A quick trial by hand does not count as an attempt.
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
@@ -111,8 +111,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 4,096 routes to one node is late while nothing has failed | A yet higher bound. Beyond any bound the choice is the same |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
-| [W81](bug-w81-a-failing-recorder-moves.md) | A recorder of a shared metric that moves while all its series are left out, and whose successor fails | Keeping the window of each rule's first result, which is a new format. The points alone look like those of a rule that was dropped |
-| [W85](bug-w85-a-successor-without-series-holds-its-readers.md) | A missed breach while a moved recorder works and has no series | The same as for W81. Not holding the readers pages falsely if the successor fails |
 | [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
 | [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Such a list is only late, and rightly marked |
@@ -122,7 +120,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
 - **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)). A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
-- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged or inherited gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)). A merged gap holds its readers for its whole span, which can lose a page as in W43 ([W44](bug-w44-a-gap-is-forgotten.md#what-it-cost)).
+- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)). A merged gap holds its readers for its whole span, which can lose a page as in W43 ([W44](bug-w44-a-gap-is-forgotten.md#what-it-cost)).
 - **Lists during an upgrade.** Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can confirm a list of rules or alerts that is old ([P62](bug-p62-former-voters-confirm-a-list.md#what-is-left), [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left)). An earlier build's replica also still counts while it is starting ([P69](bug-p69-a-starting-replica-confirms-a-list.md#what-it-cost)).
 - **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
 - **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).

@@ -183,6 +183,8 @@ const (
 	FormerGaps Version = 7
 	// FailedRecorders has a gap say for how long its rule has failed since, so that no reader goes by its last points.
 	FailedRecorders Version = 7
+	// KnownResults has a recording rule and its gaps say when it has had results, so that readers know whether a moved rule's successor has taken over.
+	KnownResults Version = 8
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.

@@ -378,9 +378,6 @@ func TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced(t *testin
 
 // The only series of the recorder is left out, and another group records the metric too. The successor fails from 220 s to 400 s.
 func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t *testing.T) {
-	if knownbug.Open(t, "W81", "a false page") {
-		return
-	}
 	for _, full := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")
@@ -406,9 +403,6 @@ func TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric(t 
 
 // The only series of the recorder is left out, and ends at 200 s. The rule then moves, and works. The metric busy has a breach from 340 s to 380 s.
 func TestAReaderGoesOnIfTheSuccessorOfARecorderWorksAndHasNoSeries(t *testing.T) {
-	if knownbug.Open(t, "W85", "a missed page") {
-		return
-	}
 	const recorder = `{record: each, expr: load > 0}`
 	for _, full := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {

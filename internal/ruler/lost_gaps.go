@@ -99,7 +99,8 @@ func lackingParts(latest rulestate.Gap, known []catalog.DroppedGap) (lacking []c
 		}
 		if !slices.ContainsFunc(known, covers) {
 			lacking = append(lacking, catalog.DroppedGap{
-				Metric: latest.Metric, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: max(gap.Interval, latest.Interval), Derived: true,
+				Metric: latest.Metric, From: gap.From, To: gap.End(), Cause: gap.Cause, Result: gap.Result,
+				Interval: max(gap.Interval, latest.Interval), Derived: true,
 			})
 		}
 	}

@@ -62,6 +62,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
+	rpc.HandleJSON(cfg.Network, methodRecordings, s.serveRecordings)
 	return s
 }
 

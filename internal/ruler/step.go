@@ -284,6 +284,9 @@ func (s *step) showGaps(state *rulestate.Group) {
 	s.work.window.SetGapHistories(s.cfg.allows(release.GapHistories))
 	s.work.window.SetFailedRecorders(s.cfg.allows(release.FailedRecorders))
 	s.work.window.SetNamedGaps(s.cfg.allows(release.FormerGaps))
+	if s.cfg.allows(release.KnownResults) {
+		s.work.window.SetSuccessors(rules.Successors{Of: s.recordingsOf, Lateness: s.tenant.Settings.Lateness()})
+	}
 	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
 		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))
 	}

@@ -27,6 +27,8 @@ type DroppedGap struct {
 	From  int64 `json:"from"`
 	To    int64 `json:"to"`
 	Cause int64 `json:"cause"`
+	// Result, from release.KnownResults on, is too. A merged gap has none.
+	Result int64 `json:"result,omitempty"`
 	// Interval is the group's, in milliseconds.
 	Interval int64 `json:"interval"`
 	// Derived says that the rule may have read others, so that what it did record may be wrong.

@@ -146,14 +146,14 @@ func (d Discard) toProto() *rulestatepb.Op {
 func (c Change) toProto() *rulestatepb.Change {
 	bytesOf := func(ls model.Labels) []byte { return ls }
 	return &rulestatepb.Change{
-		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
+		Rule: uint64(c.Rule), Error: []byte(c.Error), Gap: c.Gap.toProto(), Results: c.Results.toProto(), Put: codec.Convert(c.Put, Alert.toProto),
 		Drop: codec.Convert(c.Drop, bytesOf), Appeared: codec.Convert(c.Appeared, bytesOf), Vanished: codec.Convert(c.Vanished, bytesOf),
 	}
 }
 
 func (d *decoder) change(m *rulestatepb.Change) Change {
 	return Change{
-		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Put: codec.Convert(m.Put, d.alert),
+		Rule: RuleKey(m.Rule), Error: string(m.Error), Gap: gapFromProto(m.Gap), Results: resultsFromProto(m.Results), Put: codec.Convert(m.Put, d.alert),
 		Drop: codec.Convert(m.Drop, d.labels), Appeared: codec.Convert(m.Appeared, d.labels), Vanished: codec.Convert(m.Vanished, d.labels),
 	}
 }
@@ -164,14 +164,14 @@ func (g Gap) toProto() *rulestatepb.Gap {
 	}
 	return &rulestatepb.Gap{
 		From: g.From, To: g.To, Cause: g.Cause, Interval: g.Interval, Revision: g.Revision, Fed: g.Fed, Failed: g.Failed,
-		Metric: []byte(g.Metric), Earlier: codec.Convert(g.Earlier, Gap.toProto),
+		Result: g.Result, Metric: []byte(g.Metric), Earlier: codec.Convert(g.Earlier, Gap.toProto),
 	}
 }
 
 func gapFromProto(m *rulestatepb.Gap) Gap {
 	g := Gap{
 		From: m.GetFrom(), To: m.GetTo(), Cause: m.GetCause(), Interval: m.GetInterval(), Revision: m.GetRevision(), Fed: m.GetFed(), Failed: m.GetFailed(),
-		Metric: string(m.GetMetric()),
+		Result: m.GetResult(), Metric: string(m.GetMetric()),
 	}
 	for _, earlier := range m.GetEarlier() {
 		g.Earlier = append(g.Earlier, gapFromProto(earlier))

@@ -124,8 +124,9 @@ type Change struct {
 	Drop []model.Labels
 	// Appeared and Vanished change the rule's outputs.
 	Appeared, Vanished []model.Labels
-	// Gap, unless it is zero, replaces the rule's.
-	Gap Gap
+	// Gap, unless it is zero, replaces the rule's. So do Results.
+	Gap     Gap
+	Results Results
 }
 
 func (a Advance) apply(s *State) bool {
@@ -151,6 +152,7 @@ func (a Advance) apply(s *State) bool {
 				if !c.Gap.IsZero() {
 					r.Gap = c.Gap
 				}
+				r.Results = cmp.Or(c.Results, r.Results)
 				r.Alerts = s.changeAlerts(&g, r, c)
 				r.Outputs = changeOutputs(r.Outputs, c)
 			}
@@ -236,6 +238,9 @@ func (w Rewind) apply(s *State) bool {
 		s.adopt(&g, r, math.MaxInt64)
 		r.First = min(r.First, w.Next)
 		r.Gap = r.Gap.endedBy(w.At)
+		if max(r.Results.From, r.Results.To, r.Results.Again) > w.At {
+			r.Results = Results{}
+		}
 		var c Change
 		for _, a := range r.Alerts {
 			if max(a.ActiveAt, a.FiredAt) > w.At {

@@ -82,6 +82,7 @@ func byKey(a, b Rule) int { return cmp.Compare(a.Key, b.Key) }
 func (r Rule) toProto() *rulestatepb.Rule {
 	return &rulestatepb.Rule{
 		Key: uint64(r.Key), Name: r.Name, First: r.First, Since: r.Since, Retired: r.Retired, Error: []byte(r.Error), Gap: r.Gap.toProto(),
+		Results: r.Results.toProto(),
 		Alerts: codec.ConvertMap(r.Alerts, func(_ string, a Alert) *rulestatepb.Alert {
 			m := a.toProto()
 			m.Page = a.page
@@ -98,6 +99,7 @@ func (r Rule) toProto() *rulestatepb.Rule {
 
 func (d *decoder) rule(m *rulestatepb.Rule) Rule {
 	r := Rule{Key: RuleKey(m.Key), Name: m.Name, First: m.First, Since: m.Since, Retired: m.Retired, Error: string(m.Error), Gap: gapFromProto(m.Gap)}
+	r.Results = resultsFromProto(m.Results)
 	if len(m.Alerts) > 0 {
 		r.Alerts = make(map[string]Alert, len(m.Alerts))
 	}

@@ -90,6 +90,8 @@ type Rule struct {
 	Outputs map[string]struct{}
 	// Gap is zero unless the rule's output has been short.
 	Gap Gap
+	// Results are those of a recording rule.
+	Results Results
 }
 
 // spent reports whether a rule is retired and has nothing left to keep.
@@ -112,6 +114,9 @@ type Gap struct {
 	// Failed, from release.FailedRecorders on, is the last of the windows straight after To in which the rule failed while a query could
 	// still see its last points. Those windows have no points, so unlike the gap's own they say nothing of which series are whole.
 	Failed int64 `json:",omitempty"`
+	// Result, from release.KnownResults on, is the last window up to the gap's end in which its recording rule had a result, or
+	// the first one after its end. In that case the rule has replaced its short points itself.
+	Result int64 `json:",omitempty"`
 	// Metric, from release.FormerGaps on, names a recording rule for a catalog that has never had it. Earlier gaps go by that of the latest.
 	Metric string `json:"-"`
 	// Earlier are the rule's gaps before this one, oldest first. They have no Earlier of their own.

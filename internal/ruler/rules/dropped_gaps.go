@@ -12,16 +12,16 @@ import (
 
 // A DroppedGap is the gap of a recording rule that has left its group, with the fields of catalog.DroppedGap.
 type DroppedGap struct {
-	Metric, Hashes            string
-	From, To, Cause, Interval int64
-	Derived                   bool
+	Metric, Hashes                    string
+	From, To, Cause, Result, Interval int64
+	Derived                           bool
 }
 
 // ShortOutput returns the gap as readers need it. It belongs to no group, and so to no circle of groups.
 func (d DroppedGap) ShortOutput() ShortOutput {
 	return ShortOutput{
 		name: d.Metric, recording: true, interval: time.Duration(d.Interval) * time.Millisecond,
-		gap: rulestate.Gap{From: d.From, To: d.To, Cause: d.Cause}, derived: d.Derived, dropped: true,
+		gap: rulestate.Gap{From: d.From, To: d.To, Cause: d.Cause, Result: d.Result}, derived: d.Derived, dropped: true,
 	}
 }
 
@@ -45,7 +45,7 @@ func (g *Graph) Ceases(id uint64, key rulestate.RuleKey) bool {
 // a selector reads. It reports false if that would make no difference to the window.
 func (g *Graph) prolonged(o ShortOutput, s selector, window int64) (_ ShortOutput, matters bool) {
 	oldest := window - s.back.Milliseconds()
-	if oldest > o.gap.To+lookback.Milliseconds() || o.affects(s, window) || !(o.dropped || g.Ceases(o.rule.Group, o.rule.Key)) {
+	if oldest > o.gap.To+lookback.Milliseconds() || o.gap.Result > o.gap.End() || o.affects(s, window) || !(o.dropped || g.Ceases(o.rule.Group, o.rule.Key)) {
 		return o, false
 	}
 	o.gap.Failed = oldest
@@ -54,6 +54,7 @@ func (g *Graph) prolonged(o ShortOutput, s selector, window int64) (_ ShortOutpu
 
 // prolongLeftGaps extends the gaps of rules that have left their groups to the times at which a rule still sees their last points.
 // A successor takes over their series, but it may fail or begin later, and has no gap of its own to say so. So the points are asked.
+// The series that were left out have none, and for those the successors are asked.
 func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) error {
 	for i := range w.dependencyGaps {
 		for _, s := range r.reads {
@@ -66,7 +67,13 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 			if err != nil && !isFault(err) {
 				return err
 			}
-			if seen || err != nil {
+			lasts := seen || err != nil
+			if !lasts {
+				if lasts, err = w.awaitsSuccessor(ctx, w.dependencyGaps[i], s, o.gap.End()); err != nil {
+					return err
+				}
+			}
+			if lasts {
 				w.dependencyGaps[i] = o
 			}
 		}
@@ -75,20 +82,23 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 }
 
 // seesLastPoints reports whether a prolonged gap's last points are still the newest at its end. If all series were left out
-// there are none, and it lasts until a successor has some.
+// there are none. A gap that has no Result then lasts until a successor has some, since nothing else may tell that it works.
 func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput, s selector) (bool, error) {
 	// The To of a dropped gap includes the windows in which its rule failed, so its last points may be as early as its cause.
-	name, from := o.name, max(o.gap.From, o.gap.Cause)
+	name, from, to := o.name, max(o.gap.From, o.gap.Cause), o.gap.To
 	if o.covers != nil {
 		name, from = s.name, o.gap.From
+	}
+	if o.gap.Result != 0 {
+		from, to = o.gap.Result, o.gap.Result
 	}
 	if name == "" {
 		return true, nil
 	}
 	metric := fmt.Sprintf("{__name__=%q}", name)
-	text := fmt.Sprintf("count(timestamp(%s) >= %.3f <= %.3f)", metric, float64(from)/1000, float64(o.gap.To)/1000)
+	text := fmt.Sprintf("count(timestamp(%s) >= %.3f <= %.3f)", metric, float64(from)/1000, float64(to)/1000)
 	succeeded := slices.ContainsFunc(w.out.graph.records[name], func(id uint64) bool { return id != o.rule.Group })
-	if succeeded && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
+	if succeeded && o.gap.Result == 0 && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
 		text += " or absent(" + metric + ")"
 	}
 	expr, err := query.Prepare(text)
@@ -110,7 +120,7 @@ func (g *Graph) DroppedGaps(id uint64, gaps map[rulestate.RuleKey]rulestate.Gap)
 		if latest, ok := gaps[f.keys[i]]; ok {
 			for gap := range latest.All {
 				dropped = append(dropped, DroppedGap{
-					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Interval: f.Interval.Milliseconds(), Derived: derived,
+					Metric: name, From: gap.From, To: gap.End(), Cause: gap.Cause, Result: gap.Result, Interval: f.Interval.Milliseconds(), Derived: derived,
 				})
 			}
 		}

@@ -179,7 +179,7 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	if r.Recording && w.namedGaps && len(r.Name) <= maxGapName {
 		gap.Metric = r.Name
 	}
-	gap.To, gap.Failed = at, 0
+	gap.To, gap.Failed, gap.Result = at, 0, 0
 	gap.Cause = max(gap.Cause, cause)
 	w.gaps[r] = gap
 }
@@ -196,7 +196,7 @@ func asEarlier(gap rulestate.Gap) []rulestate.Gap {
 	}
 	first, second := all[0], all[1]
 	joined := rulestate.Gap{From: min(first.From, second.From), To: max(first.To, second.To), Cause: max(first.Cause, second.Cause), Fed: max(first.Fed, second.Fed)}
-	joined.Failed = max(first.Failed, second.Failed)
+	joined.Failed, joined.Result = max(first.Failed, second.Failed), second.Result
 	if first.Revision == second.Revision && first.Interval == second.Interval {
 		// Its windows are evenly spaced, so readers can still tell which series have all their points.
 		joined.Interval, joined.Revision = second.Interval, second.Revision
@@ -295,7 +295,7 @@ func (w *Window) flush(ctx context.Context, store Store) error {
 	return nil
 }
 
-// keepGaps adds to the changes the gaps that this window has extended. Each of their rules has an error.
+// keepGaps adds to the changes the gaps that this window has extended, each of whose rules has an error, or has given a Result.
 func (w *Window) keepGaps() {
 	if len(w.gaps) == 0 {
 		return
@@ -303,7 +303,10 @@ func (w *Window) keepGaps() {
 	changeOf := w.indexChanges()
 	for _, r := range w.group.Rules {
 		gap, ok := w.gaps[r]
-		if !ok || gap.End() != w.state.Next {
+		if !ok {
+			continue
+		}
+		if gap = w.withResult(r, gap); gap.End() != w.state.Next && gap.Result != w.state.Next {
 			continue
 		}
 		if i, changed := changeOf[r.Key]; changed {

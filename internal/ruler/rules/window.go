@@ -98,6 +98,8 @@ type Window struct {
 	circles         *Circles
 	unrecorded      []string
 	succession      Succession
+	successors      *Successors
+	recordings      map[uint64]Recordings
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -108,7 +110,7 @@ type Window struct {
 // NewWindow begins the window state.Next. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
-	w.recorded = map[*Rule]bool{}
+	w.recorded, w.recordings = map[*Rule]bool{}, map[uint64]Recordings{}
 	if gaps := state.Gaps(); len(gaps) > 0 {
 		for _, r := range g.Rules {
 			if gap, ok := gaps[r.Key]; ok {
@@ -243,7 +245,10 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		}
 	}
 	w.out.merge(r, out)
-	if size(change) > 0 || change.Error != before.Error {
+	if results := before.Results.With(w.state.Last, w.state.Next, err != nil); w.successors != nil && r.Recording && results != before.Results {
+		change.Results = results
+	}
+	if size(change) > 0 || change.Error != before.Error || change.Results.From != 0 {
 		w.keep(change)
 	}
 	return nil

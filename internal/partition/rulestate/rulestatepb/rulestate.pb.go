@@ -527,14 +527,16 @@ func (x *Advance) GetChanges() []*Change {
 
 // A Change is what one window did to one rule.
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rule          uint64                 `protobuf:"fixed64,1,opt,name=rule,proto3" json:"rule,omitempty"`
-	Error         []byte                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Put           []*Alert               `protobuf:"bytes,3,rep,name=put,proto3" json:"put,omitempty"`
-	Drop          [][]byte               `protobuf:"bytes,4,rep,name=drop,proto3" json:"drop,omitempty"`
-	Appeared      [][]byte               `protobuf:"bytes,5,rep,name=appeared,proto3" json:"appeared,omitempty"`
-	Vanished      [][]byte               `protobuf:"bytes,6,rep,name=vanished,proto3" json:"vanished,omitempty"`
-	Gap           *Gap                   `protobuf:"bytes,7,opt,name=gap,proto3" json:"gap,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Rule     uint64                 `protobuf:"fixed64,1,opt,name=rule,proto3" json:"rule,omitempty"`
+	Error    []byte                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Put      []*Alert               `protobuf:"bytes,3,rep,name=put,proto3" json:"put,omitempty"`
+	Drop     [][]byte               `protobuf:"bytes,4,rep,name=drop,proto3" json:"drop,omitempty"`
+	Appeared [][]byte               `protobuf:"bytes,5,rep,name=appeared,proto3" json:"appeared,omitempty"`
+	Vanished [][]byte               `protobuf:"bytes,6,rep,name=vanished,proto3" json:"vanished,omitempty"`
+	Gap      *Gap                   `protobuf:"bytes,7,opt,name=gap,proto3" json:"gap,omitempty"`
+	// From cluster version 8.
+	Results       *Results `protobuf:"bytes,12,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +620,74 @@ func (x *Change) GetGap() *Gap {
 	return nil
 }
 
+func (x *Change) GetResults() *Results {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+// Results say in which windows a recording rule has not failed. They need cluster version 8.
+type Results struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Again         int64                  `protobuf:"varint,3,opt,name=again,proto3" json:"again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Results) Reset() {
+	*x = Results{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Results) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Results) ProtoMessage() {}
+
+func (x *Results) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Results.ProtoReflect.Descriptor instead.
+func (*Results) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Results) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Results) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Results) GetAgain() int64 {
+	if x != nil {
+		return x.Again
+	}
+	return 0
+}
+
 // A Gap spans the windows in which a rule's output lacked series.
 type Gap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -631,15 +701,17 @@ type Gap struct {
 	// These have no earlier ones of their own.
 	Earlier []*Gap `protobuf:"bytes,7,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// From cluster version 7.
-	Failed        int64  `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
-	Metric        []byte `protobuf:"bytes,9,opt,name=metric,proto3" json:"metric,omitempty"`
+	Failed int64  `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Metric []byte `protobuf:"bytes,9,opt,name=metric,proto3" json:"metric,omitempty"`
+	// From cluster version 8.
+	Result        int64 `protobuf:"varint,12,opt,name=result,proto3" json:"result,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +723,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[5]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +736,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{5}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Gap) GetFrom() int64 {
@@ -730,6 +802,13 @@ func (x *Gap) GetMetric() []byte {
 	return nil
 }
 
+func (x *Gap) GetResult() int64 {
+	if x != nil {
+		return x.Result
+	}
+	return 0
+}
+
 type Alert struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Labels      []byte                 `protobuf:"bytes,1,opt,name=labels,proto3" json:"labels,omitempty"`
@@ -746,7 +825,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +837,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[6]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +850,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{6}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Alert) GetLabels() []byte {
@@ -839,7 +918,7 @@ type Early struct {
 
 func (x *Early) Reset() {
 	*x = Early{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +930,7 @@ func (x *Early) String() string {
 func (*Early) ProtoMessage() {}
 
 func (x *Early) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[7]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +943,7 @@ func (x *Early) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Early.ProtoReflect.Descriptor instead.
 func (*Early) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{7}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Early) GetGroup() uint64 {
@@ -919,7 +998,7 @@ type Transition struct {
 
 func (x *Transition) Reset() {
 	*x = Transition{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1010,7 @@ func (x *Transition) String() string {
 func (*Transition) ProtoMessage() {}
 
 func (x *Transition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[8]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1023,7 @@ func (x *Transition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transition.ProtoReflect.Descriptor instead.
 func (*Transition) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{8}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Transition) GetAlert() *Alert {
@@ -973,7 +1052,7 @@ type RecordAhead struct {
 
 func (x *RecordAhead) Reset() {
 	*x = RecordAhead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1064,7 @@ func (x *RecordAhead) String() string {
 func (*RecordAhead) ProtoMessage() {}
 
 func (x *RecordAhead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[9]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1077,7 @@ func (x *RecordAhead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAhead.ProtoReflect.Descriptor instead.
 func (*RecordAhead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{9}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecordAhead) GetGroup() uint64 {
@@ -1033,7 +1112,7 @@ type Ahead struct {
 
 func (x *Ahead) Reset() {
 	*x = Ahead{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1124,7 @@ func (x *Ahead) String() string {
 func (*Ahead) ProtoMessage() {}
 
 func (x *Ahead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[10]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1137,7 @@ func (x *Ahead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ahead.ProtoReflect.Descriptor instead.
 func (*Ahead) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{10}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ahead) GetRevision() uint64 {
@@ -1097,7 +1176,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1188,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[11]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1201,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{11}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rewind) GetGroup() uint64 {
@@ -1174,7 +1253,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1265,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[12]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1278,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{12}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Remove) GetGroup() uint64 {
@@ -1246,7 +1325,7 @@ type Deliver struct {
 
 func (x *Deliver) Reset() {
 	*x = Deliver{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1337,7 @@ func (x *Deliver) String() string {
 func (*Deliver) ProtoMessage() {}
 
 func (x *Deliver) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[13]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1350,7 @@ func (x *Deliver) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deliver.ProtoReflect.Descriptor instead.
 func (*Deliver) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{13}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Deliver) GetTenant() string {
@@ -1327,7 +1406,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1418,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[14]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1431,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{14}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stamp) GetTenant() string {
@@ -1381,7 +1460,7 @@ type Asker struct {
 
 func (x *Asker) Reset() {
 	*x = Asker{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1472,7 @@ func (x *Asker) String() string {
 func (*Asker) ProtoMessage() {}
 
 func (x *Asker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[15]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1485,7 @@ func (x *Asker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Asker.ProtoReflect.Descriptor instead.
 func (*Asker) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{15}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Asker) GetTenant() string {
@@ -1441,7 +1520,7 @@ type Announce struct {
 
 func (x *Announce) Reset() {
 	*x = Announce{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1532,7 @@ func (x *Announce) String() string {
 func (*Announce) ProtoMessage() {}
 
 func (x *Announce) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[16]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1545,7 @@ func (x *Announce) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announce.ProtoReflect.Descriptor instead.
 func (*Announce) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{16}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Announce) GetAnnouncement() *Announcement {
@@ -1496,7 +1575,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1587,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[17]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1600,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{17}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Announcement) GetTenant() string {
@@ -1571,7 +1650,7 @@ type Discard struct {
 
 func (x *Discard) Reset() {
 	*x = Discard{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1662,7 @@ func (x *Discard) String() string {
 func (*Discard) ProtoMessage() {}
 
 func (x *Discard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[18]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1675,7 @@ func (x *Discard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Discard.ProtoReflect.Descriptor instead.
 func (*Discard) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{18}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Discard) GetTenant() string {
@@ -1641,7 +1720,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1732,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[19]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1745,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{19}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Snapshot) GetRemovedAt() uint64 {
@@ -1740,7 +1819,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1831,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[20]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1844,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{20}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -1825,7 +1904,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1916,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1929,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Group) GetId() uint64 {
@@ -1949,13 +2028,14 @@ type Rule struct {
 	Gap           *Gap                   `protobuf:"bytes,8,opt,name=gap,proto3" json:"gap,omitempty"`
 	Name          uint64                 `protobuf:"fixed64,9,opt,name=name,proto3" json:"name,omitempty"`
 	First         int64                  `protobuf:"varint,10,opt,name=first,proto3" json:"first,omitempty"`
+	Results       *Results               `protobuf:"bytes,14,opt,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2047,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2060,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2053,6 +2133,13 @@ func (x *Rule) GetFirst() int64 {
 	return 0
 }
 
+func (x *Rule) GetResults() *Results {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
 type Page struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Tenant      string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -2074,7 +2161,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2173,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2186,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Page) GetTenant() string {
@@ -2199,7 +2286,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2298,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2311,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2299,7 +2386,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x06window\x18\x03 \x01(\x03R\x06window\x12\x1a\n" +
 	"\binterval\x18\x04 \x01(\x03R\binterval\x12\x18\n" +
 	"\askipped\x18\x05 \x01(\bR\askipped\x124\n" +
-	"\achanges\x18\x06 \x03(\v2\x1a.tidemark.rulestate.ChangeR\achanges\"\xd6\x01\n" +
+	"\achanges\x18\x06 \x03(\v2\x1a.tidemark.rulestate.ChangeR\achanges\"\x8d\x02\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04rule\x18\x01 \x01(\x06R\x04rule\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\fR\x05error\x12+\n" +
@@ -2307,7 +2394,12 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04drop\x18\x04 \x03(\fR\x04drop\x12\x1a\n" +
 	"\bappeared\x18\x05 \x03(\fR\bappeared\x12\x1a\n" +
 	"\bvanished\x18\x06 \x03(\fR\bvanished\x12)\n" +
-	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\"\xec\x01\n" +
+	"\x03gap\x18\a \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x125\n" +
+	"\aresults\x18\f \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"C\n" +
+	"\aResults\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
+	"\x05again\x18\x03 \x01(\x03R\x05again\"\x84\x02\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x14\n" +
@@ -2317,7 +2409,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x03fed\x18\x06 \x01(\x03R\x03fed\x121\n" +
 	"\aearlier\x18\a \x03(\v2\x17.tidemark.rulestate.GapR\aearlier\x12\x16\n" +
 	"\x06failed\x18\b \x01(\x03R\x06failed\x12\x16\n" +
-	"\x06metric\x18\t \x01(\fR\x06metric\"\xc2\x01\n" +
+	"\x06metric\x18\t \x01(\fR\x06metric\x12\x16\n" +
+	"\x06result\x18\f \x01(\x03R\x06result\"\xc2\x01\n" +
 	"\x05Alert\x12\x16\n" +
 	"\x06labels\x18\x01 \x01(\fR\x06labels\x12 \n" +
 	"\vannotations\x18\x02 \x01(\fR\vannotations\x12\x14\n" +
@@ -2415,7 +2508,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04left\x18\x0f \x01(\x03R\x04left\x12\x19\n" +
 	"\bset_back\x18\x10 \x01(\x03R\asetBack\x12\x1f\n" +
 	"\vpaged_until\x18\x14 \x01(\x03R\n" +
-	"pagedUntil\"\xb6\x02\n" +
+	"pagedUntil\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -2427,7 +2520,8 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x03gap\x18\b \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x12\n" +
 	"\x04name\x18\t \x01(\x06R\x04name\x12\x14\n" +
 	"\x05first\x18\n" +
-	" \x01(\x03R\x05first\"\xd6\x02\n" +
+	" \x01(\x03R\x05first\x125\n" +
+	"\aresults\x18\x0e \x01(\v2\x1b.tidemark.rulestate.ResultsR\aresults\"\xd6\x02\n" +
 	"\x04Page\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x16\n" +
@@ -2462,72 +2556,75 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
 	(*Define)(nil),       // 2: tidemark.rulestate.Define
 	(*Advance)(nil),      // 3: tidemark.rulestate.Advance
 	(*Change)(nil),       // 4: tidemark.rulestate.Change
-	(*Gap)(nil),          // 5: tidemark.rulestate.Gap
-	(*Alert)(nil),        // 6: tidemark.rulestate.Alert
-	(*Early)(nil),        // 7: tidemark.rulestate.Early
-	(*Transition)(nil),   // 8: tidemark.rulestate.Transition
-	(*RecordAhead)(nil),  // 9: tidemark.rulestate.RecordAhead
-	(*Ahead)(nil),        // 10: tidemark.rulestate.Ahead
-	(*Rewind)(nil),       // 11: tidemark.rulestate.Rewind
-	(*Remove)(nil),       // 12: tidemark.rulestate.Remove
-	(*Deliver)(nil),      // 13: tidemark.rulestate.Deliver
-	(*Stamp)(nil),        // 14: tidemark.rulestate.Stamp
-	(*Asker)(nil),        // 15: tidemark.rulestate.Asker
-	(*Announce)(nil),     // 16: tidemark.rulestate.Announce
-	(*Announcement)(nil), // 17: tidemark.rulestate.Announcement
-	(*Discard)(nil),      // 18: tidemark.rulestate.Discard
-	(*Snapshot)(nil),     // 19: tidemark.rulestate.Snapshot
-	(*FormerGap)(nil),    // 20: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 21: tidemark.rulestate.Group
-	(*Rule)(nil),         // 22: tidemark.rulestate.Rule
-	(*Page)(nil),         // 23: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 24: tidemark.rulestate.Delivery
+	(*Results)(nil),      // 5: tidemark.rulestate.Results
+	(*Gap)(nil),          // 6: tidemark.rulestate.Gap
+	(*Alert)(nil),        // 7: tidemark.rulestate.Alert
+	(*Early)(nil),        // 8: tidemark.rulestate.Early
+	(*Transition)(nil),   // 9: tidemark.rulestate.Transition
+	(*RecordAhead)(nil),  // 10: tidemark.rulestate.RecordAhead
+	(*Ahead)(nil),        // 11: tidemark.rulestate.Ahead
+	(*Rewind)(nil),       // 12: tidemark.rulestate.Rewind
+	(*Remove)(nil),       // 13: tidemark.rulestate.Remove
+	(*Deliver)(nil),      // 14: tidemark.rulestate.Deliver
+	(*Stamp)(nil),        // 15: tidemark.rulestate.Stamp
+	(*Asker)(nil),        // 16: tidemark.rulestate.Asker
+	(*Announce)(nil),     // 17: tidemark.rulestate.Announce
+	(*Announcement)(nil), // 18: tidemark.rulestate.Announcement
+	(*Discard)(nil),      // 19: tidemark.rulestate.Discard
+	(*Snapshot)(nil),     // 20: tidemark.rulestate.Snapshot
+	(*FormerGap)(nil),    // 21: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 22: tidemark.rulestate.Group
+	(*Rule)(nil),         // 23: tidemark.rulestate.Rule
+	(*Page)(nil),         // 24: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 25: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
 	2,  // 1: tidemark.rulestate.Op.define:type_name -> tidemark.rulestate.Define
 	3,  // 2: tidemark.rulestate.Op.advance:type_name -> tidemark.rulestate.Advance
-	7,  // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
-	11, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
-	12, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
-	13, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
-	18, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
-	9,  // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
-	14, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
-	16, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
-	15, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
+	8,  // 3: tidemark.rulestate.Op.early:type_name -> tidemark.rulestate.Early
+	12, // 4: tidemark.rulestate.Op.rewind:type_name -> tidemark.rulestate.Rewind
+	13, // 5: tidemark.rulestate.Op.remove:type_name -> tidemark.rulestate.Remove
+	14, // 6: tidemark.rulestate.Op.deliver:type_name -> tidemark.rulestate.Deliver
+	19, // 7: tidemark.rulestate.Op.discard:type_name -> tidemark.rulestate.Discard
+	10, // 8: tidemark.rulestate.Op.record_ahead:type_name -> tidemark.rulestate.RecordAhead
+	15, // 9: tidemark.rulestate.Op.stamp:type_name -> tidemark.rulestate.Stamp
+	17, // 10: tidemark.rulestate.Op.announce:type_name -> tidemark.rulestate.Announce
+	16, // 11: tidemark.rulestate.Op.asker:type_name -> tidemark.rulestate.Asker
 	4,  // 12: tidemark.rulestate.Advance.changes:type_name -> tidemark.rulestate.Change
-	6,  // 13: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
-	5,  // 14: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
-	5,  // 15: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
-	8,  // 16: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
-	6,  // 17: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
-	10, // 18: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
-	17, // 19: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	21, // 20: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	23, // 21: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
-	17, // 22: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	20, // 23: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
-	15, // 24: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	5,  // 25: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	22, // 26: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	10, // 27: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	6,  // 28: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	8,  // 29: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	5,  // 30: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	24, // 31: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 13: tidemark.rulestate.Change.put:type_name -> tidemark.rulestate.Alert
+	6,  // 14: tidemark.rulestate.Change.gap:type_name -> tidemark.rulestate.Gap
+	5,  // 15: tidemark.rulestate.Change.results:type_name -> tidemark.rulestate.Results
+	6,  // 16: tidemark.rulestate.Gap.earlier:type_name -> tidemark.rulestate.Gap
+	9,  // 17: tidemark.rulestate.Early.transitions:type_name -> tidemark.rulestate.Transition
+	7,  // 18: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
+	11, // 19: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
+	18, // 20: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
+	22, // 21: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	24, // 22: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	18, // 23: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
+	21, // 24: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	16, // 25: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
+	6,  // 26: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	23, // 27: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	11, // 28: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	7,  // 29: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	9,  // 30: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	6,  // 31: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	5,  // 32: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	25, // 33: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2554,7 +2651,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

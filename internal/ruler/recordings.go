@@ -1,0 +1,49 @@
+package ruler
+
+import (
+	"context"
+	"errors"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/rpc/scatter"
+	"github.com/harborlight/tidemark/internal/ruler/rules"
+)
+
+// methodRecordings is asked only in the five minutes after a recording rule has left its group in the middle of a gap.
+const methodRecordings rpc.Method = "alert.recordings"
+
+type recordingsRequest struct {
+	Partition model.Partition `json:"partition"`
+	Group     uint64          `json:"group"`
+	// Next is how far the asker knows the group to have come. A replica that is behind that does not answer.
+	Next int64 `json:"next"`
+}
+
+// recordingsOf implements rules.Successors.Of.
+func (s *step) recordingsOf(ctx context.Context, id uint64) (rules.Recordings, error) {
+	e := s.tenantGroups.entries[id]
+	request := recordingsRequest{Partition: e.source.Owner, Group: id}
+	_, request.Next = e.progress()
+	if known, err := s.serveRecordings(ctx, 0, request); err == nil {
+		return known, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	known, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(request.Partition), leaderGrace, func(ctx context.Context, node rpc.NodeID) (rules.Recordings, error) {
+		return rpc.CallJSON[rules.Recordings](ctx, s.cfg.Network, node, rpc.Read, methodRecordings, request)
+	})
+	if !ok {
+		return known, waitf(WaitDependency, "no replica of group %s/%s says whether its recording rules work", e.source.Namespace, e.source.Name)
+	}
+	return known, nil
+}
+
+func (s *Scheduler) serveRecordings(_ context.Context, _ rpc.NodeID, request recordingsRequest) (rules.Recordings, error) {
+	if r := (*s.replicas.Load())[request.Partition]; r != nil {
+		if g := r.Rules().Group(request.Group); g != nil && g.Next >= request.Next {
+			return rules.RecordingsOf(g), nil
+		}
+	}
+	return rules.Recordings{}, errors.New("this node has no replica that has come so far")
+}
