@@ -21,7 +21,9 @@ A group that has no state starts with its newest, since it may have been deleted
 
 A partition forgets a deleted group that has finished, so since [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) a recovered catalog dates such a group's revisions to the deletion. An alert that a later one added then judged no window.
 The leader now takes the end of the revision before for its beginning. A group that has evaluated nothing still goes by the deletion, so that no page is repeated.
-But a group that was made and deleted while its partition had no leader then judged no window at all. A partition that has removed no group since the deletion cannot have forgotten this one, so it now begins at its making.
+But a group that was made and deleted while its partition had no leader then judged no window at all. Such a group now begins at its making, unless the partition may have removed it.
+At first any removal since the deletion counted, also that of another group or of a tenant, which lost the windows again. The partition now lists its last 4,096 removals, and from cluster version 8 keeps that list in its snapshots.
+So the group is taken for finished only if the partition removes that many others before it gets to this one, or restarts in between at an earlier cluster version.
 
 Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits before the newest has taken over.
 No other node knows of it. So it does so only for a group that records nothing and is in no circle of groups, and only if the edit has changed neither what the group reads nor which alerts it has. A new threshold is such an edit.
@@ -34,8 +36,6 @@ The group's partition is led by such a node too. It now has the same catalog, ru
 While all nodes are new, they could refuse edits in a hold, or keep the revisions in a file that 0.1.0 ignores. We built neither: the operator can then finalize, which ends the fault.
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail.
 
-By the code, a group that never ran still loses its windows if its partition's new leader first removes another group or a tenant, since the partition remembers only its latest removal. No test shows that.
-
 ## The tests
 
 `TestAnEditForWhoseRevisionThereIsNoRoomIsRefusedUntilOthersAreFinished` and `TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom`, in `internal/cluster/catalog`, fail if an entry's `keep_all` is ignored.
@@ -45,13 +45,14 @@ and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group 
 `TestAnAlertThatADeletedGroupGotInAHoldPagesThoughTheCatalogIsRevived` fails without the third fix, and `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` without the leader's memory.
 `TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept` fails if that is used in a circle, where both groups then wait for good.
 `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` and its neighbour for a later revision miss their pages if the partition is not asked what it has removed.
+`TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesAnother` misses its page without the list, and `TestNoRemovedGroupPassesForOneThatNeverRan`, in `internal/partition/rulestate`, guards the other side.
 
 ## What it cost
 
 A new field in the catalog's entries, at cluster version 4. A tenant near its share edits one group in each lateness, and in a hold only one until that ends. Taking one rule out of a group is an edit, and is refused too.
 Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
 Before the upgrade is finalized, a new threshold now waits for the old windows, as it does afterwards. The readers of that group's `ALERTS` wait with it, which is for one lateness if nothing is held.
-A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page, and it is the open bug [W91](bug-w91-a-reset-partition-repeats-old-pages.md).
+A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page. It is [W91](bug-w91-a-reset-partition-repeats-old-pages.md), whose fix leaves only the pages of the last minutes.
 
 ## What failed first
 

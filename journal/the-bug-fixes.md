@@ -119,7 +119,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 
 Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
-- **Recovery.** A deleted group that never ran loses its windows if, after the catalog is revived, its partition first removes another ([W25](bug-w25-an-edit-without-a-kept-revision.md#what-is-left)). A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
+- **Recovery.** A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
 - **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)). A merged gap holds its readers for its whole span, which can lose a page as in W43 ([W44](bug-w44-a-gap-is-forgotten.md#what-it-cost)).
 - **Lists during an upgrade.** Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can confirm a list of rules or alerts that is old ([P62](bug-p62-former-voters-confirm-a-list.md#what-is-left), [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left)). An earlier build's replica also still counts while it is starting ([P69](bug-p69-a-starting-replica-confirms-a-list.md#what-it-cost)).
 - **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).

@@ -25,6 +25,14 @@ func (r *Replica) SaveList(ctx context.Context, generations map[string]uint64) e
 	return r.shard.SaveRecoveredList(ctx, generations, r.RecoveredAt())
 }
 
+// snapshotRules keeps what a revived catalog needs to know of the rule groups that have been removed, once the cluster's version allows it.
+func (r *Replica) snapshotRules() []byte {
+	if r.set.clusterVersion() < release.ListedRemovals {
+		return r.rules.Snapshot()
+	}
+	return r.rules.SnapshotWithRemovals()
+}
+
 func (r *Replica) applyRecovery(body []byte) error {
 	var e partitionpb.RecoveryEntry
 	if err := codec.UnmarshalStrict(body, &e); err != nil {

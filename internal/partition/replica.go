@@ -273,7 +273,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Fences:         r.fences.snapshot(),
 		Watermark:      r.watermark.Snapshot(),
 		Usage:          r.usage.Snapshot(),
-		Rules:          r.rules.Snapshot(),
+		Rules:          r.snapshotRules(),
 		Metadata:       r.metadata.Snapshot(),
 		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),

@@ -108,6 +108,8 @@ const (
 	AlertNames Version = 3
 	// NotedPages has the catalog know how far each partition has paged, so that one which is reset does not repeat those pages.
 	NotedPages Version = 8
+	// ListedRemovals has a partition's snapshot say which rule groups it has removed, for a revived catalog that still has them.
+	ListedRemovals Version = 8
 	// StampedPages has each page keep the external labels with which it was first sent.
 	StampedPages Version = 3
 	// GroupMemory has a pager's records say when a group began to wait, and which alerts share it for lack of room.

@@ -46,7 +46,7 @@ func (s *step) definedAt() int64 {
 // mayBeForgotten reports whether the group has been deleted, and its partition may have finished and removed it before.
 func (s *step) mayBeForgotten() bool {
 	newest := s.listed.newest()
-	return newest.Superseded() && s.owner.Rules().RemovedAt() >= newest.EndedBy
+	return newest.Superseded() && s.owner.Rules().MayHaveRemoved(s.id, newest.EndedBy)
 }
 
 // beganAt is definedAt, but for the later revisions of a deleted group, which a revived catalog dates to the deletion. Each began as the one before it ended.

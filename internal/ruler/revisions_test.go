@@ -11,6 +11,7 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/knownbug"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const peakRecorder = `interval: 10s, rules: [{record: peak, expr: 'max by (host) (load)'}]}`
@@ -310,6 +311,35 @@ func TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testi
 		w.elect(0, 0, false)
 		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
 	})
+}
+
+// As before, but the partition's log has another removal first, and its nodes restart.
+func TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesAnother(t *testing.T) {
+	for name, remove := range map[string]func(s *rulestate.State, catalog uint64){
+		"group": func(s *rulestate.State, catalog uint64) {
+			s.Apply(rulestate.Entry(rulestate.Remove{Group: 1, Catalog: catalog, Expect: s.Group(1).Next}))
+		},
+		"tenant": func(s *rulestate.State, catalog uint64) { s.DeleteTenant("other", catalog) },
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+			w.load(`{name: other, interval: 10s, rules: []}`, 0)
+			w.runTo(30)
+			w.elect(0, 9, false)
+			w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`, 0)
+			w.runTo(300)
+			w.delete("g")
+			w.delete("other")
+			w.reviveCatalog(w.copyOfCatalog())
+			for i, n := range w.nodes {
+				remove(n.replicas[0].state, w.RulesVersion())
+				w.restart(i)
+			}
+			w.elect(0, 0, false)
+			assert.Regexp(t, `High{host="b"} fires from 10\ds`, w.runTo(500), "a missed page after the removal of a "+name)
+		})
+	}
 }
 
 // The first revision ends before it has had a window.

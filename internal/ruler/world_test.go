@@ -157,7 +157,7 @@ func (w *world) restart(i int) {
 	n.stop()
 	w.mu.Lock()
 	for p, r := range n.replicas {
-		state, err := rulestate.Restore(r.state.Snapshot())
+		state, err := rulestate.Restore(r.state.SnapshotWithRemovals())
 		require.NoError(w.t, err)
 		n.replicas[p] = &fakeReplica{w: w, node: i, id: r.id, state: state, missed: r.missed, deposed: r.deposed}
 	}

@@ -278,8 +278,7 @@ func (r Remove) apply(s *State) bool {
 	if r.FormerGaps {
 		s.rememberGaps(g, &Group{}, r.Catalog)
 	}
-	delete(s.groups, g.ID)
-	delete(s.ahead, g.ID)
+	s.remove(g.ID, r.Catalog)
 	s.removedAt = max(s.removedAt, r.Catalog)
 	return true
 }

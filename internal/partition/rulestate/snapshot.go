@@ -10,10 +10,14 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// Snapshot encodes the whole state. Equal states give equal bytes.
+// Snapshot encodes the whole state, but for its list of removals. Equal states give equal bytes.
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return codec.AppendProto(nil, s.toProto())
+}
+
+func (s *State) toProto() *rulestatepb.Snapshot {
 	m := &rulestatepb.Snapshot{RemovedAt: s.removedAt, LastPage: s.outbox.lastID, Groups: codec.ConvertMap(s.groups, s.groupToProto)}
 	m.Announcements = codec.ConvertMap(s.announcements, announcementToProto)
 	m.Askers = codec.Convert(s.askers, Asker.message)
@@ -21,7 +25,7 @@ func (s *State) Snapshot() []byte {
 	for _, tenant := range slices.Sorted(maps.Keys(s.outbox.pages)) {
 		m.Pages = append(m.Pages, codec.ConvertMap(s.outbox.pages[tenant], func(_ uint64, p *Page) *rulestatepb.Page { return p.toProto(tenant) })...)
 	}
-	return codec.AppendProto(nil, m)
+	return m
 }
 
 // Restore returns the state that Snapshot encoded.
@@ -32,6 +36,7 @@ func Restore(snapshot []byte) (*State, error) {
 	}
 	s := New()
 	s.removedAt = m.RemovedAt
+	s.restoreRemovals(m.Removals)
 	s.outbox.lastID = m.LastPage
 	s.askers = codec.Convert(m.Askers, askerFromProto)
 	var d decoder

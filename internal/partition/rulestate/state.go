@@ -205,7 +205,10 @@ type State struct {
 	ahead  map[uint64]*Ahead
 	// removedAt is the newest catalog version on whose word a group was removed.
 	removedAt uint64
-	outbox    outbox
+	// removals are the latest, oldest first. unlistedAt is removedAt for the others. See removals.go.
+	removals   []removal
+	unlistedAt uint64
+	outbox     outbox
 	// announcements are by tenant and labels.
 	announcements map[string]Announcement
 	// askers are in the order of the log.
@@ -259,8 +262,11 @@ func (s *State) Apply(entry []byte) any {
 func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.groups, func(_ uint64, g *Group) bool { return g.Tenant == tenant })
-	maps.DeleteFunc(s.ahead, func(id uint64, _ *Ahead) bool { return s.groups[id] == nil })
+	for id, g := range s.groups {
+		if g.Tenant == tenant {
+			s.remove(id, catalog)
+		}
+	}
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
 	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
@@ -270,11 +276,4 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 		}
 	}
 	s.removedAt = max(s.removedAt, catalog)
-}
-
-// RemovedAt returns the newest catalog version on whose word a group was removed.
-func (s *State) RemovedAt() uint64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.removedAt
 }

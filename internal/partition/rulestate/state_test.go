@@ -97,6 +97,29 @@ func TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns(t *testing.T) {
 	require.Equal(t, []model.Partition{3}, s.Askers("other", 0))
 }
 
+func TestNoRemovedGroupPassesForOneThatNeverRan(t *testing.T) {
+	restore := func(snapshot []byte) *State {
+		s, err := Restore(snapshot)
+		require.NoError(t, err)
+		return s
+	}
+	s := stateAfter(t, define, Remove{Group: 5, Catalog: 8, Expect: 100})
+	listed := restore(s.SnapshotWithRemovals())
+	require.True(t, listed.MayHaveRemoved(5, 7))
+	require.False(t, listed.MayHaveRemoved(6, 7))
+	require.True(t, restore(restore(s.Snapshot()).SnapshotWithRemovals()).MayHaveRemoved(5, 7), "after a snapshot of the old format")
+
+	for id := uint64(10); id < 10+maxRemovals; id++ {
+		s.Apply(Entry(Define{Group: id, Tenant: "other", Catalog: id, Revision: id, Next: 100}))
+	}
+	s.DeleteTenant("other", 9000)
+	s = restore(s.SnapshotWithRemovals())
+	require.Len(t, s.removals, maxRemovals)
+	require.True(t, s.MayHaveRemoved(5, 7), "after it has left the list")
+	require.True(t, s.MayHaveRemoved(10, 9000))
+	require.False(t, s.MayHaveRemoved(6, 9))
+}
+
 func TestAMalformedEntryChangesNothing(t *testing.T) {
 	s, entry := New(), Entry(define, fire)
 	require.Error(t, s.Apply(entry[:len(entry)-1]).(error))

@@ -1713,7 +1713,9 @@ type Snapshot struct {
 	// The newest catalog of a former gap that was forgotten for lack of room.
 	GapsForgottenAt uint64 `protobuf:"varint,7,opt,name=gaps_forgotten_at,json=gapsForgottenAt,proto3" json:"gaps_forgotten_at,omitempty"`
 	// From cluster version 8.
-	Askers        []*Asker `protobuf:"bytes,12,rep,name=askers,proto3" json:"askers,omitempty"`
+	Askers []*Asker `protobuf:"bytes,12,rep,name=askers,proto3" json:"askers,omitempty"`
+	// From cluster version 8. Replicas may differ in it.
+	Removals      *Removals `protobuf:"bytes,20,opt,name=removals,proto3" json:"removals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1804,6 +1806,119 @@ func (x *Snapshot) GetAskers() []*Asker {
 	return nil
 }
 
+func (x *Snapshot) GetRemovals() *Removals {
+	if x != nil {
+		return x.Removals
+	}
+	return nil
+}
+
+// Removals lists the groups that were removed last, oldest first.
+type Removals struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Listed []*Removal             `protobuf:"bytes,1,rep,name=listed,proto3" json:"listed,omitempty"`
+	// The newest catalog of a removal that is not listed.
+	UnlistedAt    uint64 `protobuf:"varint,2,opt,name=unlisted_at,json=unlistedAt,proto3" json:"unlisted_at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removals) Reset() {
+	*x = Removals{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removals) ProtoMessage() {}
+
+func (x *Removals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removals.ProtoReflect.Descriptor instead.
+func (*Removals) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Removals) GetListed() []*Removal {
+	if x != nil {
+		return x.Listed
+	}
+	return nil
+}
+
+func (x *Removals) GetUnlistedAt() uint64 {
+	if x != nil {
+		return x.UnlistedAt
+	}
+	return 0
+}
+
+type Removal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Catalog       uint64                 `protobuf:"varint,2,opt,name=catalog,proto3" json:"catalog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Removal) Reset() {
+	*x = Removal{}
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Removal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Removal) ProtoMessage() {}
+
+func (x *Removal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Removal.ProtoReflect.Descriptor instead.
+func (*Removal) Descriptor() ([]byte, []int) {
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Removal) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Removal) GetCatalog() uint64 {
+	if x != nil {
+		return x.Catalog
+	}
+	return 0
+}
+
 // A FormerGap has left its group.
 type FormerGap struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1819,7 +1934,7 @@ type FormerGap struct {
 
 func (x *FormerGap) Reset() {
 	*x = FormerGap{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1946,7 @@ func (x *FormerGap) String() string {
 func (*FormerGap) ProtoMessage() {}
 
 func (x *FormerGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[21]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1959,7 @@ func (x *FormerGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerGap.ProtoReflect.Descriptor instead.
 func (*FormerGap) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{21}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FormerGap) GetGroup() uint64 {
@@ -1904,7 +2019,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2031,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[22]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2044,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{22}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Group) GetId() uint64 {
@@ -2035,7 +2150,7 @@ type Rule struct {
 
 func (x *Rule) Reset() {
 	*x = Rule{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2162,7 @@ func (x *Rule) String() string {
 func (*Rule) ProtoMessage() {}
 
 func (x *Rule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[23]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2175,7 @@ func (x *Rule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rule.ProtoReflect.Descriptor instead.
 func (*Rule) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{23}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Rule) GetKey() uint64 {
@@ -2161,7 +2276,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2288,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[24]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2301,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{24}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Page) GetTenant() string {
@@ -2286,7 +2401,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2413,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[25]
+	mi := &file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2426,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{25}
+	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Delivery) GetTo() uint64 {
@@ -2477,7 +2592,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\aDiscard\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05pages\x18\x02 \x03(\x04R\x05pages\x12\x18\n" +
-	"\asettled\x18\x03 \x03(\x04R\asettled\"\x90\x03\n" +
+	"\asettled\x18\x03 \x03(\x04R\asettled\"\xca\x03\n" +
 	"\bSnapshot\x12\x1d\n" +
 	"\n" +
 	"removed_at\x18\x01 \x01(\x04R\tremovedAt\x12\x1b\n" +
@@ -2488,7 +2603,15 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\vformer_gaps\x18\x06 \x03(\v2\x1d.tidemark.rulestate.FormerGapR\n" +
 	"formerGaps\x12*\n" +
 	"\x11gaps_forgotten_at\x18\a \x01(\x04R\x0fgapsForgottenAt\x121\n" +
-	"\x06askers\x18\f \x03(\v2\x19.tidemark.rulestate.AskerR\x06askers\"\x92\x01\n" +
+	"\x06askers\x18\f \x03(\v2\x19.tidemark.rulestate.AskerR\x06askers\x128\n" +
+	"\bremovals\x18\x14 \x01(\v2\x1c.tidemark.rulestate.RemovalsR\bremovals\"`\n" +
+	"\bRemovals\x123\n" +
+	"\x06listed\x18\x01 \x03(\v2\x1b.tidemark.rulestate.RemovalR\x06listed\x12\x1f\n" +
+	"\vunlisted_at\x18\x02 \x01(\x04R\n" +
+	"unlistedAt\"9\n" +
+	"\aRemoval\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x18\n" +
+	"\acatalog\x18\x02 \x01(\x04R\acatalog\"\x92\x01\n" +
 	"\tFormerGap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
@@ -2556,7 +2679,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescGZIP()
 	return file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDescData
 }
 
-var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_partition_rulestate_rulestatepb_rulestate_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []any{
 	(*Entry)(nil),        // 0: tidemark.rulestate.Entry
 	(*Op)(nil),           // 1: tidemark.rulestate.Op
@@ -2579,11 +2702,13 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_goTypes = []an
 	(*Announcement)(nil), // 18: tidemark.rulestate.Announcement
 	(*Discard)(nil),      // 19: tidemark.rulestate.Discard
 	(*Snapshot)(nil),     // 20: tidemark.rulestate.Snapshot
-	(*FormerGap)(nil),    // 21: tidemark.rulestate.FormerGap
-	(*Group)(nil),        // 22: tidemark.rulestate.Group
-	(*Rule)(nil),         // 23: tidemark.rulestate.Rule
-	(*Page)(nil),         // 24: tidemark.rulestate.Page
-	(*Delivery)(nil),     // 25: tidemark.rulestate.Delivery
+	(*Removals)(nil),     // 21: tidemark.rulestate.Removals
+	(*Removal)(nil),      // 22: tidemark.rulestate.Removal
+	(*FormerGap)(nil),    // 23: tidemark.rulestate.FormerGap
+	(*Group)(nil),        // 24: tidemark.rulestate.Group
+	(*Rule)(nil),         // 25: tidemark.rulestate.Rule
+	(*Page)(nil),         // 26: tidemark.rulestate.Page
+	(*Delivery)(nil),     // 27: tidemark.rulestate.Delivery
 }
 var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []int32{
 	1,  // 0: tidemark.rulestate.Entry.ops:type_name -> tidemark.rulestate.Op
@@ -2607,24 +2732,26 @@ var file_internal_partition_rulestate_rulestatepb_rulestate_proto_depIdxs = []in
 	7,  // 18: tidemark.rulestate.Transition.alert:type_name -> tidemark.rulestate.Alert
 	11, // 19: tidemark.rulestate.RecordAhead.ahead:type_name -> tidemark.rulestate.Ahead
 	18, // 20: tidemark.rulestate.Announce.announcement:type_name -> tidemark.rulestate.Announcement
-	22, // 21: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
-	24, // 22: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
+	24, // 21: tidemark.rulestate.Snapshot.groups:type_name -> tidemark.rulestate.Group
+	26, // 22: tidemark.rulestate.Snapshot.pages:type_name -> tidemark.rulestate.Page
 	18, // 23: tidemark.rulestate.Snapshot.announcements:type_name -> tidemark.rulestate.Announcement
-	21, // 24: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
+	23, // 24: tidemark.rulestate.Snapshot.former_gaps:type_name -> tidemark.rulestate.FormerGap
 	16, // 25: tidemark.rulestate.Snapshot.askers:type_name -> tidemark.rulestate.Asker
-	6,  // 26: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
-	23, // 27: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
-	11, // 28: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
-	7,  // 29: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
-	9,  // 30: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
-	6,  // 31: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
-	5,  // 32: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
-	25, // 33: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	21, // 26: tidemark.rulestate.Snapshot.removals:type_name -> tidemark.rulestate.Removals
+	22, // 27: tidemark.rulestate.Removals.listed:type_name -> tidemark.rulestate.Removal
+	6,  // 28: tidemark.rulestate.FormerGap.gap:type_name -> tidemark.rulestate.Gap
+	25, // 29: tidemark.rulestate.Group.rules:type_name -> tidemark.rulestate.Rule
+	11, // 30: tidemark.rulestate.Group.ahead:type_name -> tidemark.rulestate.Ahead
+	7,  // 31: tidemark.rulestate.Rule.alerts:type_name -> tidemark.rulestate.Alert
+	9,  // 32: tidemark.rulestate.Rule.early:type_name -> tidemark.rulestate.Transition
+	6,  // 33: tidemark.rulestate.Rule.gap:type_name -> tidemark.rulestate.Gap
+	5,  // 34: tidemark.rulestate.Rule.results:type_name -> tidemark.rulestate.Results
+	27, // 35: tidemark.rulestate.Page.deliveries:type_name -> tidemark.rulestate.Delivery
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() }
@@ -2651,7 +2778,7 @@ func file_internal_partition_rulestate_rulestatepb_rulestate_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc), len(file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
