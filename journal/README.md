@@ -703,7 +703,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md): during an upgrade, the fix of P62 let an earlier build's leader vouch for a former voter.
 - [P65](bug-p65-former-voters-outnumber-the-silent.md): with two former voters, such a leader still confirmed a list by the other count.
 - [P67](bug-p67-a-list-from-newcomers-was-marked-late.md): every list that only new replicas answered took four seconds to be marked.
-- [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) **(open)**: a list waits four seconds for holders that have no replica.
+- [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md): a list waited four seconds for holders that had no replica.
 - [P69](bug-p69-a-starting-replica-confirms-a-list.md): a replica that had not caught up since its start could confirm a list of alerts.
 - [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md): during an upgrade and a move, a starting replica that had forgotten its promotion let a minority confirm a list.
 - [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md): a request with a bad point got one needless 503 as a resharding settled.

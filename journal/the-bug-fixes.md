@@ -113,7 +113,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
-| [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md) | A marked list takes 4 s if no holder has a replica, or if all reply and too few have one | Having a holder say for how long it has been without one. Such a list is only late, and rightly marked |
 
 ### Remainders that no test shows
 

@@ -33,19 +33,27 @@ func (s *Scheduler) Status(ctx context.Context, sources []*catalog.RuleGroup) []
 
 // listed is describe for a list.
 func (s *Scheduler) listed(ctx context.Context, sources []*catalog.RuleGroup, answers map[uint64]progress) []GroupStatus {
-	ctx, cancel := s.Hurry(ctx, sources[0].Tenant)
+	var unknown []GroupStatus
+	for _, source := range sources {
+		if p := answers[source.Created]; p.NoReplica {
+			unknown = append(unknown, GroupStatus{Source: source, turnout: p.turnout})
+		}
+	}
+	ctx, cancel := s.Hurry(ctx, sources[0].Tenant, unknown...)
 	defer cancel()
 	return s.describe(ctx, sources, answers, s.present())
 }
 
 // Hurry returns the context for one of the questions that a list asks about a tenant. It ends soon if all the replicas
 // of one of the tenant's partitions are silent, since the question would otherwise wait two seconds for them.
-func (s *Scheduler) Hurry(ctx context.Context, tenant string) (context.Context, context.CancelFunc) {
+// So it does if the statuses so far show a partition for which no replica has answered, and which is no longer waited for.
+func (s *Scheduler) Hurry(ctx context.Context, tenant string, soFar ...GroupStatus) (context.Context, context.CancelFunc) {
+	givenUp := func(g GroupStatus) bool { return !g.Known && s.silenceOfMajority(g) >= stallWait }
 	silent := func(p model.Partition) bool {
-		silences := s.silences(s.cfg.Catalog.Replicas(p))
+		silences := s.silences(s.cfg.Catalog.Replicas(p), nil)
 		return len(silences) > 0 && silences[0] >= hurryAfter
 	}
-	if t, ok := s.cfg.Catalog.Tenant(tenant); ok && slices.ContainsFunc(t.Layout.Partitions(), silent) {
+	if t, ok := s.cfg.Catalog.Tenant(tenant); (ok && slices.ContainsFunc(t.Layout.Partitions(), silent)) || slices.ContainsFunc(soFar, givenUp) {
 		return context.WithTimeout(ctx, leaderGrace)
 	}
 	return context.WithCancel(ctx)
@@ -77,9 +85,9 @@ func (s *Scheduler) Confirm(ctx context.Context, statuses []GroupStatus, began t
 		}
 		cancel()
 		sources = slices.DeleteFunc(sources, func(g *catalog.RuleGroup) bool {
-			p, known := answers[g.Created]
+			p := answers[g.Created]
 			statuses[places[g]].turnout = p.turnout
-			return !known || (!p.confirmed && statuses[places[g]].Known) // There is nothing new.
+			return p.NoReplica || (!p.confirmed && statuses[places[g]].Known) // There is nothing new.
 		})
 		if len(sources) > 0 {
 			for _, g := range s.listed(ctx, sources, answers) {
@@ -94,35 +102,60 @@ func (p *poll) qualityForList() scatter.Quality {
 	return scatter.QualityOf(p.best.confirmed, p.led && p.best.confirmed)
 }
 
-// A turnout says whom a list that is not confirmed still depends on. It is empty if no answer has named the voters.
+// A turnout says whom a list that is not confirmed still depends on.
 type turnout struct {
-	voters []rpc.NodeID // the newest that any answer has named
-	absent []rpc.NodeID // the holders that have not replied
-	vacant []rpc.NodeID // those that have replied, and have no replica or one that is starting
+	voters []rpc.NodeID // the newest that any answer has named, or else all holders
+	// awaited are the holders that have not replied, or else the vacant ones.
+	awaited []rpc.NodeID
+	// vacant have replied, and have no replica or one that is starting. Each counts as silent for the given time.
+	vacant map[rpc.NodeID]time.Duration
 }
 
 func (p *poll) turnout(replied []rpc.NodeID) turnout {
-	if p.best.confirmed || p.newest == nil {
+	if p.best.confirmed {
 		return turnout{}
 	}
-	t := turnout{voters: p.newest.Voters}
+	t := turnout{voters: p.replicas, vacant: map[rpc.NodeID]time.Duration{}}
+	if p.newest != nil {
+		t.voters = p.newest.Voters
+	}
 	for _, id := range p.replicas {
 		if !slices.Contains(replied, id) {
-			t.absent = append(t.absent, id)
+			t.awaited = append(t.awaited, id)
 		} else if !slices.ContainsFunc(p.answers, func(a progress) bool { return a.from == id && !a.starting() }) {
-			t.vacant = append(t.vacant, id)
+			t.vacant[id] = stallWait
 		}
 	}
-	if len(t.absent) == 0 {
-		// Nothing shows an outage, so they may be about to make or open their replicas.
-		t.absent, t.vacant = t.vacant, nil
+	if len(t.awaited) == 0 {
+		// Nothing else shows an outage, so they may be about to make or open their replicas.
+		for id := range t.vacant {
+			t.awaited, t.vacant[id] = append(t.awaited, id), p.vacant[id]
+		}
 	}
 	return t
 }
 
+// followVacancies notes since when this node has been a holder of each partition without a replica that has caught up.
+func (s *Scheduler) followVacancies() {
+	held, self := *s.replicas.Load(), s.cfg.Network.Self()
+	for p := range model.Partition(s.cfg.Partitions) {
+		if r := held[p]; (r == nil || !r.Status().Serving) && slices.Contains(s.cfg.Catalog.Replicas(p), self) {
+			s.vacantSince.LoadOrStore(p, s.cfg.Clock.Mono())
+		} else {
+			s.vacantSince.Delete(p)
+		}
+	}
+}
+
+func (s *Scheduler) vacantFor(p model.Partition) time.Duration {
+	if since, ok := s.vacantSince.Load(p); ok {
+		return s.cfg.Clock.Mono() - since.(time.Duration)
+	}
+	return 0
+}
+
 // silenceOfMajority returns for how long too few of a group's replicas have answered to make a majority. Those without
-// a vote may be most of them, so the silence of the voters counts too, unless an absent replica may yet name newer ones.
-// A vacant voter has not stalled, and is not waited for.
+// a vote may be most of them, so the silence of the voters counts too, unless an awaited replica may yet name newer ones.
 func (s *Scheduler) silenceOfMajority(g GroupStatus) time.Duration {
 	ofMajority := func(silences []time.Duration) time.Duration {
 		if len(silences) == 0 {
@@ -131,18 +164,18 @@ func (s *Scheduler) silenceOfMajority(g GroupStatus) time.Duration {
 		return silences[len(silences)/2]
 	}
 	t := g.turnout
-	ofVoters := slices.Min(append(s.silences(t.absent), ofMajority(s.silences(t.voters, t.vacant...))))
-	return max(ofMajority(s.silences(s.cfg.Catalog.Replicas(g.Source.Owner))), ofVoters)
+	ofVoters := slices.Min(append(s.silences(t.awaited, t.vacant), ofMajority(s.silences(t.voters, t.vacant))))
+	return max(ofMajority(s.silences(s.cfg.Catalog.Replicas(g.Source.Owner), nil)), ofVoters)
 }
 
-// silences returns for how long each of some nodes has been silent, the shortest first. The vacant count as silent for stallWait.
-func (s *Scheduler) silences(nodes []rpc.NodeID, vacant ...rpc.NodeID) (silences []time.Duration) {
+// silences returns for how long each of some nodes has been silent, the shortest first. The vacant count as a turnout says.
+func (s *Scheduler) silences(nodes []rpc.NodeID, vacant map[rpc.NodeID]time.Duration) (silences []time.Duration) {
 	if s.cfg.SilentFor == nil {
 		return nil
 	}
 	for _, id := range nodes {
-		if slices.Contains(vacant, id) {
-			silences = append(silences, stallWait)
+		if silence, ok := vacant[id]; ok {
+			silences = append(silences, silence)
 		} else {
 			silences = append(silences, s.cfg.SilentFor(id))
 		}

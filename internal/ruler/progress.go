@@ -46,6 +46,11 @@ type progress struct {
 	Voters []rpc.NodeID `json:"voters,omitempty"`
 	// NoVote comes with the Rules from a replica that is no voter, as far as it knows.
 	NoVote bool `json:"no_vote,omitempty"`
+	// NoReplica says that the answer has nothing else but VacantFor. It is sent only on request, since earlier builds would take it for a replica's.
+	// From gather it says that no replica has answered a list.
+	NoReplica bool `json:"no_replica,omitempty"`
+	// VacantFor is for how long the node has been a holder without a replica that has caught up.
+	VacantFor time.Duration `json:"vacant_for,omitempty"`
 
 	// from is the node that answered.
 	from rpc.NodeID
@@ -91,6 +96,8 @@ func (p progress) after(other progress) bool {
 type progressRequest struct {
 	Groups map[model.Partition][]uint64 `json:"groups"`
 	Rules  bool                         `json:"rules,omitempty"`
+	// Vacancies asks for VacantFor, also of a node that has no replica.
+	Vacancies bool `json:"vacancies,omitempty"`
 }
 
 func (s *Scheduler) localProgress(owner model.Partition, id uint64) (progress, bool) {
@@ -120,9 +127,19 @@ func progressOf(id uint64, g *rulestate.Group) progress {
 func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progressRequest) (answer []progress, _ error) {
 	held := *s.replicas.Load()
 	var groups []*rulestate.Group
+	var vacancies []progress
 	for owner, ids := range request.Groups {
+		var vacantFor time.Duration
+		if request.Vacancies {
+			vacantFor = s.vacantFor(owner)
+		}
 		r := held[owner]
 		if r == nil {
+			if request.Vacancies {
+				for _, id := range ids {
+					vacancies = append(vacancies, progress{ID: id, NoReplica: true, VacantFor: vacantFor})
+				}
+			}
 			continue
 		}
 		status := r.Status()
@@ -130,7 +147,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 		for _, id := range ids {
 			g := r.Rules().Group(id)
 			p := s.progressWithGaps(r.Rules(), id, g)
-			p.Leading = leading
+			p.Leading, p.VacantFor = leading, vacantFor
 			if leading {
 				p.Leader = s.leaderStatusOf(id)
 			}
@@ -149,7 +166,7 @@ func (s *Scheduler) serveProgress(_ context.Context, _ rpc.NodeID, request progr
 			answer[i].Rules = listRules(g, quota)
 		}
 	}
-	return answer, nil
+	return append(answer, vacancies...), nil
 }
 
 // addVoters adds what a list needs to count a majority.
@@ -172,9 +189,20 @@ type poll struct {
 	named    []rpc.NodeID // the Voters that a leader has named
 	undated  []rpc.NodeID // the same from an earlier build, which does not say whether they are newer than newest
 	led      bool
+	// vacant has the holders that have replied to a list without a replica that has caught up, and for how long they have had none.
+	vacant map[rpc.NodeID]time.Duration
 }
 
 func (p *poll) add(answer progress) {
+	if answer.NoReplica || answer.starting() {
+		if p.vacant == nil {
+			p.vacant = map[rpc.NodeID]time.Duration{}
+		}
+		p.vacant[answer.from] = answer.VacantFor
+	}
+	if answer.NoReplica {
+		return
+	}
 	confirmed := p.best.confirmed
 	if len(p.answers) == 0 || answer.after(p.best) {
 		p.best = answer
@@ -236,11 +264,11 @@ func (p *poll) mostVotersAnswered() bool {
 
 // quality needs a majority beside the leader, who may be deposed without knowing it.
 func (p *poll) quality() scatter.Quality {
-	return scatter.QualityOf(len(p.answers) > 0, p.led && p.best.confirmed)
+	return scatter.QualityOf(len(p.answers)+len(p.vacant) > 0, p.led && p.best.confirmed)
 }
 
 // gather asks every replica of the groups' owner partitions, and keeps the furthest answer
-// for each group. A group that none answers for is left out.
+// for each group. A group that none answers for is left out, unless the rules are asked for: it then has NoReplica.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
 	return s.gatherBy(ctx, sources, withRules, (*poll).quality)
 }
@@ -263,7 +291,7 @@ func (s *Scheduler) gatherBy(
 	scatter.Gather[*poll, reply]{
 		Replicas: func(p *poll) []rpc.NodeID { return p.replicas },
 		Ask: func(ctx context.Context, node rpc.NodeID, asked []*poll) (reply, error) {
-			request := progressRequest{map[model.Partition][]uint64{}, withRules}
+			request := progressRequest{Groups: map[model.Partition][]uint64{}, Rules: withRules, Vacancies: withRules}
 			for _, p := range asked {
 				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
 			}
@@ -284,7 +312,8 @@ func (s *Scheduler) gatherBy(
 	}.Run(ctx, slices.Collect(maps.Values(polls)))
 	best := make(map[uint64]progress, len(sources))
 	for id, p := range polls {
-		if len(p.answers) > 0 {
+		p.best.NoReplica = len(p.answers) == 0
+		if withRules || !p.best.NoReplica {
 			p.best.turnout = p.turnout(replied)
 			best[id] = p.best
 		}

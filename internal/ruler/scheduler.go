@@ -50,6 +50,7 @@ type Scheduler struct {
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // group ID → *leaderStatus
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
+	vacantSince    sync.Map // partition → time.Duration, by Mono
 	askers         recentAskers
 }
 
@@ -85,6 +86,7 @@ func (s *Scheduler) Run(ctx context.Context) error {
 		case <-ticker.C:
 			s.followClocks()
 			s.followLeadership(ctx)
+			s.followVacancies()
 			s.followCatalog()
 			s.followWatermarks(ctx)
 		}

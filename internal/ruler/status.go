@@ -68,8 +68,8 @@ func (s *Scheduler) describe(ctx context.Context, sources []*catalog.RuleGroup, 
 	statuses := make([]GroupStatus, len(sources))
 	for i, source := range sources {
 		p, known := answers[source.Created]
-		if !known {
-			statuses[i] = GroupStatus{Source: source, Wait: waitf(WaitLog, "no replica of partition %d answers", source.Owner)}
+		if !known || p.NoReplica {
+			statuses[i] = GroupStatus{Source: source, Wait: waitf(WaitLog, "no replica of partition %d answers", source.Owner), turnout: p.turnout}
 			continue
 		}
 		g := GroupStatus{

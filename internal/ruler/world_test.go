@@ -127,12 +127,13 @@ func (w *world) start(i int) {
 		StateBytes: w.stateBytes, Catalog: cmp.Or[Catalog](n.catalog, w), Marks: w, Engine: w, Processors: w, Writer: w, Network: n.network, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler),
 		Guard:      crashguard.New(crashguard.Config{Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}),
 		Partitions: partitions, Proven: func() int64 { return time.Now().UnixMilli() },
-		Notifier: notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),
-		Members:  func() []rpc.NodeID { return w.Replicas(0) },
+		Notifier:  notify.NewClient(notify.Config{TenantURLs: func(string) []string { return w.destinations }, Pagers: &w.pager, Transport: w, Cluster: 1}),
+		SilentFor: n.network.SilentFor,
+		Members:   func() []rpc.NodeID { return w.Replicas(0) },
 		Replicas: func() []Replica {
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if i == 0 && w.failing["first node's replicas"] {
+			if w.failing["all replicas"] || (i == 0 && w.failing["first node's replicas"]) {
 				return nil
 			}
 			return []Replica{n.replicas[0], n.replicas[1]}
@@ -384,7 +385,7 @@ func (r *fakeReplica) Status() multiraft.Status {
 		return multiraft.Status{Leading: true, Serving: true, Term: r.deposed, Voters: voters}
 	}
 	log := r.w.logs[r.id]
-	return multiraft.Status{Leading: log.leader == r.node, Serving: true, Term: log.term, Voters: voters}
+	return multiraft.Status{Leading: log.leader == r.node, Serving: r.node == 0 || !r.w.failing["catching up"], Term: log.term, Voters: voters}
 }
 
 func (r *fakeReplica) ProposeRules(entry []byte, done func(any, error)) {

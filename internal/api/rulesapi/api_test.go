@@ -48,7 +48,7 @@ func (f *fake) RuleGroups(string) []*catalog.RuleGroup           { return f.grou
 
 func (f *fake) Confirm(context.Context, []ruler.GroupStatus, time.Time) {}
 
-func (f *fake) Hurry(ctx context.Context, _ string) (context.Context, context.CancelFunc) {
+func (f *fake) Hurry(ctx context.Context, _ string, _ ...ruler.GroupStatus) (context.Context, context.CancelFunc) {
 	return context.WithCancel(ctx)
 }
 

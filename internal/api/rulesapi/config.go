@@ -45,7 +45,7 @@ type Reporter interface {
 	// Confirm waits out a stall for the statuses that no majority has answered for, and replaces them.
 	Confirm(ctx context.Context, statuses []ruler.GroupStatus, began time.Time)
 	// Hurry bounds a question about a tenant if one of its partitions is silent.
-	Hurry(ctx context.Context, tenant string) (context.Context, context.CancelFunc)
+	Hurry(ctx context.Context, tenant string, soFar ...ruler.GroupStatus) (context.Context, context.CancelFunc)
 	// Now is the time from which a group made at this moment is to judge.
 	Now() int64
 }

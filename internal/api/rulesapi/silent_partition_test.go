@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -267,14 +266,27 @@ func TestAListBesideAReplicaThatCannotCatchUpIsMarkedInTime(t *testing.T) {
 
 // Node 4, the only voter, died before it had sent a snapshot to node 2 or 3.
 func TestAListThatNoHolderHasAReplicaForIsMarkedInTime(t *testing.T) {
-	if knownbug.Open(t, "P68", "the marked list is late") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		networks := rpctest.New(t, 4)
 		answerWithoutAReplica(networks[1])
 		answerWithoutAReplica(networks[2])
 		networks[3].Close()
+		requireMarkedInTimeAMinuteLater(t, listsBy(networks[0]))
+	})
+}
+
+// The same, but the calls to node 4 hang, and the other two are real.
+func TestAListThatOnlyASilentHolderHasAReplicaForIsMarkedInTime(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var wires rpctest.Network
+		networks := make([]*rpc.Network, 3)
+		for i := range networks {
+			networks[i] = wires.Start(t, rpc.Config{Self: rpc.NodeID(i + 1)})
+			networks[i].Join(1)
+		}
+		wires.Hang(4)
+		listsBy(networks[1])
+		listsBy(networks[2])
 		requireMarkedInTimeAMinuteLater(t, listsBy(networks[0]))
 	})
 }

@@ -130,7 +130,7 @@ func (a api) whileConfirming(ctx context.Context, read func(ctx context.Context,
 // state returns that of some groups, and their tenant's watermark. The wait for majorities comes last, so that the others count towards it.
 func (a api) state(ctx context.Context, tenant string, sources []*catalog.RuleGroup, began time.Time) ([]ruler.GroupStatus, int64) {
 	statuses := a.reporter.Status(ctx, sources)
-	asking, cancel := a.reporter.Hurry(ctx, tenant)
+	asking, cancel := a.reporter.Hurry(ctx, tenant, statuses...)
 	defer cancel()
 	watermark := a.watermark(asking, tenant)
 	a.reporter.Confirm(ctx, statuses, began)

@@ -49,6 +49,9 @@ func (w *Network) Start(t testing.TB, cfg rpc.Config) *rpc.Network {
 	return network
 }
 
+// Hang makes every new connection to a node hang, as to a machine that is off.
+func (w *Network) Hang(id rpc.NodeID) { w.listeners.Store(id.String(), &listener{}) }
+
 func (w *Network) dial(ctx context.Context, address string) (net.Conn, error) {
 	found, ok := w.listeners.Load(address)
 	if !ok {
