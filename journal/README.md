@@ -497,10 +497,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D46](bug-d46-a-lagging-listing-hides-a-later-list.md): a listing that lagged hid the later list from a log that had gone back, which then deleted its blocks.
 - [D55](bug-d55-a-saved-list-hid-the-later-one.md): such a log overwrote the only sign of the later list, by saving its own.
 - [P63](bug-p63-an-unreadable-pointer-stops-sealing.md): an object `latest` that could never be read stopped its partition's sealing.
-- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted is kept for good. Before cluster version 7, a later leader can delete it too soon.
-- [D60](bug-d60-no-salvage-after-a-new-id.md) **(open)**: a recovered partition salvaged nothing if its listing lagged too, and still does not after a purge.
-- [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) **(open)**: a stale leader can set `latest` back, and so hide the later list.
+- [D59](bug-d59-a-block-in-doubt.md) **(open)**: after that, a block that the log may never have accepted was kept for good. It still is before cluster version 8, or if the bucket refuses what is missing.
+- [D60](bug-d60-no-salvage-after-a-new-id.md): a recovered partition salvaged nothing if its listing lagged too.
+- [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md): a stale leader could set `latest` back, and so hide the later list.
 - [D62](bug-d62-a-doubt-that-an-older-release-misread.md): the first fix of D59 made the last release keep deleted points after a rollback.
+- [D63](bug-d63-no-salvage-of-blocks-that-are-still-listed.md): a recovered partition did not salvage blocks that a lagging listing still showed.
+- [D64](bug-d64-a-block-of-a-former-id.md): a log that had gone back deleted a block which only a list of another ID named.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

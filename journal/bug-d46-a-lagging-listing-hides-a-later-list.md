@@ -47,6 +47,6 @@ A second reader of the second fix read each caller of the listing, and none goes
 
 ## What is left
 
-A stale leader can set `latest` back, which is [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).
+A stale leader can set `latest` back, which was [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md). Since its fix, a leader also goes by milestones, and does without `latest` if those answer.
 
 By reading, the listing alone still decides if the lost replicas died before they had saved their list. That loses nothing more than the recovery did. No restore could have used the blocks that only such a list names, and a leader deletes no block that a list has replaced until it has saved that list.

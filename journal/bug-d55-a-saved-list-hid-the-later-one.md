@@ -10,7 +10,7 @@ Saving a list also wrote its name into `latest`. While the listing lags, only `l
 
 ## The fix
 
-A leader reads `latest` before it writes it. If that names a later list with the same ID, it stays. It moves on once the leader has taken a new ID. This also keeps a stale leader from setting it back, unless the two write at the same moment, or the stale one chose the ID and `latest` is refused, damaged or keeps failing. That is [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).
+A leader reads `latest` before it writes it. If that names a later list with the same ID, it stays. It moves on once the leader has taken a new ID. This also keeps a stale leader from setting it back, unless the two write at the same moment, or the stale one chose the ID and `latest` is refused, damaged or keeps failing. That was [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).
 
 If `latest` cannot be read, for whatever reason, the save writes the list, leaves `latest` alone, and fails, so that it is tried again. Only a leader that has chosen the list's ID itself writes over it, as [D46](bug-d46-a-lagging-listing-hides-a-later-list.md#the-fix) explains. Unless the read was refused or the object is damaged, it first waits for 20 failures.
 

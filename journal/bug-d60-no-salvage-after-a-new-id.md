@@ -1,6 +1,6 @@
 # D60: a recovered partition that had left its ID in doubt salvaged nothing
 
-**Part of this bug is open.** It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). From cluster version 7 such a partition salvages its blocks, unless it has purged a deletion meanwhile. Before that version it salvages nothing.
+It was left by the fix of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). The fix takes effect at cluster version 7.
 
 ## How it showed
 
@@ -15,24 +15,31 @@ Points were salvaged from a later list only as the list got its new ID, since un
 
 From cluster version 7, a doubted predecessor records its highest serial number. At each step the leader looks for a later list under that ID, and salvages from it up to that number. The tenants need no record, since only those of the missing blocks are read. A failure holds up no other work on blocks.
 
+A list forgets a deletion once that is purged, and the later list's blocks may still have its points, so nothing can be salvaged after that. Before such a list finishes a deletion, its leader therefore reads the last byte of each block of an earlier ID. If all are there, none will need salvaging. Otherwise the deletion is kept until the missing ones have been salvaged, given up or dropped. Its points leave the other blocks as usual.
+
+From cluster version 8 this is seldom needed. The [milestones](bug-d61-a-stale-leader-sets-the-pointer-back.md#the-fix) lead to the later list without `latest`, and the blocks are salvaged at once.
+
 ## The tests
 
 These are in `internal/shard`.
 
-- `TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags` was the marked test, and passes unchanged.
+- `TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags` was the first marked test, and runs at versions 7 and 8.
+- `TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged` was the second. It runs at version 7, so that there is a doubt, and fails if the deletion is not kept.
+- `TestADeletionThatWaitsForASalvageEndsWhenTheMissingBlocksAreGone` has a listing that never catches up.
 - `TestPointsThatAreSalvagedAfterADoubtGoToTheirOwnSeries` has given the lost replicas' numbers to other series and tenants. It fails with the list's present serial number in place of the recorded one.
-- `TestASalvageAfterADoubtBringsBackNoDeletedPoints` has a deletion that is still to be purged, and one that has been.
+- `TestASalvageAfterADoubtBringsBackNoDeletedPoints` has a deletion that is still to be purged, and one that concerns none of the missing blocks.
 
 ## What it cost
 
 A partition with a doubted predecessor lists its folder at each step, and so every ten seconds while it is idle. That ends when it has no block of an earlier ID left, or purges a deletion. If the later list's blocks are lost too, each step tries them again.
+
+While such a partition lacks a block, its deletions stay in its state with their selectors, and count against their tenant's room for them. That is so for any lost block that a deletion overlaps. The compactor's job fails meanwhile, and its warning says what to do.
 
 ## How it was attacked
 
 A second reader tried to make it give a point twice, and to give a deleted tenant's points to a new one of the same name. It did neither: see `TestASalvageAfterADoubtGivesAPointThatBothLogsTookOnce` and `TestASalvageAfterADoubtGivesNothingToATenantThatWasMadeAgain`. No salvage was run on real nodes.
 The serial number was at first recorded at every cluster version, which caused [D62](bug-d62-a-doubt-that-an-older-release-misread.md).
 
-## What failed first, and what is left
+## What failed first
 
-The list forgets a deletion once that is purged, and the later list's blocks may still have its points. So nothing is salvaged after any purge. We tried it without that condition: the partition was whole again, but `TestASalvageAfterADoubtBringsBackNoDeletedPoints` failed, since its purged deletion was undone. A marked answer is the lesser harm.
-`TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged` is marked as expected to fail. To keep every deletion for as long as the doubt lasts would mend it, but a doubt never ends, and that was not built.
+At first nothing was salvaged after any purge. We tried it without that condition: the partition was whole again, but `TestASalvageAfterADoubtBringsBackNoDeletedPoints` failed, since its purged deletion was undone. To keep every deletion for as long as the doubt lasts seemed too dear, since a doubt never ends. It is enough to keep them while a block is missing.

@@ -1,43 +1,52 @@
-# D61: a stale leader can set `latest` back, and so hide the later list
+# D61: a stale leader could set `latest` back, and so hide the later list
 
-**Part of this bug is open.** It was left by the fix of [D55](bug-d55-a-saved-list-hid-the-later-one.md), and widened by that of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
+It was left by the fix of [D55](bug-d55-a-saved-list-hid-the-later-one.md), and widened by that of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md). The whole fix takes effect at cluster version 8.
 
 ## How it showed
 
 A leader that has lost its place saves its list after the next leader has saved a later one, and `latest` then names the older list until the next save. Suppose that the partition now goes on from an old replica, while the listing still lacks the later list.
-As in [D46](bug-d46-a-lagging-listing-hides-a-later-list.md), its leader kept the ID and took the later block for garbage, though a restore could have brought its points back. This was played in one process, and has not been seen on real nodes.
+As in [D46](bug-d46-a-lagging-listing-hides-a-later-list.md), its leader kept the ID and took the later block for garbage, though a restore could have brought its points back. A restore from such a bucket took the older list. This was played in one process, and has not been seen on real nodes.
 
 ## The cause
 
-A leader reads `latest` before it writes it, but the two are separate requests, and the other leader's write can come between them. Since the fix of P63, a leader that chose the list's ID also wrote after any read that had failed. A read that hangs is just what a leader sees as it is cut off.
+The only evidence that does not lag was the content of one object, and whoever wrote that last had the last word. No care on the writer's side prevents it, since the bucket may carry out a request late.
 
 ## The fix
 
-1. Such a leader writes at once only if the bucket has refused the read, or the object is damaged. After any other failure it waits for 20 in a row, as other leaders do. One that knows that it has lost its place does not try again.
-2. A leader that did not choose the ID also reads, by its name, the list that would follow its own. No stale leader removes that. It finds the later list if that is the next version, and otherwise as its own list comes within one version of it.
-3. Nothing is garbage while the bucket shows a later list of the same ID. The leader takes a new ID when it next publishes.
+From cluster version 8, the evidence is in names. Each list is saved with its *milestones*, which are empty objects named for some versions that it has reached. They are the numbers that are left as the lowest bits of its version are cleared one by one, and the powers of two below those: for version 22, they are 22, 20, 16, 8, 4, 2 and 1.
+
+- From any earlier version, reads by name lead to the last list: up the powers of two, and then down the bits. From 5, they find 8 and 16, not 32 or 24, then 20 and 22, and not 23.
+- A late write only adds a name that was true already. A milestone that one version does not need is needed by no later one, so a late deletion does no harm either.
+- They are written after the list, the highest first, and before anything is deleted. So a save that breaks off leads to its own list or to the one before.
+
+A leader follows them before it first publishes under an ID that it did not choose. If there is a later one, it takes a new ID, as when the listing shows a later list. If there is none, it need not look again while its replica is open. One that cannot be read is treated as an unreadable `latest` is. A restore follows them too.
+
+The same rule settles most of [D59](bug-d59-a-block-in-doubt.md) and [D60](bug-d60-no-salvage-after-a-new-id.md), since an unreadable `latest` no longer leaves a doubt. It also fixed [D64](bug-d64-a-block-of-a-former-id.md), and brought [D63](bug-d63-no-salvage-of-blocks-that-are-still-listed.md) to light.
+
+Three earlier steps narrowed the bug, and are all that applies before version 8. There it still shows if the later list is at least three versions ahead, and the listing shows its block but not the list.
+
+1. A leader that chose the ID replaces a `latest` that it cannot read at once only if the bucket has refused the read, or the object is damaged. After any other failure it waits for 20 in a row.
+2. A leader that did not choose the ID also reads, by its name, the list that would follow its own.
+3. Nothing is garbage while the bucket shows a later list of the same ID.
 
 ## The tests
 
-These are in `internal/shard`. `TestAStaleLeaderThatCannotReadThePointerDoesNotHideTheLaterList` was the marked test, and passes unchanged. Each of these fails without its step.
+`TestALateWriteOfThePointerDoesNotHideAListThatSkippedVersions` in `internal/shard` was the marked test, and passes unchanged. `milestones_test.go` has the same story with a bucket that refuses what is missing, with a milestone that cannot be read, with a save that waits for `latest`, and with a leader that has yet to hear of version 8.
+In `block`, `TestMilestonesLeadFromEveryVersionToTheLastThatWasSaved` and `TestASaveThatBrokeOffLeadsToItsOwnListOrToTheOneBefore` try all versions up to 70. `TestARestoreFindsTheLatestListThoughThePointerWasSetBackAndTheListingLags` is in `backup`.
 
-1. `TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone`.
-2. `TestALateWriteOfThePointerDoesNotHideTheNextList`.
-3. `TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList`.
-
-`TestTheLeaderThatChoseTheIDReplacesAPointerThatKeepsFailing` checks that P63 stays fixed. One run of `tidemark-lab verify --bucket --block-duration 5s --delete`, with seed 6201, kept every promise. It had no unreadable `latest` and no recovery.
+The earlier steps have `TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone`, `TestALateWriteOfThePointerDoesNotHideTheNextList` and `TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList`, which run at versions 7 and 8.
 
 ## What it cost
 
-One more small read with each listing. In a bucket that refuses what is missing, that counts as a failure. While `latest` fails with an input/output error or a timeout, the leader that chose the ID seals as before, but collects no garbage until 20 reads have failed. That takes some minutes if it is idle.
-What was already garbage when a later list showed now stays with the rest of the old ID's objects.
+A new kind of object. A partition at version 100,000 has about 25, and as many for each earlier ID of which it has blocks. A save writes and reads back one or a few, and a leader's first save all. Each is deleted in its time. A new leader reads about ten names once, and a restore as many for each list. Before version 8, each save makes one more read, and so does each listing of a leader that did not choose the ID.
 
-## What is left
+In a bucket that refuses to say that an object is missing, a refusal is taken for absence, once a name that cannot exist has been refused too. That is never final, so such a leader repeats the search with each listing, and each refusal counts as a failure of the bucket.
 
-All of this must come together: `latest` is set back, the log goes back, the later list is at least three versions ahead of it, and the listing shows that list's block but not the list. `TestALateWriteOfThePointerDoesNotHideAListThatSkippedVersions` is marked as expected to fail.
-No care on the writer's side prevents the first, since the bucket may carry out a request late. That takes a conditional write, which Tidemark's interface to a bucket does not have. It was not built.
+## What failed first
+
+The three steps above, which could not reach a list that had skipped versions. A conditional write was weighed and not built: not every store has one, and it would do nothing for a `latest` that cannot be read.
 
 ## How it was attacked
 
 A second reader asked whether step 3 can keep garbage for good in ordinary use. By reading, it cannot: only a list that the log has accepted is saved, so a leader that sees a later one is about to apply it, and lists its garbage again at that version.
-The second checker's story `purge`, with seed 6301, held. After a node had been killed, and one paused and cut off, the deleted labels had left the disks and the bucket in 333 s.
+The second checker's story `purge`, with seed 6301, held. That was before there were milestones.

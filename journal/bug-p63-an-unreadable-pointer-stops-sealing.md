@@ -34,7 +34,7 @@ These are in `internal/shard`. `TestSealingGoesOnThoughThePointerCanNeverBeRead`
 
 Two more fields in the list, from cluster version 7. A refused or damaged `latest` used to be replaced at once, and now holds up the partition's work on blocks for those minutes. While a bucket takes writes and can read nothing, each attempt leaves an object of four bytes, which is collected afterwards.
 
-If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points. That is [D59](bug-d59-a-block-in-doubt.md).
+If the last leader died after it had uploaded a block, and before the log had accepted it, and `latest` is unreadable from then on, that block stays in the bucket for good. Nothing tells it from one that has the only copy of its points. That is [D59](bug-d59-a-block-in-doubt.md). From cluster version 8, milestones tell them apart, and the leader keeps its ID.
 
 ## What failed first
 
@@ -49,4 +49,4 @@ By reading, a leader that is behind proposes the logged list unchanged but for i
 
 ## What is left
 
-The same reader gave each of the three remainders a marked test: [D59](bug-d59-a-block-in-doubt.md), [D60](bug-d60-no-salvage-after-a-new-id.md) and [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md). Each has since been narrowed.
+The same reader gave each of the three remainders a marked test: [D59](bug-d59-a-block-in-doubt.md), [D60](bug-d60-no-salvage-after-a-new-id.md) and [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md). The first has since been narrowed, and the others fixed.

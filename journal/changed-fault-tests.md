@@ -1408,6 +1408,12 @@ With that, `goBackWithoutThePointer` gained a follower, which collects in two ne
 A second reader agrees. The same replica collects in those two, and each still fails without its fix: one if the leader does not remember its doubt, and the other if the list does not record it.
 `TestAReleaseThatKnowsOfNoDoubtKeepsTheNextVersionsBlockAndTheDoubt` went with the form that it tested. Tests in `internal/shard` fail if either new field is not encoded.
 
+## Milestones
+
+The fix of [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) adds objects to the bucket. Two checks in `internal/shard` that nothing else is left there now allow for the last list's own milestones, and for no other: the end of the simulation in `history_test.go`, and `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead`, which also lost its mark.
+
+With milestones an unreadable `latest` leaves no doubt. So the tests of a doubt in `unreadable_pointer_test.go` now set the cluster version for every replica, where they set it for one or for none. Those that use `missAMergeInDoubt` run at version 7. Those that use `goBackWithoutThePointer`, `salvageWithoutThePointer` or `saveAsAStaleLeader`, and were not marked, run at versions 7 and 8. No demand has changed.
+
 ## A restart beside a dead node, and a list
 
 `TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.

@@ -83,8 +83,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early, by what their recorders remembered, and then by comparing what is stored. Each paged falsely after a deletion | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
-| [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays, no fix is possible: without `latest`, an upload that the log never accepted looks like a lost log's block | A record for each accepted block |
-| [D60](bug-d60-no-salvage-after-a-new-id.md) | Salvaging after a doubt though a deletion has been purged. It undid the deletion. Recording the doubt before cluster version 7, as for D59 | Keeping every deletion for as long as the doubt lasts |
+| [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays before version 8, or in a bucket that refuses what is missing, no fix is possible: an upload that the log never accepted looks like a lost log's block | |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
@@ -104,7 +103,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
-| [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) | A stale leader's write of `latest`, before a recovery with a listing that shows a later block without its list, if that is three or more versions ahead | A conditional write, which the interface to a bucket lacks |
 | [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
 | [F14](bug-f14-failure-at-every-try.md) | A wait of over an hour for a new sender or after an outage of the load balancer, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |

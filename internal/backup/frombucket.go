@@ -297,7 +297,40 @@ func (r *bucketRestore) objectsIn(ctx context.Context, folder string) ([]string,
 	if len(latest) > 0 {
 		objects = append(objects, string(latest))
 	}
-	return objects, err
+	if err != nil {
+		return nil, err
+	}
+	// A leader that had lost its place may have set the pointer back.
+	for _, seen := range block.LatestLists(objects) {
+		later, err := r.listsAfter(ctx, folder, seen)
+		if err != nil {
+			return nil, err
+		}
+		objects = append(objects, later...)
+	}
+	return objects, nil
+}
+
+// listsAfter returns the list to which the milestones lead from another, if there is one.
+func (r *bucketRestore) listsAfter(ctx context.Context, folder, list string) ([]string, error) {
+	has := func(name string) (bool, error) {
+		_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrRefused): // Some buckets refuse what is missing.
+			return false, nil
+		case isOutage(err):
+			return false, err
+		}
+		return err == nil || errors.Is(err, bucket.ErrDamaged), nil
+	}
+	_, later, err := block.FollowMilestones(list, has)
+	if err != nil || later == "" {
+		return nil, err
+	}
+	if found, err := has(later); !found {
+		return nil, err
+	}
+	return []string{later}, nil
 }
 
 // readLists returns the last list of each of a partition's lives, the newest first.

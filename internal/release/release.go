@@ -161,6 +161,8 @@ const (
 	ListPredecessors Version = 4
 	// DoubtedPredecessors lets such a list say that another log may have gone on under one of those IDs.
 	DoubtedPredecessors Version = 7
+	// Milestones has each list be saved with a few empty objects, whose names lead to it from any earlier version.
+	Milestones Version = 8
 	// MarkedSaves has the log record each save of the catalog, and of a partition's documents, in the bucket.
 	MarkedSaves Version = 4
 	// RecordEras has the names of the saved catalogs and documents in the bucket say how often their log has gone back.

@@ -335,7 +335,8 @@ func (w *world) heal() {
 	if w.useBucket {
 		objects, err := leader.shard.blocks.Objects(w.t.Context())
 		require.NoError(w.t, err)
-		objects = slices.DeleteFunc(objects, func(name string) bool { return name == log.logged.ObjectName() || name == block.LatestListPointer })
+		records := append(log.logged.Milestones(), log.logged.ObjectName(), block.LatestListPointer)
+		objects = slices.DeleteFunc(objects, func(name string) bool { return slices.Contains(records, name) })
 		require.Equal(w.t, names, objects)
 	}
 	for _, m := range w.members {

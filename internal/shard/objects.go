@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,10 +15,10 @@ import (
 )
 
 // A log that has gone back must leave its list's ID before it publishes anything, or it would take the later blocks for garbage. While
-// the listing lags, only the pointer tells it so. A pointer that cannot be read is therefore never taken for absent. A replica
-// does without it only under an ID that it has chosen since it was opened, which no other log can have gone on with.
+// the listing lags, only the pointer and the milestones tell it so. One that cannot be read is therefore never taken for absent. A replica
+// does without the pointer only if the milestones have answered, or under an ID that it has chosen since it was opened.
 
-var errPointerUnreadable = errors.New("cannot read the partition's object " + block.LatestListPointer + ", which shows whether the bucket has a later list of blocks")
+var errPointerUnreadable = errors.New("cannot read the partition's object " + block.LatestListPointer + ", or a milestone, which shows whether the bucket has a later list of blocks")
 
 // maxPointerFailures is how many reads in a row must fail before a leader takes a new ID, which takes the compactor one to eight minutes.
 // It only spares the partition a new ID for a failure that passes. No block's safety depends on it.
@@ -31,15 +32,21 @@ func (sh *Shard) listBucket(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
+	logged, _ := sh.lists()
+	reached, sure, milestoneErr := sh.followMilestones(ctx, logged, objects)
+	objects = append(objects, slices.DeleteFunc(slices.Clone(reached), func(name string) bool { return slices.Contains(objects, name) })...)
 	latest, err := sh.unlistedList(ctx, objects)
-	if logged, _ := sh.lists(); err != nil && !sh.hasChosenID(logged) {
+	objects = append(objects, latest...)
+	if err = cmp.Or(milestoneErr, err); err != nil && !sure && !sh.ownsID(logged) {
 		// A later list in the listing leads to a new ID too. Only the last is sure to have its blocks, so the pointer is tried first.
-		if _, later := logged.LatestSuccessor(objects); !later || sh.pointerFailures.Load() < maxPointerFailures {
+		if _, later := logged.LatestSuccessor(objects); !later || !sh.hasWaitedForPointer() {
 			return nil, err
 		}
 	}
-	objects = append(objects, latest...)
 	objects = append(objects, sh.unlistedSuccessor(ctx, objects)...)
+	if _, later := logged.LatestSuccessor(objects); sure && len(reached) == 0 && !later {
+		sh.ownID.Store(logged.ID)
+	}
 	return append(objects, sh.unlistedBlocks(ctx, objects)...), ctx.Err()
 }
 
@@ -66,7 +73,7 @@ func (sh *Shard) unlistedList(ctx context.Context, listed []string) ([]string, e
 // A stale leader may have set the pointer back, but cannot have removed that list.
 func (sh *Shard) unlistedSuccessor(ctx context.Context, listed []string) []string {
 	logged, _ := sh.lists()
-	if _, later := logged.LatestSuccessor(listed); later || sh.hasChosenID(logged) {
+	if _, later := logged.LatestSuccessor(listed); later || sh.ownsID(logged) {
 		return nil
 	}
 	name := (&block.List{ID: logged.ID, Version: logged.Version + 1}).ObjectName()
@@ -79,18 +86,23 @@ func (sh *Shard) unlistedSuccessor(ctx context.Context, listed []string) []strin
 // mayReplacePointer reports whether a leader may write a pointer that it has failed to read. One that got no answer may be cut off,
 // and have lost its place meanwhile, so it first tries again for as long as any other leader would.
 func (sh *Shard) mayReplacePointer(list *block.List, failure error) bool {
-	answered := errors.Is(failure, bucket.ErrRefused) || errors.Is(failure, fs.ErrPermission) || errors.Is(failure, bucket.ErrDamaged)
-	return sh.hasChosenID(list) && (answered || sh.pointerFailures.Load() >= maxPointerFailures)
+	answered := isRefusal(failure) || errors.Is(failure, bucket.ErrDamaged)
+	return sh.ownsID(list) && (answered || sh.pointerFailures.Load() >= maxPointerFailures)
 }
 
-// hasChosenID reports whether no other log can have gone on with a list's ID. A log goes back only while its replicas are closed.
-func (sh *Shard) hasChosenID(list *block.List) bool {
-	return list.Version == 0 || list.ID == sh.chosenID.Load()
+func (sh *Shard) hasWaitedForPointer() bool {
+	return max(sh.pointerFailures.Load(), sh.milestoneFailures.Load()) >= maxPointerFailures
 }
 
-// hasLostPointer reports whether the pointer keeps failing while the bucket can read other objects, and the listing shows no later list.
+// ownsID reports whether no other log can have gone on with a list's ID, since this replica has chosen it, or has found no later
+// milestone. A log goes back only while its replicas are closed.
+func (sh *Shard) ownsID(list *block.List) bool {
+	return list.Version == 0 || list.ID == sh.ownID.Load()
+}
+
+// hasLostPointer reports whether the pointer or a milestone keeps failing while the bucket can read other objects, and the listing shows no later list.
 func (c *compaction) hasLostPointer(logged *block.List) bool {
-	if c.pointerFailures.Load() < maxPointerFailures || c.hasChosenID(logged) {
+	if !c.hasWaitedForPointer() || c.ownsID(logged) {
 		return false
 	}
 	// A record is read back as it is written. Under this name it is garbage at once.

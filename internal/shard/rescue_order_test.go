@@ -146,16 +146,11 @@ func TestBlocksRecordTheirPeriodsFromTheClusterVersionThatAllowsIt(t *testing.T)
 func TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade(t *testing.T) {
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared, shared)
-	runAt := func(version release.Version) {
-		for _, each := range r {
-			each.store.cfg.ClusterVersion = func() release.Version { return version }
-		}
-	}
-	runAt(release.BlockPeriods - 1)
+	runAt(release.BlockPeriods-1, r...)
 	sealValue(t, r, longAgo, 1)
 	require.NoError(t, r[1].Adopt(t.Context()))
 	sealValue(t, r, longAgo+1, 1)
-	runAt(release.BlockPeriods)
+	runAt(release.BlockPeriods, r...)
 	sealValue(t, r, longAgo+30*24*hour, 1)
 	sealValue(t, r, longAgo+2, 1)
 	sealValue(t, r, longAgo+2, 2)

@@ -23,7 +23,7 @@ import (
 // the bucket lacks. It reports false if there are none, or if their points are lost. If the log has gone back, there must be no
 // predecessors: the later blocks are then no garbage, since they have points that only a restore brings back.
 func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, _ error) {
-	later, gone, err := c.findReplaced(c.served.List)
+	later, gone, err := c.findReplaced(c.served.List, true)
 	if err != nil || len(gone) == 0 {
 		return false, err
 	}
@@ -46,7 +46,7 @@ func (c *compaction) salvage(predecessors []block.Predecessor) (published bool, 
 // salvageAfterDoubt is salvage for a list that got its new ID before the bucket showed a later one.
 func (c *compaction) salvageAfterDoubt() (published bool, _ error) {
 	for _, shared := range c.served.LeftInDoubt() {
-		later, gone, err := c.findReplaced(shared)
+		later, gone, err := c.findReplaced(shared, false)
 		if err != nil {
 			return false, err
 		}
@@ -94,8 +94,8 @@ func (c *compaction) confirmLatest() (*block.List, error) {
 }
 
 // findReplaced returns the last list that was saved under the shared one's ID, and the served blocks that it has replaced
-// and the bucket lacks.
-func (c *compaction) findReplaced(shared *block.List) (later *block.List, gone []*block.Meta, err error) {
+// and the bucket lacks. A listing that lags still shows deleted blocks, so it is not believed if this is the last chance to salvage them.
+func (c *compaction) findReplaced(shared *block.List, lastChance bool) (later *block.List, gone []*block.Meta, err error) {
 	if !c.served.InBucket {
 		return nil, nil, nil
 	}
@@ -103,9 +103,16 @@ func (c *compaction) findReplaced(shared *block.List) (later *block.List, gone [
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
-	gone = slices.DeleteFunc(slices.Clone(c.served.Blocks), func(m *block.Meta) bool { return m.LossRecord || c.isListed(m) })
 	name, found := shared.LatestSuccessor(c.objects)
-	if len(gone) == 0 || !found {
+	if !found {
+		return nil, nil, nil
+	}
+	if gone = slices.DeleteFunc(slices.Clone(c.served.Blocks), isLossRecord); lastChance {
+		gone = c.notSeenInBucket(gone)
+	} else {
+		gone = slices.DeleteFunc(gone, c.isListed)
+	}
+	if len(gone) == 0 {
 		return nil, nil, nil
 	}
 	data, err := c.blocks.ReadRecord(c.ctx, name)
@@ -117,6 +124,29 @@ func (c *compaction) findReplaced(shared *block.List) (later *block.List, gone [
 		return nil, nil, nil // The blocks stay listed, so answers that need them stay incomplete.
 	}
 	return saved.Blocks, slices.DeleteFunc(gone, func(m *block.Meta) bool { return !saved.Blocks.HasReplaced(m.Name) }), nil
+}
+
+// notSeenInBucket reads from each of some blocks, and returns those that it has not found.
+func (c *compaction) notSeenInBucket(blocks []*block.Meta) (unseen []*block.Meta) {
+	for i, m := range blocks {
+		has, err := c.blocks.HasObject(c.ctx, m.Ref)
+		if err != nil {
+			return append(unseen, blocks[i:]...) // If reads hang, each would take its whole timeout.
+		}
+		if !has {
+			unseen = append(unseen, m)
+		}
+	}
+	return unseen
+}
+
+var errAwaitsSalvage = errors.New("deletions are kept for a block that the bucket lacks, whose points may yet be salvaged; give it up if it is lost")
+
+// awaitsSalvage reports whether c.next has a block from before a doubt that is not to be found. A later list may yet show, whose
+// blocks have that one's points and deleted ones too, so no deletion may be forgotten.
+func (c *compaction) awaitsSalvage() bool {
+	earlier := slices.DeleteFunc(slices.Clone(c.next.Blocks), func(m *block.Meta) bool { return m.LossRecord || c.next.HasBuilt(m) })
+	return len(c.next.LeftInDoubt()) > 0 && len(c.notSeenInBucket(earlier)) > 0
 }
 
 // A salvageSource reads from a later list's blocks what some of the served blocks can have held.

@@ -56,13 +56,14 @@ func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]u
 	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
 		return err
 	}
-	// While the listing lags, only the pointer tells a log that has gone back that it must take a new ID.
+	// While the listing lags, the pointer tells a log that has gone back that it must take a new ID.
 	latest, err := sh.unlistedList(ctx, nil)
-	if err != nil && !sh.mayReplacePointer(served.List, err) {
+	_, later := served.LatestSuccessor(latest)
+	if err := sh.writeMilestones(ctx, served.List, (err == nil && !later) || sh.ownsID(served.List)); err != nil {
 		return err
 	}
-	if _, later := served.LatestSuccessor(latest); later {
-		return nil
+	if later || (err != nil && !sh.mayReplacePointer(served.List, err)) {
+		return err
 	}
 	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))
 }

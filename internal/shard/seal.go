@@ -312,7 +312,7 @@ func (c *compaction) publish(built *history) error {
 		c.next.Predecessors = c.next.UncollectedPredecessors(c.objects)
 	}
 	if c.next.ID != c.loggedID {
-		c.chosenID.Store(c.next.ID)
+		c.ownID.Store(c.next.ID)
 	}
 	// If the outcome is unknown the entry may still be applied, and the other replicas will ask for these blocks.
 	proposed := c.acquire(c.next)

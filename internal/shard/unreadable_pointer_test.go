@@ -58,6 +58,12 @@ func TestSealingGoesOnThoughThePointerCanNeverBeRead(t *testing.T) {
 	require.EqualValues(t, 2, r[0].served.Sealed, "the second period was never sealed")
 }
 
+func runAt(version release.Version, r ...bucketUser) {
+	for _, each := range r {
+		each.store.cfg.ClusterVersion = func() release.Version { return version }
+	}
+}
+
 // keepTrying has a leader save its list and take a step, for longer than it waits for the pointer.
 func keepTrying(t *testing.T, r ...bucketUser) {
 	for range maxPointerFailures + 3 {
@@ -70,10 +76,10 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
 		b := &badSector{Bucket: emptyBucket()}
 		r := replicasOn(t, b, b)
+		runAt(version, r...)
 		sealPeriod(t, 1, r...)
 		require.NoError(t, r[0].SaveList(t.Context(), nil))
 		leader, earlier := r[1], r[0].served.List
-		leader.store.cfg.ClusterVersion = func() release.Version { return version }
 		b.bad.Store(true)
 		endPeriod(2, start+2, r...)
 		keepTrying(t, leader, r[0])
@@ -98,6 +104,7 @@ func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *te
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead(t *testing.T) {
 	goBackWithoutThePointer(t, release.DoubtedPredecessors, false)
+	goBackWithoutThePointer(t, release.Milestones, false)
 }
 
 func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
@@ -106,6 +113,7 @@ func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBefo
 
 func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeRead(t *testing.T) {
 	goBackWithoutThePointer(t, release.DoubtedPredecessors, true)
+	goBackWithoutThePointer(t, release.Milestones, true)
 }
 
 func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
@@ -119,10 +127,10 @@ func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUp
 func TestALeaderOfTheLastReleaseCollectsDeletedPointsAfterADoubt(t *testing.T) {
 	b := &badSector{Bucket: emptyBucket()}
 	r := replicasOn(t, b, b)
+	runAt(release.DoubtedPredecessors-1, r...)
 	sealPeriod(t, 1, r...)
 	require.NoError(t, r[0].SaveList(t.Context(), nil))
 	leader, earlier := r[1], r[0].served.List
-	leader.store.cfg.ClusterVersion = func() release.Version { return release.DoubtedPredecessors - 1 }
 	b.bad.Store(true)
 	endPeriod(2, start+2, r...)
 	keepTrying(t, leader, r[0])
@@ -153,6 +161,7 @@ func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChange
 		flaky := &flakyPointer{Bucket: emptyBucket(), suffix: block.LatestListPointer, err: failure}
 		lagging := &laggingBucket{Bucket: flaky}
 		r := replicasOn(t, lagging, lagging, lagging)
+		runAt(version, r...)
 		original, old, follower := r[0], r[1], r[2]
 		sealPeriod(t, 1, r...)
 		require.NoError(t, old.Adopt(t.Context()))
@@ -161,7 +170,6 @@ func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChange
 		require.NoError(t, original.SaveList(t.Context(), nil))
 		later := []string{original.served.Blocks[1].Name, original.served.ObjectName()}
 
-		old.store.cfg.ClusterVersion = func() release.Version { return version }
 		flaky.failing.Store(true)
 		endPeriod(2, start+10, old, follower)
 		keepTrying(t, old, follower)
@@ -188,19 +196,27 @@ func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChange
 }
 
 func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeRead(t *testing.T) {
-	salvageWithoutThePointer(t, false)
+	salvageWithoutThePointer(t, release.DoubtedPredecessors, false)
+	salvageWithoutThePointer(t, release.Milestones, false)
 }
 
 func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags(t *testing.T) {
-	salvageWithoutThePointer(t, true)
+	salvageWithoutThePointer(t, release.DoubtedPredecessors, true)
+	salvageWithoutThePointer(t, release.Milestones, true)
 }
 
-// salvageWithoutThePointer has the lost replicas merge the old one's blocks, and delete them.
-// If the listing lags, it catches up only when the old replica has given up on the pointer.
-func salvageWithoutThePointer(t *testing.T, lags bool) {
-	b := &badSector{Bucket: emptyBucket()}
-	lagging := &laggingBucket{Bucket: b}
+func TestALogThatHasGoneBackSalvagesBlocksThatTheListingStillShows(t *testing.T) {
+	lagging := &laggingBucket{Bucket: emptyBucket()}
+	old := loseBlocksToAMerge(t, release.DoubtedPredecessors, lagging, true)
+	endPeriod(3, start, old)
+	keepTrying(t, old)
+	requireEveryBlock(t, old)
+}
+
+// loseBlocksToAMerge returns an old replica, whose blocks the lost replicas have merged and deleted.
+func loseBlocksToAMerge(t *testing.T, version release.Version, lagging *laggingBucket, lags bool) bucketUser {
 	r := replicasOn(t, lagging, lagging)
+	runAt(version, r...)
 	original, old := r[0], r[1]
 	for i := range int64(2) {
 		endPeriod(uint64(i+1), longAgo+i, r...)
@@ -218,7 +234,14 @@ func salvageWithoutThePointer(t *testing.T, lags bool) {
 		require.NoError(t, original.blocks.DeleteObject(t.Context(), input.Name))
 		input.bytes.DropLocal()
 	}
+	return old
+}
 
+// If the listing lags, it catches up only when the old replica has given up on the pointer.
+func salvageWithoutThePointer(t *testing.T, version release.Version, lags bool) {
+	b := &badSector{Bucket: emptyBucket()}
+	lagging := &laggingBucket{Bucket: b}
+	old := loseBlocksToAMerge(t, version, lagging, lags)
 	b.bad.Store(true)
 	endPeriod(3, start, old)
 	keepTrying(t, old)
@@ -226,6 +249,10 @@ func salvageWithoutThePointer(t *testing.T, lags bool) {
 		lagging.frozen = nil
 		keepTrying(t, old)
 	}
+	requireEveryBlock(t, old)
+}
+
+func requireEveryBlock(t *testing.T, old bucketUser) {
 	require.EqualValues(t, 3, old.served.Sealed)
 	require.False(t, slices.ContainsFunc(old.served.Blocks, func(m *block.Meta) bool {
 		has, err := old.blocks.HasObject(t.Context(), m.Ref)
@@ -249,13 +276,29 @@ func TestALeaderKeepsItsIDWhileTheBucketCanReadNothing(t *testing.T) {
 	require.Equal(t, id, r[1].served.ID)
 }
 
-// The first leader uploads a block, and loses its place before the log has accepted that.
 func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead(t *testing.T) {
+	abandonAnUpload(t, release.Milestones, emptyBucket())
+}
+
+func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
 	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
 		return
 	}
-	b := &badSector{Bucket: emptyBucket()}
+	abandonAnUpload(t, release.Milestones-1, emptyBucket())
+}
+
+func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadAndTheBucketRefusesWhatIsMissing(t *testing.T) {
+	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
+		return
+	}
+	abandonAnUpload(t, release.Milestones, secretiveBucket{emptyBucket()})
+}
+
+// abandonAnUpload has the first leader upload a block, and lose its place before the log has accepted that.
+func abandonAnUpload(t *testing.T, version release.Version, store bucket.Bucket) {
+	b := &badSector{Bucket: store}
 	r := replicasOn(t, b, b)
+	runAt(version, r...)
 	sealPeriod(t, 1, r...)
 	require.NoError(t, r[0].SaveList(t.Context(), nil))
 	endPeriod(2, start+2, r...)
@@ -273,6 +316,7 @@ func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRea
 	require.NoError(t, err)
 	objects, err := leader.blocks.Objects(t.Context())
 	require.NoError(t, err)
+	objects = slices.DeleteFunc(objects, func(name string) bool { return slices.Contains(leader.served.Milestones(), name) })
 	require.ElementsMatch(t, append(garbage, block.LatestListPointer), objects, "the bucket still has the deleted points")
 }
 
@@ -322,6 +366,8 @@ type staleSave struct {
 	arrivesLate bool
 	// listIsListed has the listing show the later list as soon as the later block.
 	listIsListed bool
+	// withoutMilestones runs at the last cluster version that has none.
+	withoutMilestones bool
 }
 
 // saveAsAStaleLeader has the first replica lose its place to the second. The third one's log then goes back.
@@ -330,6 +376,9 @@ func saveAsAStaleLeader(t *testing.T, how staleSave) {
 	slow := &slowPointer{Bucket: flaky, hold: true}
 	lagging := &laggingBucket{Bucket: slow}
 	r := replicasOn(t, lagging, lagging, lagging)
+	if how.withoutMilestones {
+		runAt(release.Milestones-1, r...)
+	}
 	stale, leader, old := r[0], r[1], r[2]
 	sealPeriod(t, 1, r...)
 	require.NoError(t, old.Adopt(t.Context()))
@@ -362,20 +411,20 @@ func saveAsAStaleLeader(t *testing.T, how staleSave) {
 
 func TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone(t *testing.T) {
 	saveAsAStaleLeader(t, staleSave{lastPeriod: 4})
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, withoutMilestones: true})
 }
 
 func TestALateWriteOfThePointerDoesNotHideTheNextList(t *testing.T) {
 	saveAsAStaleLeader(t, staleSave{lastPeriod: 2, arrivesLate: true})
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 2, arrivesLate: true, withoutMilestones: true})
 }
 
 func TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList(t *testing.T) {
 	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, arrivesLate: true, listIsListed: true})
+	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, arrivesLate: true, listIsListed: true, withoutMilestones: true})
 }
 
 func TestALateWriteOfThePointerDoesNotHideAListThatSkippedVersions(t *testing.T) {
-	if knownbug.Open(t, "D61", "the only copy of the later points") {
-		return
-	}
 	saveAsAStaleLeader(t, staleSave{lastPeriod: 4, arrivesLate: true})
 }
 
@@ -394,6 +443,7 @@ func missAMergeInDoubt(t *testing.T) (_ survivor, catchUp func()) {
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
 	r := replicasOn(t, b, lagging)
+	runAt(release.DoubtedPredecessors, r...)
 	others, old := r[0], r[1]
 	for i, at := range []int64{longAgo, longAgo + 10} {
 		for _, each := range r {
@@ -456,7 +506,7 @@ func TestASalvageAfterADoubtBringsBackNoDeletedPoints(t *testing.T) {
 	require.Empty(t, s.times(t, "red", "gone"))
 	require.Len(t, s.times(t, "red", "kept"), 3)
 
-	// This deletion lies between the missing blocks, and so is purged without them.
+	// This deletion lies between the missing blocks, and so concerns none of them.
 	s, catchUp = missAMergeInDoubt(t)
 	s.deleteNamed("red", "kept", longAgo+6, longAgo+6)
 	catchUp()
@@ -469,9 +519,6 @@ func TestASalvageAfterADoubtBringsBackNoDeletedPoints(t *testing.T) {
 }
 
 func TestBlocksAreSalvagedAfterADoubtThoughADeletionHasBeenPurged(t *testing.T) {
-	if knownbug.Open(t, "D60", "the bucket lacks 2") {
-		return
-	}
 	s, catchUp := missAMergeInDoubt(t)
 	s.deleteNamed("green", "new", longAgo, start)
 	catchUp()
@@ -494,4 +541,22 @@ func TestASalvageAfterADoubtGivesNothingToATenantThatWasMadeAgain(t *testing.T) 
 	s.Cut(s.period.number)
 	catchUp()
 	require.Equal(t, []int64{longAgo + 1}, s.times(t, "red", "kept"))
+}
+
+// The listing never catches up. The deleted points leave the blocks at once, and the deletion ends when the missing blocks leave the list.
+func TestADeletionThatWaitsForASalvageEndsWhenTheMissingBlocksAreGone(t *testing.T) {
+	s, _ := missAMergeInDoubt(t)
+	r := []bucketUser{{Shard: s.Shard}}
+	s.deleteNamed("green", "new", longAgo, start)
+	keepTrying(t, r...)
+	progress, err := lead(t, r...)
+	require.ErrorIs(t, err, errAwaitsSalvage)
+	require.False(t, progress)
+	require.Zero(t, s.tombstones().unpurged(s.served.List))
+	require.Zero(t, s.served.Purged)
+
+	s.DeleteTenant("red")
+	s.Cut(s.period.number)
+	settleBlocks(t, s.Shard, start)
+	require.NotZero(t, s.served.Purged)
 }

@@ -153,7 +153,7 @@ func (l *List) LatestSuccessor(objects []string) (name string, found bool) {
 func (l *List) IsOvertaken(objects []string) bool {
 	return slices.ContainsFunc(objects, func(name string) bool {
 		id, version, ok := parseName(name)
-		return ok && id == l.ID && (version > l.Version || name == l.ObjectName())
+		return ok && id == l.ID && (version > l.Version || name == l.ObjectName() || name == milestoneName(id, l.Version))
 	})
 }
 
@@ -180,10 +180,11 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 	for _, m := range l.Blocks {
 		unseen[m.Name] = true
 	}
+	kept := append(l.Milestones(), l.ObjectName())
 	var garbage []string
 	for _, name := range objects {
 		id, version, ok := parseName(name)
-		if ok && !unseen[name] && l.covers(id, version) && name != l.ObjectName() {
+		if ok && !unseen[name] && l.covers(id, version) && !slices.Contains(kept, name) {
 			garbage = append(garbage, name)
 		}
 		delete(unseen, name)

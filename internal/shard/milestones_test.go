@@ -1,0 +1,135 @@
+package shard
+
+import (
+	"net/http"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// goBackBehindAStalePointer has the second replica's log go back by three versions, while the pointer names its own list and the
+// listing shows only the next block. The function must have the first replica save its last list.
+func goBackBehindAStalePointer(t *testing.T, b bucket.Bucket, save func(original bucketUser)) {
+	lagging := &laggingBucket{Bucket: b}
+	r := replicasOn(t, lagging, lagging)
+	original, old := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, original.SaveList(t.Context(), nil))
+	require.NoError(t, old.Adopt(t.Context()))
+	lagging.freeze(t)
+	for period := uint64(2); period <= 4; period++ {
+		sealPeriod(t, period, original)
+	}
+	save(original)
+	require.NoError(t, original.blocks.WriteRecord(t.Context(), block.LatestListPointer, []byte(old.served.ObjectName())))
+
+	later, folder := original.served.Blocks[1].Name, blockstore.PartitionFolder(0, 0)
+	lagging.frozen[folder] = append(lagging.frozen[folder], later)
+	endPeriod(2, start+10, old)
+	keepTrying(t, old)
+	require.EqualValues(t, 2, old.served.Sealed)
+	garbage, err := old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, later, "the only copy of the later points")
+}
+
+func TestMilestonesShowALaterListInABucketThatRefusesWhatIsMissing(t *testing.T) {
+	goBackBehindAStalePointer(t, secretiveBucket{emptyBucket()}, func(original bucketUser) {
+		require.NoError(t, original.SaveList(t.Context(), nil))
+	})
+}
+
+func TestALeaderThatHasYetToHearOfTheClusterVersionGoesOnWithMilestones(t *testing.T) {
+	goBackBehindAStalePointer(t, emptyBucket(), func(original bucketUser) {
+		runAt(release.Milestones-1, original)
+		require.NoError(t, original.SaveList(t.Context(), nil))
+	})
+}
+
+func TestAListIsSavedWithItsMilestonesWhileItsLeaderWaitsForThePointer(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	goBackBehindAStalePointer(t, b, func(original bucketUser) {
+		b.bad.Store(true)
+		require.ErrorIs(t, original.SaveList(t.Context(), nil), errPointerUnreadable)
+	})
+}
+
+// Lost replicas may have saved a later list before the upgrade was finalized, and so without milestones.
+func TestALeaderDoesNotBeginMilestonesWhileThePointerCannotBeRead(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	r := replicasOn(t, b, b)
+	original, old := r[0], r[1]
+	runAt(release.Milestones-1, original)
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	require.NoError(t, original.SaveList(t.Context(), nil))
+	b.bad.Store(true)
+	tryToSave(t, old)
+	_, err := old.Garbage(t.Context())
+	require.ErrorIs(t, err, errPointerUnreadable)
+}
+
+func TestAMilestoneThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, refusal(http.StatusForbidden), bucket.ErrDamaged} {
+		flaky := &flakyPointer{Bucket: emptyBucket(), suffix: "0000000004-reached", err: failure}
+		goBackBehindAStalePointer(t, flaky, func(original bucketUser) {
+			require.NoError(t, original.SaveList(t.Context(), nil))
+			flaky.failing.Store(true)
+		})
+	}
+}
+
+func TestNoMilestoneIsWrittenBeforeTheClusterVersionAllowsIt(t *testing.T) {
+	r := replicasOn(t, emptyBucket())
+	runAt(release.Milestones-1, r...)
+	sealPeriod(t, 1, r...)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	objects, err := r[0].blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.ElementsMatch(t, []string{r[0].served.Blocks[0].Name, r[0].served.ObjectName(), block.LatestListPointer}, objects)
+}
+
+func TestANewLeaderMendsThePointerUnderItsOwnIDIfThereIsNoLaterMilestone(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	r := replicasOn(t, b, b)
+	sealPeriod(t, 1, r...)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	b.bad.Store(true)
+	endPeriod(2, start+2, r...)
+	_, err := lead(t, r[1], r[0])
+	require.NoError(t, err)
+	require.EqualValues(t, 2, r[1].served.Sealed)
+	keepTrying(t, r[1], r[0])
+	require.Equal(t, r[0].served.ID, r[1].served.ID)
+	require.Equal(t, []string{r[1].served.ObjectName()}, pointedAt(t, r[1]))
+}
+
+// The lost replicas have sealed one more block, taken a new ID, and collected the lists of the old one. Nothing lags.
+func TestALogThatHasGoneBackKeepsABlockThatOnlyAListOfAnotherIDNames(t *testing.T) {
+	shared := emptyBucket()
+	r := replicasOn(t, shared, shared)
+	original, old := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	sealPeriod(t, 2, original)
+	c, logged := original.newCompaction(t.Context(), start, publishTo(t, r[:1]))
+	require.NoError(t, c.fork(c.lineage(logged)))
+	require.NoError(t, original.SaveList(t.Context(), nil))
+	garbage, err := original.Garbage(t.Context())
+	require.NoError(t, err)
+	for _, name := range garbage {
+		require.NoError(t, original.DeleteGarbage(t.Context(), name))
+	}
+
+	endPeriod(2, start+10, old)
+	settleBlocks(t, old.Shard, start)
+	garbage, err = old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
+}
