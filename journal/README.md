@@ -503,6 +503,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D62](bug-d62-a-doubt-that-an-older-release-misread.md): the first fix of D59 made the last release keep deleted points after a rollback.
 - [D63](bug-d63-no-salvage-of-blocks-that-are-still-listed.md): a recovered partition did not salvage blocks that a lagging listing still showed.
 - [D64](bug-d64-a-block-of-a-former-id.md): a log that had gone back deleted a block which only a list of another ID named.
+- [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md) **(open)**: a rescue of points from before cluster version 7 can keep the later of two values.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

@@ -48,4 +48,4 @@ With only late points, alone or with purges or short-lived series, the blocks an
 
 ## What is left
 
-A block that has points from before cluster version 7 has no first period, since blocks are never converted. If it is lost, and no follower has all of it, the order of the answers still decides. If no replica has kept the first value, that is lost with the block, and a later one stands.
+A block that has points from before cluster version 7 has no first period, since blocks are never converted. If it is lost, and no follower has all of it, the order of the answers still decides. That is [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md). If no replica has kept the first value, that is lost with the block, and a later one stands.

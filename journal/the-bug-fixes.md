@@ -84,6 +84,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early, by what their recorders remembered, and then by comparing what is stored. Each paged falsely after a deletion | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays before version 8, or in a bucket that refuses what is missing, no fix is possible: an upload that the log never accepted looks like a lost log's block | |
+| [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md) | Putting a follower's own files before another's old block. That lost the first value where the block had it | Comparing the points of the two answers |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
@@ -122,7 +123,6 @@ Some pages admit a further case that is left. Most were found by reading or in r
 - **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
 - **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).
 - **Deletions.** A write that waits in a proxy until after a deletion's call counts as a later one, and is kept ([Z19](bug-z19-abandoned-write.md#what-cannot-be-told-apart)). So can a large one that is still arriving at a paused node ([Z32](bug-z32-a-large-write-at-a-paused-node.md#the-fix)).
-- **Rescues.** If a lost block has points from before cluster version 7, and no follower has all of it, the later of two values for one time can stand ([D26](bug-d26-rescued-points-come-last.md#what-is-left)).
 - **Silences.** The marked test of [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md#what-is-left) has a slow request. None has a machine that has not stepped, or one that alone is ahead.
 - **Restored processes.** One of an earlier build that never sees its peers file still loses its writes ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md#what-it-cost)).
 

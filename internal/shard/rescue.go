@@ -160,7 +160,6 @@ func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ erro
 	if err != nil {
 		return nil, err
 	}
-	hasWhole := false
 	for _, answer := range answers {
 		built, err := block.DecodeList(answer)
 		if err != nil {
@@ -169,12 +168,9 @@ func (c *compaction) rescuedByOthers(name string) (rescued []*block.Meta, _ erro
 		// Of two points with one timestamp the earlier block's stands. A replica that has all the points has the first of the two.
 		// That decides only among blocks whose periods are not recorded.
 		at := len(rescued)
-		// Otherwise one that has only its own files goes before one that has a block, since its list is the older.
-		onlyFiles := !slices.ContainsFunc(built.Blocks, func(m *block.Meta) bool { return m.Periods.First == 0 })
-		if built.Sealed > 0 || (onlyFiles && !hasWhole) {
+		if built.Sealed > 0 {
 			at = 0
 		}
-		hasWhole = hasWhole || built.Sealed > 0
 		rescued = slices.Insert(rescued, at, built.Blocks...)
 	}
 	// A replica with another bucket has uploaded them where no other looks.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -159,4 +160,45 @@ func TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade(t *testing.T) {
 	replaced = append(replaced, mergeAt(t, r, 0, len(r[0].served.Blocks)-2)[0])
 	giveUp(t, loseFirstBlock(t, r[0], replaced...), r...)
 	requireFirstValue(t, longAgo+2, r...)
+}
+
+// rescueOldBlocks has a story leave three blocks before an upgrade. They are merged, and the result is lost and given up afterwards.
+// The story has each follower adopt a list, and returns the blocks that leave the bucket, so that neither follower has all.
+func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucketUser) (gone []string)) {
+	for _, older := range []int{1, 2} {
+		shared := emptyBucket()
+		r := replicasOn(t, shared, shared, shared)
+		runAt(release.BlockPeriods-1, r...)
+		gone := story(r, r[older], r[3-older])
+		mergeAt(t, r, 0, 1, 2)
+		runAt(release.BlockPeriods, r...)
+		giveUp(t, loseFirstBlock(t, r[0], gone...), r...)
+		requireFirstValue(t, longAgo+1, r...)
+	}
+}
+
+func TestTheFirstValueStandsThoughItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock(t *testing.T) {
+	if knownbug.Open(t, "D65", "the value after the rescue") {
+		return
+	}
+	// The first value is in the older follower's own files.
+	rescueOldBlocks(t, func(r []bucketUser, older, newer bucketUser) []string {
+		sealValue(t, r, longAgo, 1)
+		require.NoError(t, older.Adopt(t.Context()))
+		sealValue(t, r, longAgo+1, 1)
+		sealValue(t, r, longAgo+1, 2)
+		require.NoError(t, newer.Adopt(t.Context()))
+		return []string{r[0].served.Blocks[0].Name, r[0].served.Blocks[1].Name}
+	})
+	// It is in the newer follower's block.
+	rescueOldBlocks(t, func(r []bucketUser, older, newer bucketUser) []string {
+		sealValue(t, r, longAgo, 1)
+		sealValue(t, r, longAgo+1, 1)
+		require.NoError(t, older.Adopt(t.Context()))
+		sealValue(t, r, longAgo+1, 2)
+		gone := append(mergeAt(t, r, 1, 2), r[0].served.Blocks[0].Name)
+		require.NoError(t, newer.Adopt(t.Context()))
+		sealValue(t, r, longAgo+2, 1)
+		return gone
+	})
 }
