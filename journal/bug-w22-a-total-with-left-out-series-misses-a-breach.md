@@ -34,6 +34,9 @@ For a reader in another group, or before its recorder, this design needs no comm
 The hash is what the earlier attempts lacked: a deletion of the input, a late point or a tie in `topk` all change it, so none can page falsely. A float sum whose order differs changes it too, which only suspends the reader.
 A range needs the same for each window that it covers. A recorder that fails, and results that do not fit into a query, are not helped. The second needs the engine to take extra series beside the stored ones.
 
+By reading, the design has two more faults. After a hold, a recorder catches up without waiting for its readers, so five minutes of hashes may be gone before a reader gets there, and to keep them until then has no bound. Whether a breach pages would depend on timing.
+And each rule that it lets go on is one more that breaks promise R12, as [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) tells.
+
 ## The tests
 
 All are in `internal/ruler/left_out_test.go`. `TestABreachOfATotalPagesThoughOneOfItsSeriesIsLeftOut` was the marked one. `TestAlertsOnSeriesThatAreLeftOutPageAsIfTheyWereStored` plays eleven expressions with room and without, and demands the same pages at the same times.

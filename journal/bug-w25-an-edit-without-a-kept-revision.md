@@ -28,13 +28,17 @@ So the group is taken for finished only if the partition removes that many other
 Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits before the newest has taken over.
 No other node knows of it. So it does so only for a group that records nothing and is in no circle of groups, and only if the edit has changed neither what the group reads nor which alerts it has. A new threshold is such an edit.
 
+That memory is lost with the leader, so until then a node of this release also refuses to edit a group that is held, has no leader or is catching up. It answers 503, and says to wait or to finalize.
+A group that waits for its own query, its writes or another group can still be edited, since that may be the cure.
+
 ## What is left
 
-Until the upgrade is finalized: any other edit, a deletion, and an edit after which the group gets another leader. No fix can be whole while a node of release 0.1.0 may lead.
+Until the upgrade is finalized: a deletion, an edit that is sent to a node of 0.1.0, and one that is not refused. The last reaches back by one lateness if the group is on time, unless its leader finishes those windows from memory. No fix can be whole while a node of release 0.1.0 may lead.
 Take two histories in which a series was at 9 in a hold. The threshold was 5 in one and 20 in the other, and both are edited to 10. The edit goes to a node of release 0.1.0, which takes it, and the catalog overwrites the definition, as every replica must while one of them is of that release.
 The group's partition is led by such a node too. It now has the same catalog, rule state and points in both histories, and owes a page in only the first. Nothing in this release runs on that path.
-While all nodes are new, they could refuse edits in a hold, or keep the revisions in a file that 0.1.0 ignores. We built neither: the operator can then finalize, which ends the fault.
-`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail.
+A deletion is not refused, since a rule that does harm may be the very cause of the hold, and an upgrade cannot be finalized while a node is down.
+While all nodes are new, they could keep the revisions in a file that 0.1.0 ignores. We did not build that: the operator can then finalize, which ends the fault.
+`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail. Its edit goes straight to the catalog, as one through a node of 0.1.0 does.
 
 ## The tests
 
@@ -43,6 +47,7 @@ The ruler's tests of W19 show what a kept revision is good for.
 `TestARecoveredCatalogKeepsItsRevisions` fails without the second fix. In the ruler, `TestAnEditDuringAHoldLosesNoPageThoughTheCatalogIsRecovered` shows the page that this saves, with a simulated catalog,
 and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group without a state starts with its oldest revision.
 `TestAnAlertThatADeletedGroupGotInAHoldPagesThoughTheCatalogIsRevived` fails without the third fix, and `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` without the leader's memory.
+`TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized`, in `internal/api/rulesapi`, fails without the refusal. By hand, a node on a folder of 0.1.0 took an edit, refused one while a request hung, and took one once it was finalized.
 `TestGroupsThatReadEachOthersAlertsGoOnAfterAnEditOfWhichNoRevisionIsKept` fails if that is used in a circle, where both groups then wait for good.
 `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` and its neighbour for a later revision miss their pages if the partition is not asked what it has removed.
 `TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesAnother` misses its page without the list, and `TestNoRemovedGroupPassesForOneThatNeverRan`, in `internal/partition/rulestate`, guards the other side.
@@ -51,6 +56,7 @@ and `TestARecoveredCatalogHasNoFinishedRevisionEvaluatedAgain` fails if a group 
 
 A new field in the catalog's entries, at cluster version 4. A tenant near its share edits one group in each lateness, and in a hold only one until that ends. Taking one rule out of a group is an edit, and is refused too.
 Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
+Until an upgrade from 0.1.0 is finalized, an edit asks the catalog and the group's replicas first, and gets 503 while the group is over five seconds late, as it can be in a rolling restart. `tidemark rules apply` then stops.
 Before the upgrade is finalized, a new threshold now waits for the old windows, as it does afterwards. The readers of that group's `ALERTS` wait with it, which is for one lateness if nothing is held.
 A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page. It is [W91](bug-w91-a-reset-partition-repeats-old-pages.md), whose fix leaves only the pages of the last minutes.
 

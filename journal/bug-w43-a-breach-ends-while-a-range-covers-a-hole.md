@@ -29,4 +29,8 @@ Its readers then found its series whole, by counting their points. It needed no 
 - It runs again, in one step, the very windows that were too costly or met a bug. If that was for their data, they fail again, and the hole stays.
 
 Where the input is gone, or can never be evaluated, no fix is possible. Take two histories that differ only in the input during the hole, so that the mean breaches in one and not in the other. All that can be read is the same in both, so a page in the first is a false one in the second.
-For a hole whose input is unchanged, a filling that knows of deletions could work. It has not been built.
+For a hole whose input is unchanged, a filling that knows of deletions could work. It has not been built. By reading, it needs more than the cluster has:
+
+- The catalog hears of a deletion only after every partition has committed it, and forgets it within seconds. It would have to be told first, and keep each tenant's latest for good.
+- Deletions of the recorded metric count too, or the filling would write into a span that somebody has emptied.
+- Input that a recovery has lost is no longer marked once the loss is accepted, and would be filled in as the deleted host was.

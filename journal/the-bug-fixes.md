@@ -109,7 +109,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 4,096 routes to one node is late while nothing has failed | A yet higher bound. Beyond any bound the choice is the same |
-| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Most edits before an upgrade is finalized, for which no fix is possible only while a node of 0.1.0 may lead | Refusing edits in a hold, or keeping revisions in a file: once all nodes are new, finalizing does the same |
+| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | A write that takes over 3 s, of series that are deleted again and again | Leaving out the deleted points and acknowledging the rest. That could help a write that waited at its intake, but is unsound on a slow link |
 

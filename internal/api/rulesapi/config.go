@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/harborlight/tidemark/internal/api/rest"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
 	"github.com/harborlight/tidemark/internal/scheduler"
@@ -33,6 +35,7 @@ type Catalog interface {
 	ConfirmForAnswer(ctx context.Context) bool
 	Bind(ctx context.Context, partitions []model.Partition) error
 	BindTenant(ctx context.Context, tenant string) error
+	Versions() catalog.Versions
 	RuleGroups(tenant string) []*catalog.RuleGroup
 	RuleRevisions(tenant string) []*catalog.RuleGroup
 	PutRuleGroup(ctx context.Context, g catalog.RuleGroup) error
@@ -172,6 +175,10 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
+	if err := a.refuseInHold(r, &group); err != nil {
+		fail(w, err)
+		return
+	}
 	if err := a.catalog.PutRuleGroup(r.Context(), group); err != nil {
 		fail(w, err)
 		return
@@ -179,6 +186,28 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	// A new group has no old definition that could page, unless one of its name was deleted just before.
 	edited := slices.DeleteFunc(a.named(r, tenant), func(g *catalog.RuleGroup) bool { return g.Name != group.Name || g.Revision == g.Created })
 	accepted(w, a.bind(r, append(edited, a.unfinished(tenant, namespace, group.Name)...)))
+}
+
+// refuseInHold fails for an edit of a group that is held, while the catalog would not keep the definition that its waiting windows need.
+// A group that waits by its own fault, as for a query that it cannot finish, can be edited, since that may be the cure.
+func (a api) refuseInHold(r *http.Request, edit *catalog.RuleGroup) error {
+	if a.catalog.Versions().Current >= release.SupersededRevisions {
+		return nil
+	}
+	if err := a.catalog.Sync(r.Context()); err != nil {
+		return err
+	}
+	replaced := slices.DeleteFunc(a.named(r, edit.Tenant), func(g *catalog.RuleGroup) bool { return g.Name != edit.Name || bytes.Equal(g.YAML, edit.YAML) })
+	if len(replaced) == 0 {
+		return nil
+	}
+	for _, status := range a.reporter.Status(r.Context(), replaced) {
+		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
+			return fmt.Errorf("the group has windows that wait (%w), and until the cluster's upgrade is finalized an edit would apply to those too; "+
+				"try again once `tidemark rules list` shows it on time, or run `tidemark upgrade finalize`", wait)
+		}
+	}
+	return nil
 }
 
 // unfinished returns the superseded revisions of a group, or of a whole namespace if name is empty. Their leaders may not
