@@ -13,7 +13,7 @@ A group without a state begins at the time of its revision, so that it loses no 
 ## The fix
 
 From cluster version 8 the catalog knows. Every five minutes a partition's leader notes there a time before which all pages that ended have been taken as resolved by every destination.
-That is two minutes ago, but earlier for a group that is behind or whose Alertmanager is down. The note names the version of the catalog, so it says nothing of a group that is made later. One that lies in the future is ignored.
+That is two minutes ago, but earlier for a group that is behind or whose Alertmanager is down. The note names the version of the catalog, so it says nothing of a group that is made later. It goes no further than the time that its node has run through, in case the date is wrong, and one that lies in the future is ignored.
 
 A group without a state still evaluates all its windows, but those before the noted time open no page. The alerts that fire at that time then get theirs, with their true start, so that they are repeated and resolved as before.
 
@@ -35,9 +35,16 @@ The first must not send the page again, and the second must. Alertmanager cannot
 `TestAResetAmidFaultsLosesNoPage` compares random histories with and without resets, and passed for 40 seeds.
 `TestAPartitionThatIsResetRepeatsNoPageOfItsLastMinutes` is marked as expected to fail.
 
+A real node was also killed eight minutes after a breach, and its partition reset, once with the fix and once without. Only the one without repeated the page.
+Both went on with an alert that still fired, with its true start, and paged for a breach from while they were down.
+
 ## What it cost
 
 A new change of the catalog, and a new field in the rule state. Each node that leads a partition with rules changes the catalog every five minutes, so every node, and the bucket, then saves a catalog that would otherwise have been still.
 All nodes do so at the same moments, so that one save serves for many notes. That was not measured in a large cluster.
 
 A rule that is deleted while its group goes through the old windows has its alerts resolved only once the group has reached the noted time.
+
+## What failed first
+
+A note went by the partition's clock alone. If that was ahead, and the partition was lost as it was set right, the breaches of the minutes between never paged. `TestANoteOfPagesVouchesForNoTimeThatTheDateHasLeapt` shows that.

@@ -50,8 +50,12 @@ func untilNote(now time.Time) time.Duration {
 }
 
 func (s *Scheduler) pagedOf(r Replica) catalog.Paged {
+	now := r.Clock()
+	if s.cfg.Proven != nil {
+		now = min(now, s.cfg.Proven()) // A date that has leapt may be set back, and those windows would then be evaluated again.
+	}
 	// The version is read before the groups, and those before their pages, so that whatever happens in between is not vouched for.
-	note := catalog.Paged{Catalog: s.cfg.Catalog.RulesVersion(), Until: r.Clock() - pagedMargin.Milliseconds(), Behind: map[uint64]int64{}}
+	note := catalog.Paged{Catalog: s.cfg.Catalog.RulesVersion(), Until: now - pagedMargin.Milliseconds(), Behind: map[uint64]int64{}}
 	for id, listed := range byGroup(s.cfg.Catalog.RuleRevisionsAt(r.ID())) {
 		if state := r.Rules().Group(id); state != nil {
 			note.Behind[id] = max(state.Next, state.PagedUntil)
