@@ -232,7 +232,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L95](bug-l95-a-lone-node-did-not-stop.md): a node that was alone did not stop while its folder for state hung.
 - [L96](bug-l96-the-mark-stayed-at-the-old-address.md): a first node that had grown at another peer address no longer rejoined from a copy of its running disk.
-- [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md): nor did one whose copy was from before an upgrade.
+- [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md): nor does one whose copy is from before there were marks. Trusting such a disk lost writes, so the wait is kept as a cost.
+- [L100](bug-l100-a-mark-that-was-left-behind.md): a mark that a growth had left behind vouched for a restored process, whose writes were discarded.
+- [L101](bug-l101-a-move-after-the-growth.md): a first node that had moved to another peer address after it grew no longer rejoined from a copy of its running disk.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
 - [L84](bug-l84-a-late-handover-is-repeated.md): with a slow disk, a handover that had deposed its leader for nothing was repeated at once.

@@ -94,18 +94,19 @@ If the file was missing or forbidden for as long as the restored process ran, an
 To ask whether the disk is a prefix of the cluster's log would take a record of every write, since a copy can end anywhere and the log is compacted. Its length proves nothing, as the restored process may have written less than the real one.
 
 **The fix.** Before its first write, a lone node leaves a random mark in its folder for state, and saves that on its disk too. When the node gets peers, the mark moves into the peers file. So whoever finds the mark again has not missed that file.
-A process that finds another mark before a write, or none, makes a new note. And at a start, the peers file vouches only for a disk that has its mark. That covers a process which has never seen the real folder. Any other disk is judged by the end of its log.
+A process that finds another mark before a write, or none, makes a new note. And at a start, a peers file vouches only for a disk that has its mark. That covers a process which has never seen the real folder. Any other disk is judged by the end of its log.
 
 **The tests.** `TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` has lost its mark, and [has two cases now](changed-fault-tests.md#a-restored-process-and-the-mark-of-its-folder). Both fail if marks are not compared, as do `TestAProcessWhoseFolderForStateHasGoneHasANewNoteBeforeItTakesAWrite` and `TestAProcessWhosePeersFileAloneHasGoneHasANewNoteBeforeItTakesAWrite` in `internal/server`.
 `TestAFirstNodeRejoinsFromACopyOfItsRunningDiskOnTheSameMachine` passes unchanged. None restores real memory.
 
 **What it cost.** A node that has never had peers now leaves a small file outside its data folder too, and nothing deletes that. Each request that changes data on a single node reads it, beside the try to open the peers file. If the folder hangs, a run's first write waits 2 s as well. With both reads, a single node under load took [a quarter more processor time](cost-of-the-fixes.md#on-a-single-node).
-A copy of a running disk waits for the operator if the node could not use its folder for state then, or got another before it grew, as a container does that is made anew. That looks just like a process which has never seen the real folder. It also waits if an earlier build has rewritten the peers file since, which drops the mark.
+A copy of a running disk waits for the operator if the node could not use its folder for state then, or got another before it grew, as a container does that is made anew. That looks just like a process which has never seen the real folder. It also waits if an earlier build has rewritten the peers file since, which drops the mark, or [wrote the disk](bug-l97-an-earlier-builds-copy-had-no-mark.md), or if the growth [did not take over its mark](bug-l100-a-mark-that-was-left-behind.md).
 
-**What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` shows that, and is marked as expected to fail. Nor does it cover a process of an earlier build.
+**What it does not cover.** A process that was restored together with a copy of its folder for state, if the newer folder is put back before the next start. That process reads just what the real one read, so its disk is one that the real one could have left. `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` shows that, and is marked as expected to fail.
 
-**How it was attacked.** A second reader ran real nodes, and found two ordinary cases in which a node no longer rejoined by itself: [L96](bug-l96-the-mark-stayed-at-the-old-address.md) and [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md). The rest was tried with those fixed.
+**How it was attacked.** A second reader ran real nodes, and found two ordinary cases in which a node no longer rejoined by itself: [L96](bug-l96-the-mark-stayed-at-the-old-address.md) and [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md). The rest was tried with the fixes of those, of which the second has since been taken back.
 A single node took and kept every write with a folder for state that was full, read-only, missing, deleted under it or changed, with no `HOME`, with a damaged mark, and as a user who may not write or read there. With a mark that hung, at most two writes of a run waited 2 s.
 It lost nothing in 40 kills around its first write. 200 short-lived nodes that shared a home left 200 files of about 25 bytes.
-After growth it rejoined from an empty disk and from a copy of its running disk, also from an earlier build's copy after an upgrade, a rollback and another upgrade. With another `HOME` since the copy it waited for the operator, where the earlier build rejoined. We kept the fix, since that wait loses nothing.
+After growth it rejoined from an empty disk and from a copy of its running disk, and with that fix also from an earlier build's copy. With another `HOME` since the copy it waited for the operator, where the earlier build rejoined. We kept the fix, since that wait loses nothing.
 The second checker's stories `alone`, `alone-joined`, `old-copy` and `grow-wipe` kept every promise with seed 9696.
+Another reader attacked those two fixes, and found that each could discard a restored process's writes: [L100](bug-l100-a-mark-that-was-left-behind.md), and what L97's page tells. They also found [L101](bug-l101-a-move-after-the-growth.md).

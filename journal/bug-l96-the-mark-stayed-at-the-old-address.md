@@ -30,4 +30,6 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader followed the mark through changes of address, on real processes, and found two bugs. A mark that the growth had not taken over [vouched for a restored process](bug-l100-a-mark-that-was-left-behind.md), which lost its writes.
+And a node that changed its address only [after the growth](bug-l101-a-move-after-the-growth.md) still waited for the operator.
+With the first of those fixed, a node that had grown at another address under the build of 755861b2 rejoined with this one from a copy of its running disk. Machines that share a home were checked only by reading, which found nothing.

@@ -1,31 +1,30 @@
-# L97: a first node no longer rejoined from a copy of its running disk from before an upgrade
+# L97: a first node does not rejoin by itself from a copy of its running disk from before there were marks
 
-The mark of [L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file) brought this, as a known cost, and no release had it. Nothing was lost, but a healthy node waited for the operator.
+This is a cost of the mark of [L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file), and we keep it. Nothing is lost, but a healthy node waits for the operator. The one way round it lost acknowledged writes, and was taken back.
 
 ## How it showed
 
-A second reader copied the disk of a single node while it ran the earlier build, upgraded it, let it grow to three, and put the copy back. It logged that it had stopped serving, where the earlier build rejoins by itself.
+A second reader copied the disk of a single node while it ran an earlier build, upgraded it, let it grow to three, and put the copy back. It logged that it had stopped serving, where the earlier build rejoins by itself.
 
 ## The cause
 
-Such a disk has no `node/state-mark`, and that was taken for a process which could not see its folder for state. So every snapshot that existed at the upgrade had become worse.
-
-## The fix
-
-A disk without that file is judged as before, by the peers file alone. A process of this build that cannot see its folder saves a mark of 0, so its disk is still kept.
-
-## The tests
-
-`TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark` in `test/cluster` fails without the fix. It removes the file from the copy. The first case was run again with the real earlier build, and the node rejoined with every point.
-
-## What it cost
-
-A process of an earlier build that is restored with its memory, and never sees its peers file, still loses its writes, as it does under that build. That is far rarer than a snapshot of a volume.
+Such a disk has no `node/state-mark`, so nothing says that the process which wrote it could see its folder for state.
 
 ## What failed first
 
-Nothing.
+ac976856 judged a disk without that file as before, by the peers file alone. The node then rejoined. But a process of an earlier build that was restored with its memory, and never saw its peers file, had its writes discarded.
+
+No rule can do both. Such a process leaves a disk with a note that its cluster knows, no mark, and a log that ends where no run did. A copy of the real node's running disk has just those, and the cluster does not remember each write that it could compare them with.
+Promise O5 says that the node keeps any write that it took, and none says that it rejoins by itself from an old disk. So the disk is kept.
+
+## The tests
+
+`TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` in `test/cluster` fails with the rule of ac976856. It takes the mark from the disk, and restores no real memory. It [replaces](changed-fault-tests.md#a-disk-without-a-mark) the test that demanded the rejoining.
+
+## What it cost
+
+The operator must move such a copy away, as the node's log says. That concerns only copies from a build that had cluster version 6 or later and no marks, and no release is one. A copy of a stopped node's disk is still judged by the end of its log.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader showed the loss on real processes, with the test above, and took the rule back. Nobody has attacked that.

@@ -1360,6 +1360,11 @@ The two tests that share its helper now start the process with the folder for st
 
 A second reader agrees. The first case has the old steps, and all keep the old demand. The two other tests are no weaker: with the same old folder and without their last steps, the disk is discarded, as the marked `TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites` now shows.
 
+## A disk without a mark
+
+`TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark` demanded that a disk without a mark be discarded, though its log ends where no run did. A restored process of such a build leaves the same disk with acknowledged writes on it, which promise O5 says are kept ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md)).
+`TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` takes its place, with the opposite demand. The end of `requireRestoredProcessKeepsWrites` became `requireDiskKept`, with the same steps. No second reader has checked this yet.
+
 ## A copy and the records of deletions
 
 `TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.

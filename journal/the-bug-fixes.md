@@ -124,6 +124,5 @@ Some pages admit a further case that is left. Most were found by reading or in r
 - **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).
 - **Deletions.** A write that waits in a proxy until after a deletion's call counts as a later one, and is kept ([Z19](bug-z19-abandoned-write.md#what-cannot-be-told-apart)). So can a large one that is still arriving at a paused node ([Z32](bug-z32-a-large-write-at-a-paused-node.md#the-fix)).
 - **Silences.** The marked test of [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md#what-is-left) has a slow request. None has a machine that has not stepped, or one that alone is ahead.
-- **Restored processes.** One of an earlier build that never sees its peers file still loses its writes ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md#what-it-cost)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

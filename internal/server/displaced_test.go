@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/server/datadir"
@@ -124,6 +125,17 @@ func TestARestoredProcessHasANewNoteIfItsNodeGrewAtAnotherAddress(t *testing.T) 
 	n := writingAlone(t)
 	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
 	require.NotEqualValues(t, knownNote, noteAtAWrite(t, n), "the disk would be discarded with this write")
+}
+
+func TestOnlyAPeersFileWithAForgottenMemberVouchesForAMark(t *testing.T) {
+	n := writingAlone(t)
+	cfg := bootstrap.Config{Saved: new(n.catalog.Snapshot())}
+	require.False(t, n.wroteInSightOfState(cfg), "the mark is still in its own file")
+	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
+	require.True(t, n.wroteInSightOfState(cfg))
+	leavePeersFile(t, n.cfg.Data, 4, 2)
+	leavePeersFile(t, n.cfg.Data, 1, 3, 3)
+	require.False(t, n.wroteInSightOfState(cfg), "a process that is restored at the old address finds its mark, and no member")
 }
 
 // Machines that share a home may all have their data at one path.

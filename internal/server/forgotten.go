@@ -26,7 +26,7 @@ func (n *node) awaitForgottenPeers(ctx context.Context, cfg *bootstrap.Config) {
 		find = n.withLaterMembersInBucket(ctx, *cfg, find)
 	}
 	peers := find()
-	n.lone.sameMachine = len(peers) > 0 && cfg.Saved != nil && n.wroteInSightOfState()
+	n.lone.sameMachine = len(peers) > 0 && cfg.Saved != nil && n.wroteInSightOfState(*cfg)
 	message := "this folder has belonged to a cluster with other members, so this node waits for them; " +
 		"if they are gone for good, delete " + file + " and restart it"
 	if len(peers) == 0 {

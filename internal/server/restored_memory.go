@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 )
 
@@ -46,11 +47,15 @@ func (n *node) peersInTime() peersRead {
 	}
 }
 
-// wroteInSightOfState reports whether the process that took the disk's last lone writes looked into the present folder for state.
-// If it could not, or looked into another, it may have been restored without knowing. An earlier build did not say, and is trusted.
-func (n *node) wroteInSightOfState() bool {
-	mark, err := n.dir.StateMark()
-	return errors.Is(err, fs.ErrNotExist) || (mark != 0 && mark == readPeers(n.cfg.Data, n.self.Peer).mark)
+// wroteInSightOfState reports whether the process that took the disk's last lone writes would have noticed that its cluster has grown.
+// Only its mark shows that, in a peers file with members which the disk lacks. Any other may have been restored without knowing.
+func (n *node) wroteInSightOfState(cfg bootstrap.Config) bool {
+	state, err := datadir.StateOf(n.cfg.Data, n.self.Peer)
+	if err != nil {
+		return false
+	}
+	marked := state.PeersWithMark(n.dir.StateMark())
+	return len(marked) == 1 && len(forgotten(cfg, marked[0].Cluster, marked[0].Members)) > 0
 }
 
 func (n *node) doubtLoneWrites() error {

@@ -289,10 +289,15 @@ func TestAFirstNodeRejoinsFromARunningCopyThatHadAnotherPeerAddress(t *testing.T
 	requireRejoinFromRunningCopy(t, c)
 }
 
-func TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark(t *testing.T) {
+func TestAFirstNodeRejoinsFromARunningCopyThoughItHasMovedSinceItGrew(t *testing.T) {
 	t.Parallel()
 	c := growFromOne(t)
-	require.NoError(t, os.Remove(filepath.Join(c.oldDisk, "node/state-mark")))
+	c.first.Stop()
+	dropFlags(c.first, "--peer-listen")
+	c.first.Peer = localcluster.FreeAddress()
+	c.first.Command = append(c.first.Command, "--peer-listen", c.first.Peer)
+	require.NoError(t, c.first.Restart(patiently(t)))
+	awaitNoMoves(t, c.Nodes...)
 	requireRejoinFromRunningCopy(t, c)
 }
 
@@ -374,6 +379,42 @@ func TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites(t *testing.T) {
 	})
 }
 
+// The last run before the growth had no mark, so the growth leaves that of an earlier run where it is. A process that is restored
+// from that run finds it there, and has no peers file at its own address.
+func TestARestoredProcessKeepsItsWritesIfItsMarkWasLeftBehindAtAnotherAddress(t *testing.T) {
+	t.Parallel()
+	c := grownCluster{Cluster: start(t, 1), feed: &feed{tenant: "a"}, oldDisk: filepath.Join(t.TempDir(), "old")}
+	c.first = c.Nodes[0]
+	dir, atOldAddress := datadir.Dir{FS: vfs.OS(c.first.Data)}, slices.Clone(c.first.Command)
+	c.feed.write(t, c.first.URL)
+	c.first.Kill()
+	require.NoError(t, c.first.SaveDisk(c.oldDisk))
+	beforeGrowth, err := dir.WroteAlone()
+	require.NoError(t, err)
+	require.NoError(t, dir.SaveStateMark(0))
+	growAtAnotherAddress(t, c.Cluster)
+	c.Kill()
+
+	atNewAddress := c.first.Command
+	c.first.Command = atOldAddress
+	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
+	require.NoError(t, c.first.Restart(patiently(t)))
+	c.feed.write(t, c.first.URL)
+	c.first.Kill()
+	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
+	c.first.Command = atNewAddress
+	requireDiskKept(t, c)
+}
+
+// Such a process may have been restored and never have seen its peers file, and nothing on its disk says so.
+func TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	requireRestoredProcessKeepsWrites(t, growFromOne(t), func(n *localcluster.Node, _ string) {
+		n.Kill()
+		require.NoError(t, os.Remove(filepath.Join(n.Data, "node/state-mark")))
+	})
+}
+
 // The process reads just what it read before it was saved, and the newer folder is back at its next start.
 func TestAProcessThatWasRestoredWithAnOldFolderForStateKeepsItsWrites(t *testing.T) {
 	t.Parallel()
@@ -405,6 +446,11 @@ func requireRestoredProcessKeepsWrites(t *testing.T, c grownCluster, end func(n 
 	require.NoError(t, dir.SaveWroteAlone(beforeGrowth))
 	end(c.first, hidden)
 	mountState(t, c.first, hidden)
+	requireDiskKept(t, c)
+}
+
+// requireDiskKept starts all nodes, and requires that the first waits for the operator.
+func requireDiskKept(t *testing.T, c grownCluster) {
 	for _, n := range c.Nodes {
 		require.NoError(t, n.Start())
 	}
@@ -412,7 +458,7 @@ func requireRestoredProcessKeepsWrites(t *testing.T, c grownCluster, end func(n 
 		log, _ := os.ReadFile(c.first.Log())
 		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
 	})
-	kept, err := dir.Displaced()
+	kept, err := datadir.Dir{FS: vfs.OS(c.first.Data)}.Displaced()
 	require.NoError(t, err)
 	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")
 }

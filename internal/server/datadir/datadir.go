@@ -222,10 +222,12 @@ func (d Dir) SaveWroteAlone(at int64) error {
 	return d.save(wroteAloneFile, at)
 }
 
-// StateMark returns the State.Mark that the node saw before each write of the run that WroteAlone names, or 0 if it saw none.
-func (d Dir) StateMark() (mark uint64, err error) {
-	err = d.load(stateMarkFile, &mark)
-	return mark, err
+// StateMark returns the State.Mark that the node saw before each write of the run that WroteAlone names, or 0 if that is not known.
+func (d Dir) StateMark() (mark uint64) {
+	if d.load(stateMarkFile, &mark) != nil {
+		return 0
+	}
+	return mark
 }
 
 // SaveStateMark sets what StateMark returns.

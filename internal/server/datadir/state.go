@@ -99,7 +99,7 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 		p.OutOfSight = was.OutOfSight
 	}
 	// Another machine's node may have its data at the same path, so a node takes only the mark that its own disk has.
-	own, _ := Dir{FS: vfs.OS(s.data)}.StateMark()
+	own := Dir{FS: vfs.OS(s.data)}.StateMark()
 	takesMark := len(members) > 0 && own != 0 && own == s.savedMark(Peers{})
 	p.Mark = was.Mark
 	if takesMark {
@@ -132,6 +132,19 @@ func (s State) savedMark(read Peers) (mark uint64) {
 		return read.Mark
 	}
 	return mark
+}
+
+// PeersWithMark returns the peers files that a mark has moved into, at any address that the node has had.
+func (s State) PeersWithMark(mark uint64) (found []Peers) {
+	names, _ := s.dir().FS.List(".")
+	for _, name := range names {
+		var p Peers
+		if strings.HasPrefix(name, peersKind) && !strings.HasSuffix(name, ".tmp") && s.dir().load(name, &p) == nil &&
+			mark != 0 && p.Mark == mark {
+			found = append(found, p)
+		}
+	}
+	return found
 }
 
 // volumeOf returns the topmost folder of a path that is on the same file system as its end, or "" if one cannot be examined.
