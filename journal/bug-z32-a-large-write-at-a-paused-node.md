@@ -12,7 +12,14 @@ The intake asked the kernel for the age of a request's last bytes only once it h
 
 For a body of over 16 KiB, or of unknown length, the intake also asks before it reads any, and goes by the earlier time.
 
-This rests on the sender not having been let go on yet. The headers have been read by then, and if that happens to open the socket's window, the write looks new as before. So does one whose sender was still sending when the node went on. The kernel dates only the last bytes, so neither can be told from a later write.
+The headers have been read by then, which can let the sender go on. That was [Z36](bug-z36-reading-the-headers-lost-a-writes-date.md), and the kernel is now asked before that read too.
+
+## A write that is still being sent
+
+A sender may go on sending after a deletion's call, though the paused node's socket had room for its bytes before. That write is kept, and this is no bug. It was the sender or its proxy that held the bytes back, and the request did not exist as a whole until after the call.
+So it is a [later write](bug-z19-abandoned-write.md#what-cannot-be-told-apart), like one of which the proxy has held back every byte. The socket then shows the same bytes and the same date as for a request that began after the 204, which promise D2 says is kept.
+
+A node could refuse whatever has come during a pause. That would promise nothing more, since no client can know whether its proxy had passed on the first byte.
 
 ## The tests
 
@@ -28,4 +35,4 @@ Nothing.
 
 ## How it was attacked
 
-A second reader left 56 writes at a paused real node, three times over. They had 10 KB to 4 MB, plain or chunked, on connections that were not yet accepted, idle, or had carried a small or a large write. Each got 503 after the deletion. They did not try TLS.
+A second reader left 56 writes at a paused real node, three times over. They had 10 KB to 4 MB, plain or chunked, on connections that were not yet accepted, idle, or had carried a small or a large write. Each got 503 after the deletion. They did not try TLS. Another reader did, and found Z36.

@@ -58,6 +58,8 @@ type Request struct {
 	CancelIfGone func(context.Context)
 	// Age, unless nil, says how long ago the request's latest bytes reached the machine.
 	Age func(context.Context) time.Duration
+	// FirstAge, if set, is Age for the part of a large request that had come before any of it was read.
+	FirstAge func(context.Context) time.Duration
 
 	Body     io.Reader
 	Length   int64 // of Body; negative if unknown
@@ -118,8 +120,8 @@ func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
 	began := in.clock.Mono()
 	reached := began
 	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.
-	if r.Age != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
-		reached -= r.Age(ctx)
+	if r.FirstAge != nil && (r.Length <= 0 || r.Length > leastSocketBytes) {
+		reached -= r.FirstAge(ctx)
 	}
 	written, err := in.accept(ctx, &request{Request: r, reached: reached})
 	in.metrics.observe(r.Backfill, written, err, in.clock.Mono()-began)

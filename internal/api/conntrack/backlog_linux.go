@@ -27,3 +27,10 @@ func sinceLastData(socket int32) time.Duration {
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond
 }
+
+// mayBeFull reports whether so much waits in a socket that its sender may have had to stop.
+func mayBeFull(socket int32) bool {
+	const leastSocketBytes = 16 << 10
+	unread, err := unix.IoctlGetUint32(int(socket), unix.SIOCINQ)
+	return err == nil && unread >= leastSocketBytes
+}

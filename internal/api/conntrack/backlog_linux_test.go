@@ -2,9 +2,14 @@ package conntrack
 
 import (
 	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -64,4 +69,60 @@ func TestARequestsAgeCountsItsWaitToBeAccepted(t *testing.T) {
 	time.Sleep(300 * time.Millisecond)
 	serve(t, in, &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { ages <- Age(r.Context()) })})
 	require.Greater(t, <-ages, 200*time.Millisecond)
+}
+
+// With TLS and small packets, reading the headers frees enough of the socket for the sender to go on.
+func TestALargeRequestThatHasFilledItsSocketKeepsItsAgeWhenItsHeadersAreRead(t *testing.T) {
+	const held = 500 * time.Millisecond
+	type dated struct {
+		age    time.Duration
+		filled bool
+	}
+	in, requests, idle := listen(t), make(chan dated, 1), make(chan *conn)
+	goOn, resume := context.WithCancel(t.Context())
+	defer resume()
+	server := &http.Server{
+		Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			time.Sleep(20 * time.Millisecond) // Its token is checked.
+			requests <- dated{FirstAge(r.Context()), r.Context().Value(key{}).(*conn).filled.Load() != 0}
+			_, _ = io.Copy(io.Discard, r.Body)
+		}),
+		// The node is paused after its first answer.
+		ConnState: func(c net.Conn, state http.ConnState) {
+			if state == http.StateIdle && goOn.Err() == nil {
+				idle <- unwrap(c)
+				<-goOn.Done()
+			}
+		},
+	}
+	ConfigureServer(server)
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	go func() { _ = server.Serve(tls.NewListener(in, &tls.Config{Certificates: donor.TLS.Certificates})) }()
+	defer server.Close()
+
+	smallPackets := &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 536) })
+	}}
+	client, err := tls.DialWithDialer(smallPackets, "tcp", in.Addr().String(), &tls.Config{InsecureSkipVerify: true})
+	require.NoError(t, err)
+	defer client.Close()
+	post := func(size int) {
+		_, _ = fmt.Fprintf(client, "POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n%s", size, make([]byte, size))
+	}
+	post(1)
+	<-requests
+	paused := <-idle
+	sent := make(chan struct{})
+	go func() {
+		post(2 << 20)
+		close(sent)
+	}()
+	require.Eventually(t, func() bool { return mayBeFull(paused.fd) && sinceLastData(paused.fd) > held }, time.Minute, 10*time.Millisecond)
+	resume()
+	require.Greater(t, (<-requests).age, held/2)
+
+	<-sent
+	post(1)
+	require.False(t, (<-requests).filled, "the next request has the date of the large one")
 }

@@ -13,3 +13,5 @@ const pollHungUp = unix.POLLHUP
 func backlog(listener int32) (length, capacity int) { return pollBacklog(listener) }
 
 func sinceLastData(int32) time.Duration { return 0 }
+
+func mayBeFull(int32) bool { return false }

@@ -39,6 +39,8 @@ type conn struct {
 	oversized atomic.Bool  // its headers are too large to be a write's
 	closing   atomic.Bool  // it is being closed, so evicting it would free nothing more
 	written   atomic.Bool  // something has been sent on it
+	// filled is when its request had filled the socket, by the Listener's time, or 0 if it had not.
+	filled atomic.Int64
 	// handshaking says that it is secure and has not yet made a request. hasTurn says that it is working on that.
 	handshaking, hasTurn atomic.Bool
 	// justAnswered says that it has not waited for its client since it last answered.
@@ -148,8 +150,11 @@ func (c *conn) charge(bytes int64) {
 	}
 }
 
-// awaitRequest drops the charges of the last request.
-func (c *conn) awaitRequest() { c.resetCharge(0, headerFactor) }
+// awaitRequest drops the charges and the date of the last request.
+func (c *conn) awaitRequest() {
+	c.filled.Store(0)
+	c.resetCharge(0, headerFactor)
+}
 
 // beginRequest replaces the estimate for the headers with what they do take.
 func (c *conn) beginRequest(headerBytes int64) {
@@ -177,6 +182,10 @@ func (c *conn) tryRead(fd uintptr) (done bool) {
 	// A write's headers that had arrived before the round were in what it has dealt with by now.
 	if c.readInRound > largestTLSWriteHeader {
 		c.cleared.Store(round)
+	}
+	// Even reading the headers can let the sender go on, and the kernel then forgets how long the request has waited.
+	if c.factor.Load() == headerFactor && c.filled.Load() == 0 && mayBeFull(c.fd) {
+		c.filled.Store(int64(c.listener.now() - sinceLastData(c.fd)))
 	}
 	for c.err = syscall.EINTR; c.err == syscall.EINTR; {
 		c.n, c.err = syscall.Read(int(fd), c.buffer)

@@ -140,3 +140,11 @@ func Age(ctx context.Context) time.Duration {
 	}
 	return 0
 }
+
+// FirstAge is Age for a large request whose body is yet to be read. If that had filled the socket, it counts from then.
+func FirstAge(ctx context.Context) time.Duration {
+	if c, ok := ctx.Value(key{}).(*conn); ok && c.filled.Load() != 0 {
+		return c.listener.now() - time.Duration(c.filled.Load())
+	}
+	return Age(ctx)
+}
