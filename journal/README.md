@@ -291,8 +291,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md): a leader with an old limit evicted exemplars that had been acknowledged.
 - [Z32](bug-z32-a-large-write-at-a-paused-node.md): a large write that a proxy kept open at a paused node brought a deleted point back.
 - [Z33](bug-z33-long-deletions-shut-out-other-series.md): long or many deletions shut out a tenant's slow writes of other series.
-- [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) **(open)**: a stream of deletions shut out a slow write of the same series. It still does if that takes over 3 s.
+- [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md): a stream of deletions shut out a slow write of the same series.
 - [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md): one large entry of exemplars stopped other tenants' writes on a thin link.
+- [Z36](bug-z36-reading-the-headers-lost-a-writes-date.md): with TLS or small packets, a large write that had waited at a paused node looked new, and could bring deleted points back.
 
 ### Late data
 

@@ -23,7 +23,9 @@ We weighed two other ways. Dropping the points and answering 204 would order the
 
 ## What cannot be told apart
 
-A write may also wait in the proxy itself, and reach a node only after the call. In one history its client had given it up before deleting. In the other, the client deleted the points and then sent them again. The same bytes arrive at the same moment, and promise D2 says that the second must be kept. So that is a later write, as [the page on deleting](../docs/deleting.md#series) says. So is one whose sender is still sending to a paused node after the call, since the kernel dates only the last bytes. One that had filled the socket is dated since [Z32](bug-z32-a-large-write-at-a-paused-node.md).
+A write may also wait in the proxy itself, and reach a node only after the call. In one history its client had given it up before deleting. In the other, the client deleted the points and then sent them again. The same bytes arrive at the same moment, and promise D2 says that the second must be kept. So that is a later write, as [the page on deleting](../docs/deleting.md#series) says. It breaks no promise, and is no bug: a 204 would have to store the points in the one history and not in the other, and a 503 for each write of deleted points would refuse every retry too. `TestAWriteThatADeletionOvertakesIsRefusedOnlyIfThatNamesAPointOfIt` demands that those bytes are kept.
+
+So is one whose sender is [still sending](bug-z32-a-large-write-at-a-paused-node.md#a-write-that-is-still-being-sent) to a paused node after the call. One that had filled the socket is dated since [Z32](bug-z32-a-large-write-at-a-paused-node.md) and [Z36](bug-z36-reading-the-headers-lost-a-writes-date.md).
 
 ## The tests
 
@@ -39,7 +41,7 @@ A system call for a write each time that some of its batches are sent, under the
 
 From cluster version 7 on:
 
-- A deletion of series takes 250 ms and a round trip longer, or since [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) 3 s just after a slow write was refused.
+- A deletion of series takes 250 ms and a round trip longer, or since [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) from 3 to 9 s just after a slow write was refused.
 - A batch takes a byte or two more, and its leader one lookup under a read lock. Just after a deletion, and on a new connection, a batch of that tenant can take one or two more round trips and a search of the index.
 - A live write that is held up for over 250 ms gets 503 if a deletion of some of its points is called meanwhile. So can one that follows the 204 at once, at a node whose round trip to the leader is longer than that.
 - A replica remembers 8 KiB of each tenant's deletions, which is about 50 short ones, or since [Z33](bug-z33-long-deletions-shut-out-other-series.md) a MiB of those of the last 9 s. For older ones, and for those that a snapshot has brought, it refuses a write from before them whatever its series. So after a restart, a tenant that has ever deleted series can get 503 for the writes that had been waiting.

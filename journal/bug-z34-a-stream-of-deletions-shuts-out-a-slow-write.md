@@ -1,6 +1,6 @@
-# Z34: a stream of deletions shuts out a slow write of the same series
+# Z34: a stream of deletions shut out a slow write of the same series
 
-It is narrowed, and still open. It is a cost of the fix of [Z19](bug-z19-abandoned-write.md), which we keep, since deleted points that come back are worse than a refusal.
+The fix of [Z19](bug-z19-abandoned-write.md) caused it, and no release had it.
 
 ## How it showed
 
@@ -12,19 +12,23 @@ A deletion waits 250 ms for the writes that are under way. A write that takes lo
 
 ## The fix
 
-Once a leader has refused a write that was over 250 ms old, the tenant's deletions wait 3 s there, for the next 9 s. The retry then either gets ahead of a deletion, or is clearly later than its call. The rule for refusing is as it was, and nothing is dropped, so a wrong guess still costs only time.
+Once a leader has refused a write that was over 250 ms old, the tenant's deletions wait longer there: three times the write's age, but from 3 to 9 s. That lasts for three such waits, and holds for those that are already waiting too. The retry then either gets ahead of a deletion, or is clearly later than its call.
+A running node keeps no request for over 9 s, which is why the wait grows no further. The rule for refusing is as it was, and nothing is dropped, so a wrong guess still costs only time.
 
-On three real nodes, two clients deleted a metric without a pause. A third wrote it for 25 s, a second after each answer, through a node with a delay to its peers. Each case was run once.
+A deletion of series now has 19 s in place of 10, so that it does not fail for its own wait. A leader's room for recent deletions goes by when it noted them, since their calls can be 9 s older.
 
-| Delay | Writes taken before | Now |
-|---|---|---|
-| 200 ms | 0 of 8 | 13 of 15, and no two refused in a row |
-| 400 ms | 0 of 5 | 7 of 9, and no two refused in a row |
-| 600 ms | 0 of 4 | 1 of 4 |
+On three real nodes, two clients deleted a metric without a pause. A third wrote it, a second after each answer, through a node with a delay to its peers. Each case was run once, for 25 s in the first two columns and 60 s in the last.
 
-## What is left
+| Delay | Writes taken at first | With a fixed wait of 3 s | Now |
+|---|---|---|---|
+| 200 ms | 0 of 8 | 13 of 15 | Not run |
+| 400 ms | 0 of 5 | 7 of 9 | 29 of 31 |
+| 600 ms | 0 of 4 | 1 of 4 | 22 of 24 |
+| 800 ms | Not run | Not run | 20 of 21 |
 
-A write that takes over 3 s, with its round trips, can still be refused at every try. The wait cannot grow much, since a deletion has 10 s and may wait twice. A write of any of the tenant's series fares the same if over a MiB of deletions come while it is held up, since the leader [has no room](bug-z33-long-deletions-shut-out-other-series.md) to tell what those name.
+Now no two were refused in a row, and the deletions that we printed, which were one client's, all got 204. So did deletions through the node with 600 ms, which took up to 12.9 s.
+
+## Why the first try is refused
 
 A write that overlaps a deletion may be ordered before it, so a leader could leave out the named points and acknowledge the rest. We did not build that. It would help a write that waited at its intake, but not one on a link whose round trip is longer than a deletion lasts. Take a deletion at the leader, and a round trip of 4 s:
 
@@ -36,18 +40,21 @@ Each node sees the same messages at the same times of its own monotonic clock. O
 ## The tests
 
 `TestAStreamOfDeletionsShutsOutNoFarWriteOfTheirOwnSeries` in `internal/intake` was the marked test, and asserts what it did. It and `TestAStreamOfDeletionsShutsOutNoSlowExemplarOfTheirOwnSeries` fail without the fix. `TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite` in `internal/partition` guards that the longer wait ends, and that a write from before the call is still refused.
-`TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds` shows what is left, and is marked as expected to fail. The fault run with seed 11, which deletes series, kept its promises with the fix.
+`TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds` was marked next, and passes unchanged. It and `TestAStreamOfDeletionsShutsOutNoPointOfTheirOwnSeriesThatTakesSeconds` fail with a fixed wait of 3 s.
+`TestDeletionsWaitLongerForASlowerWriteButNotForEver` and `TestLongDeletionsThatHaveWaitedLongestAreStillToldApart` are in `internal/partition`. The longer time for a deletion has no test but the run above.
 
 ## What it cost
 
-For 9 s after such a refusal, each of the tenant's deletions takes 3 s. A node works on two of the tenant's at a time, so more of those that queue can get 503. The slow sender still gets one 503 whenever the 9 s have passed, and at a new leader.
+For 9 to 27 s after such a refusal, each of the tenant's deletions takes from 3 to 9 s. One write that has waited for 3 s at a paused node is enough for the longest. A node works on two of the tenant's at a time, so more of those that queue can get 503.
+The slow sender still gets one 503 whenever that time has passed, and at a new leader. If each of its tries takes seconds, those two can take over 10 s together.
+A deletion of series whose partition has no majority gets its 503 after 19 s. A node of an earlier build still gives it 10 s, so there it can get 503 for the wait.
 
 ## What failed first
 
-Nothing.
+A fixed wait of 3 s, for 9 s. A write that took longer with its round trips was still refused at every try.
 
 ## How it was attacked
 
-A second reader had a deletion that waits 250 ms pass one that waits 3 s, on a fake clock. A write from before either call was refused, and one from after both was not. The slow one is then dated just after the quick one, which can only refuse more. `TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls` keeps that, and fails if the dates are not kept in order.
+The wait that grows with the write's age has had no second reader. One attacked the fixed wait. They had a deletion that waits 250 ms pass one that waits 3 s, on a fake clock. A write from before either call was refused, and one from after both was not. The slow one is then dated just after the quick one, which can only refuse more. `TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls` keeps that, and fails if the dates are not kept in order.
 
 The rest they only read, and they ran no real processes. Followers and a new leader date a deletion by the short wait, which is never too early. A deletion that is sent to a leader again keeps its first date, and waits again. The longer wait holds no lock, and no place that another tenant needs, so a tenant can slow only its own deletions.

@@ -82,6 +82,14 @@ type request struct {
 	Generation *uint64 `json:"generation,omitempty"`
 }
 
+// timeout allows for the wait of a deletion of series behind slow writes.
+func (r request) timeout() time.Duration {
+	if r.Series != nil {
+		return timeout + partition.LongestGrace
+	}
+	return timeout
+}
+
 // A reply says whether a replica led the partition, and has committed the deletion.
 type reply struct {
 	Committed bool `json:"committed"`
@@ -103,7 +111,7 @@ func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, er
 	if !ok {
 		return reply{}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout())
 	defer cancel()
 	err := s.propose(ctx, replica, r)
 	if _, follows := errors.AsType[*multiraft.NotLeader](err); follows {
@@ -213,7 +221,7 @@ func (s *Service) finish(ctx context.Context, id string, d catalog.DeletedTenant
 // not its layout's: during a resharding, points reach the new partitions before the catalog has the new span.
 // The partitions may know of a still larger one, which the catalog has lost in a recovery.
 func (s *Service) send(ctx context.Context, id string, shardSize int, r request) (map[model.Partition]catalog.LogPosition, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout())
 	defer cancel()
 	cluster := s.cfg.Catalog.Cluster()
 	committed := map[model.Partition]catalog.LogPosition{}

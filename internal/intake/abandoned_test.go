@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -180,14 +179,23 @@ func TestAStreamOfDeletionsShutsOutNoSlowExemplarOfTheirOwnSeries(t *testing.T) 
 }
 
 func TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds(t *testing.T) {
-	if knownbug.Open(t, "Z34", "every try was refused") {
-		return
-	}
 	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
 		c.keepExemplars()
 		c.exemplars.takes = 7 * time.Second
 		c.post("team", traced("heat")).is(t, 204, "")
 		c.postUntilTaken(t, traced("load"))
+	})
+}
+
+// Each write needs two messages, since its series has been deleted and must be sent again with its labels.
+func TestAStreamOfDeletionsShutsOutNoPointOfTheirOwnSeriesThatTakesSeconds(t *testing.T) {
+	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+		c.nodes[1].delay.Store(int64(2 * time.Second))
+		c.postUntilTaken(t, hosts("heat", 0, 1, time.Now(), 1)) // The intake learns how far its leader is.
+		for range 3 {
+			c.postUntilTaken(t, hosts("load", 0, 1, time.Now(), 1))
+			time.Sleep(5 * time.Second)
+		}
 	})
 }
 

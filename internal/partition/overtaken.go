@@ -25,9 +25,10 @@ const (
 	// deletionGrace is how long a leader lets pass before it begins a deletion. The writes that were under way get ahead of
 	// it meanwhile, and those that are sent after its answer come clearly later than its call. So on sound links neither are refused.
 	deletionGrace = 250 * time.Millisecond
-	// longGrace takes its place for recentFor after a slow write of the tenant was overtaken, so that its retry gets ahead too.
-	// A deletion has 10 s, in which it may have to wait at two sets of partitions in turn.
+	// After a slow write of the tenant was overtaken they wait from longGrace to LongestGrace, so that its retry gets ahead too.
 	longGrace = 3 * time.Second
+	// LongestGrace outlasts every request that a running node has taken before a deletion's call.
+	LongestGrace = recentFor
 	// maxDatedBytes is the room for one tenant's dated deletions, which is enough for about 50 short ones.
 	maxDatedBytes, datedOverhead = 8 << 10, 100
 	// maxRecentBytes is the room for those that are younger than recentFor, which is as long as a running node keeps a request.
@@ -39,6 +40,7 @@ const (
 type datedDeletion struct {
 	id         uint64
 	calledBy   time.Time
+	noted      time.Time
 	minT, maxT int64
 	// encoded is shared by the node's replicas. It is unknown if this stands for some that there was no room for, or that a
 	// snapshot has brought. It then names every series.
@@ -51,8 +53,21 @@ var unknown = unique.Make("")
 type datedDeletions struct {
 	mu      sync.RWMutex
 	tenants map[string][]datedDeletion
-	// overtook has when one of a tenant's last overtook a slow write.
-	overtook map[string]time.Time
+	// yields has the tenants whose deletions have overtaken a slow write.
+	yields map[string]yield
+}
+
+// A yield is a longer grace, for the deletions that are called until some time.
+type yield struct {
+	grace time.Duration
+	until time.Time
+}
+
+func (y yield) graceNow() time.Duration {
+	if time.Now().Before(y.until) {
+		return y.grace
+	}
+	return deletionGrace
 }
 
 // note must be called at least grace after the client's call. Wherever a deletion is applied, that holds for deletionGrace.
@@ -68,12 +83,13 @@ func (ds *datedDeletions) add(tenant string, dated datedDeletion, grace time.Dur
 	if slices.ContainsFunc(all, func(known datedDeletion) bool { return known.id == dated.id }) {
 		return
 	}
-	dated.calledBy = time.Now().Add(-grace)
+	dated.noted = time.Now()
+	dated.calledBy = dated.noted.Add(-grace)
 	if len(all) > 0 && !dated.calledBy.After(all[len(all)-1].calledBy) {
 		dated.calledBy = all[len(all)-1].calledBy.Add(1)
 	}
 	if ds.tenants == nil {
-		ds.tenants, ds.overtook = map[string][]datedDeletion{}, map[string]time.Time{}
+		ds.tenants, ds.yields = map[string][]datedDeletion{}, map[string]yield{}
 	}
 	ds.tenants[tenant] = mergeOldest(append(slices.Clip(all), dated))
 	time.AfterFunc(recentFor, func() {
@@ -90,7 +106,7 @@ func mergeOldest(all []datedDeletion) []datedDeletion {
 	first := len(all)
 	for bytes := 0; first > 0; first-- {
 		d, room := all[first-1], maxDatedBytes
-		if time.Since(d.calledBy) < recentFor {
+		if time.Since(d.noted) < recentFor {
 			room = maxRecentBytes
 		}
 		if bytes += datedOverhead + len(d.encoded.Value()); bytes > room {
@@ -111,27 +127,27 @@ func (ds *datedDeletions) forget(tenant string) {
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	delete(ds.tenants, tenant)
-	delete(ds.overtook, tenant)
+	delete(ds.yields, tenant)
 }
 
 // grace returns how long a deletion of a tenant's waits before it begins.
 func (ds *datedDeletions) grace(tenant string) time.Duration {
 	ds.mu.RLock()
 	defer ds.mu.RUnlock()
-	if time.Since(ds.overtook[tenant]) < recentFor {
-		return longGrace
-	}
-	return deletionGrace
+	return ds.yields[tenant].graceNow()
 }
 
-// NoteOvertaken is told how long a write that is refused for a deletion had been at its intake. If that is too long for it to get
+// NoteOvertaken is told how long a write that is refused for a deletion has been under way. If that is too long for it to get
 // ahead of the tenant's next deletions, those wait longer.
 func (r *Replica) NoteOvertaken(tenant string, age time.Duration) {
+	// The age lacks the write's last way here, and the retry may be slower, or come after a pause.
+	const margin = 3
 	ds := &r.datedDeletions
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
 	if _, deletes := ds.tenants[tenant]; deletes && age > deletionGrace {
-		ds.overtook[tenant] = time.Now()
+		grace := min(max(margin*age, longGrace, ds.yields[tenant].graceNow()), LongestGrace)
+		ds.yields[tenant] = yield{grace: grace, until: time.Now().Add(margin * grace)}
 	}
 }
 
@@ -157,12 +173,16 @@ func (r *Replica) announceDeletion(ctx context.Context, d shard.Deletion) error 
 	if r.set.clusterVersion() < release.WriteAges {
 		return nil
 	}
-	grace := r.datedDeletions.grace(d.Tenant)
-	if !clock.Sleep(ctx, grace) {
-		return ctx.Err()
+	var waited time.Duration
+	// The grace may grow meanwhile.
+	for grace := deletionGrace; waited < grace; grace = r.datedDeletions.grace(d.Tenant) {
+		if !clock.Sleep(ctx, grace-waited) {
+			return ctx.Err()
+		}
+		waited = grace
 	}
 	// As a change of this node's own it counts from now. So each connection is asked again, and its next writes need no check.
-	return r.deletions.Change(context.Background(), func() { r.datedDeletions.note(d, grace) })
+	return r.deletions.Change(context.Background(), func() { r.datedDeletions.note(d, waited) })
 }
 
 // Overtakers are the deletions that may have overtaken a write.

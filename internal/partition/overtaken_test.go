@@ -118,6 +118,40 @@ func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T
 	})
 }
 
+func TestDeletionsWaitLongerForASlowerWriteButNotForEver(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		takes := func(id uint64) time.Duration {
+			called := time.Now()
+			s.deleteMetric(t, id, "load")
+			require.True(t, s.refuses(t, "load", 1, called.Add(-1)), "a write from before the call")
+			require.False(t, s.refuses(t, "load", 1, called), "a write from after the call")
+			return time.Since(called)
+		}
+		takes(1)
+		s.NoteOvertaken("team", 2*time.Second)
+		s.NoteOvertaken("team", time.Second)
+		require.Equal(t, 6*time.Second, takes(2), "a quicker write has cut short the wait for a slower one")
+		time.AfterFunc(time.Second, func() { s.NoteOvertaken("team", time.Hour) })
+		require.Equal(t, LongestGrace, takes(3), "one that was already waiting")
+		time.Sleep(3 * LongestGrace)
+		require.Equal(t, deletionGrace, takes(4))
+	})
+}
+
+func TestLongDeletionsThatHaveWaitedLongestAreStillToldApart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		s.deleteMetric(t, 1, "load")
+		s.NoteOvertaken("team", time.Hour)
+		before := time.Now().Add(-1)
+		s.deleteMetric(t, 2, strings.Repeat("x", maxDatedBytes))
+		require.False(t, s.refuses(t, "heat", 1, before))
+	})
+}
+
 // The deletion that is called first waits for longer, and so is noted second.
 func TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

@@ -3,6 +3,7 @@ package forward
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
@@ -32,6 +33,7 @@ func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partitio
 // proposeUnlessDeleted proposes a batch, unless one of the deletions that may have overtaken it names a point of it.
 func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *partition.Replica, t admittedBatch, overtakers partition.Overtakers, r *reply) {
 	// The doubt may come only from not knowing when the message was sent. After a question that is known of the next.
+	began := time.Now()
 	rpc.Ask(ctx)
 	var p batch.Batch
 	var named bool
@@ -48,7 +50,7 @@ func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *parti
 		h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
 		return
 	default:
-		replica.NoteOvertaken(t.holder.Tenant, t.age)
+		replica.NoteOvertaken(t.holder.Tenant, t.age+time.Since(began))
 	}
 	h.release([]admittedBatch{t})
 	r.complete([]admittedBatch{t}, ack, nil)
