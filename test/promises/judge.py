@@ -382,9 +382,17 @@ class Judge:
                 if to == "hook":  # Spells that reach a pager together are one incident at its receiver, which stays open for them all.
                     since = max((s[1] for s in resolved if s[0] == spell[0] and s[1] < spell[1]), default=0)
                     told = any(s[0] == spell[0] and since < s[1] <= spell[1] and fired[s] for s in fired)
+                    told = told or self.replaced(spell, spells, fired, resolved)
                     over = any(s[0] == spell[0] and s[1] >= spell[1] for s in [*resolved, *fired] if s != spell or over)
                 self.check("G11 " + ("P2 P5" if to == "hook" else "R9"), told, at(spell[1]), "a page was missed", f"{alert} {spell} until {end} to {to}")
                 self.check("R10", over or not told, at(end), "an alert was never resolved", f"{alert} {spell} to {to}")
+
+    def replaced(self, spell, spells, fired, resolved):
+        """A pager without a majority cannot flush. If the alert's next spell reaches it first, the page that was owed has that one's start, as in Alertmanager.
+        So the outage must have been long enough for that, the page must have come by its end, and its resolution too must have been sent."""
+        after = min((s for s in spells if s[0] == spell[0] and s[1] > spell[1]), default=None)
+        return bool(fired.get(after)) and after in resolved and any(
+            f["majority"] and f["t0"] + (after[1] - spell[1]) / 1000 <= fired[after][0]["t0"] <= f["t1"] for f in self.of["fault"])
 
 
 def millis(text):

@@ -3,7 +3,7 @@ import os, socket, subprocess, time
 from urllib.parse import urlencode
 from cluster import now, until
 from load import DAY, Load, Tenant, key
-from steps import ms, recorded, sure, together
+from steps import ask, ms, recorded, sure, together
 from stories import story
 
 
@@ -45,6 +45,36 @@ def quotas(run):
     print(f"  freed after {now() - t0:.0f} s")
     run.claim("L5", freed and now() - t0 < 60, f"a deletion frees it within a minute: {now() - t0:.0f} s")
     run.finish(c, load)
+
+
+@story
+def whole_requests(run):
+    """Senders in three protocols offer a tenant several times its max_points_per_second, with faults. No request is retried."""
+    c = run.cluster("--block-duration", "40s")
+    c.form(3)
+    load, fast, sent = run.load(c, lives=False, alerts=False), Tenant(c, "fast", max_points_per_second=100, partitions=16), {}
+
+    def send(rng):
+        name, protocol = f"r{next(load.serial)}", rng.choice(["remote", "lines", "otlp"])
+        hosts, times = rng.choice([(2, 1), (20, 1), (20, 1), (20, 10), (20, 10), (20, 75)])  # The last is more than a whole burst.
+        points = [[key("fast_x", host=f"h{h}", request=name), ms() - 1000 * i, 1.0] for h in range(hosts) for i in range(times)]
+        sent[name] = fast.write(load.any(rng), points, protocol, backfill=rng.random() < 0.2, limited=True), len(points)
+    for i in range(4):
+        load.every(f"fast{i}", 1, send)
+    run.faults = run.faults or "kill restart wipe kill-majority kill-all pause isolate cut-link".split()
+    run.storm(c, run.seconds / 2)
+    run.finish(c, load)
+    refused = {name for name, (a, _) in sent.items() if "max_points_per_second:" in a.text}
+    taken = {name for name, (a, _) in sent.items() if a.ok}
+    print(f"  of {len(sent)} requests, {len(taken)} were taken, and {len(refused)} refused at the limit")
+    run.claim("checker", len(refused) > 20 and len(taken) > 20, "requests were both taken and refused")
+    for node in c.nodes:
+        counts = ask(fast, node, "query", query="sum by (request) (count_over_time(fast_x[1d]))")["data"]["result"]
+        stored = {r["metric"]["request"]: int(r["value"][1]) for r in counts}
+        for name in refused:
+            run.claim("L4", name not in stored, "nothing is stored of a request that was refused at the limit")
+        for name in taken:
+            run.claim("L4", stored.get(name) == sent[name][1], "all is stored of a request that was taken")
 
 
 @story
