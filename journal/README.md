@@ -254,7 +254,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L5](bug-l5-late-copies.md): a late copy of a call brought deleted points back, or undid a dashboard.
 - [L6](bug-l6-later-tenant.md): a deleted tenant's token reached the next tenant of the name.
 - [P10](bug-p10-deleted-pager.md): a silence or an alert was acknowledged for a deleted pager, and dropped.
-- [P11](bug-p11-request-outlives-tenant.md): a request under way revived its tenant, or landed in the next.
+- [P11](bug-p11-request-outlives-tenant.md) **(open)**: a request under way revived its tenant, or landed in the next.
 - [P12](bug-p12-abandoned-request.md): a deletion that its client had given up was carried out on the name's next tenant.
 - [P17](bug-p17-account-of-deleted-tenant.md): a new, empty tenant was refused for the series of the deleted one.
 - [P20](bug-p20-save-after-503.md): a save that got 503 replaced a later one that got 200.

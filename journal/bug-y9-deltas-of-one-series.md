@@ -68,6 +68,9 @@ A field beside each point, in the log, the head and the blocks, would avoid the 
 
 The same doubt has another side: [a retry in the same request](bug-q13-retry-in-one-batch.md) counts twice unless it is whole, and two resources that are alike to the byte count once. No fix is possible for these either. Let a request have one resource with the points p and q, and the same resource again with p. A Collector sends that if it batches an export with the beginning of its retry, and then p must count once. It also does if it has dropped an attribute from an export of p, q and an equal point, divided that, and batched the parts again, and then p must count twice.
 
+Before cluster version 4, and so until an upgrade from 0.1.0 is finalized, a second delta is acknowledged whatever its value, and does not count. The story `upgrade` [meets that](promise-check-at-version-7.md#what-broke), and `TestBeforeFinalizingADeltaThatDoesNotCountIsRefused` in `internal/intake` shows it.
+A leader of 0.1.0 does not read deltas back, and an intake of 0.1.0 does not know the outcome that says so. Nothing has been built for the time in which all nodes are new, since finalizing then ends it.
+
 ## How it was attacked
 
 We tried times that differ only below a millisecond, stale markers before and after a value, histograms of different scales, and cumulative sums, which must not be added.

@@ -1440,3 +1440,19 @@ A second reader agrees. No demand is gone, and both tests of horizons fail witho
 
 `TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` lost its mark with the fix of [W23](bug-w23-a-long-group-interval-outside.md). Its group used to evaluate one window at the start of the breach and the next at its end, an hour later.
 It now evaluates one every ten seconds, as a group that has caught up does, because the dispatcher tells a late page by its group's last window. The silence now ends after 10 s, where it was 30 s, and there are two more cases. It has yet to have a second reader.
+
+## A page with a later start
+
+The second checker's judge counted a page as missed in [one run of `recover`](failures-without-a-cause.md#a-page-with-the-start-of-a-later-spell). A split kept the pager from flushing an alert's first spell, the second spell replaced it, and the receiver was paged once, with the later start.
+
+We hold that the judge was wrong. G11 and P2 promise that the breach pages, and that the next leader sends the notification that was due. It did, for the same labels, and at once, without a new `group_wait`. No promise says that each spell gets a notification of its own, or which start one for two spells has.
+P8 promises Alertmanager's grouping, which keeps one alert for each set of labels and gives the later start too. The judge already took two spells for one incident if the receiver had the earlier start.
+
+It now also takes a page with the start of the very next spell, but only if all of these hold:
+
+- The page came during a fault that took the majority away.
+- That fault had by then lasted at least as long as the time between the two starts.
+- The receiver was told of that spell's resolution too.
+
+To compare the two judges, we took each spell's firing notifications, its resolutions, and both out of that run's record in turn. They agreed on all 93 forgeries, and found a new failure in the same 73.
+No second reader has checked this change yet.

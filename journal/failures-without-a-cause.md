@@ -53,7 +53,7 @@ So no notification was lost. The one that was owed went out as the split ended, 
 Alertmanager does the same with two spells that reach it before one flush. `TestTwoSpellsBeforeAFlushPageOnceWithTheLaterStartAsInAlertmanager` shows that with its own dispatcher, and plays this order of events on the pager's planner, where it fails without the fix of [N4](bug-n4-a-flapping-alert-never-pages.md).
 The code of the pager and of its state is the same as in 5b0c127d, and the ruler sent the spells in turn, as it did then. We do not count it as a bug.
 
-The judge takes spells for one incident only if the receiver is told with the earlier start, so it asks more here than Alertmanager gives. It was not changed, the run stands as failed, and the story can fail so again.
+The judge takes spells for one incident only if the receiver is told with the earlier start, so it asks more here than Alertmanager gives. It has since [been replaced](changed-fault-tests.md#a-page-with-a-later-start) by one that allows this order of events, and finds nothing else in that record.
 
 ## On a small machine
 

@@ -104,6 +104,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
+| [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
 | [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
 | [F14](bug-f14-failure-at-every-try.md) | A wait of over an hour for a new sender or after an outage of the load balancer, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |

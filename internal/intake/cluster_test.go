@@ -58,6 +58,7 @@ type cluster struct {
 	version     atomic.Uint64 // of the catalog
 	unbound     atomic.Bool   // no retention can be bound
 	uninherited atomic.Bool   // the leaders may have missed a change of exemplar_bytes
+	unfinalized atomic.Bool   // the cluster is at the version of release 0.1.0
 	clock       steppedClock
 	machine     watchedMachine
 
@@ -75,6 +76,13 @@ type cluster struct {
 }
 
 func (c *cluster) Version() uint64 { return c.version.Load() }
+
+func (c *cluster) clusterVersion() release.Version {
+	if c.unfinalized.Load() {
+		return release.FirstFormats
+	}
+	return release.Supported().Newest
+}
 
 type steppedClock struct {
 	clock.Clock
@@ -127,7 +135,7 @@ func simulate(t *testing.T, test func(t *testing.T, c *cluster)) {
 
 func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) error) {
 	n := &node{Network: network, cluster: c, store: shard.New(shard.Config{})}
-	n.set = partition.NewSet(partition.Config{Store: n.store, ClusterVersion: func() release.Version { return release.Supported().Newest }})
+	n.set = partition.NewSet(partition.Config{Store: n.store, ClusterVersion: c.clusterVersion})
 	n.set.Attach(n)
 	for p := range partitions {
 		machine, err := n.set.Open(multiraft.Group(p), vfstest.NewMemory(), multiraft.Snapshot{})

@@ -184,6 +184,10 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
 	for {
+		// Without a stamp, a leader takes a batch for whichever tenant has the name by then.
+		if len(job.stamp) == 0 && w.isDeleted(t) {
+			return limits.Refuse(limits.Unavailable, time.Second, "%v", tenant.ErrDeleted)
+		}
 		job.request.Send(job.outgoing)
 		job.outgoing = job.outgoing[:0]
 		returned, err := job.request.Wait(ctx)
@@ -218,6 +222,12 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 			return limits.Refuse(limits.Overload, 5*time.Second, "%s", throttled)
 		}
 	}
+}
+
+// isDeleted reports whether this node's catalog has no tenant of t's name any more, or a later one.
+func (w *Writer) isDeleted(t *tenant.Tenant) bool {
+	current, ok := w.catalog.Tenant(t.ID)
+	return !ok || current.Generation > t.Generation
 }
 
 // appendStamp appends what tells a leader which tenant of the name a batch is for, if the cluster version allows that.
