@@ -40,7 +40,7 @@ Two formats, from cluster version 5: Define's `keep_gaps`, and the catalog's `dr
 Moving a rule no longer frees its readers, so [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) lasts for their whole range. To record under another name does free them.
 
 Two more formats, from version 7: the catalog's `merged_gaps`, and the rule state's `former_gaps`. A tenant's gaps take up to 256 KiB of the catalog, which is about 600 with names of 40 characters, and its merged ones half as much again. They do not expire.
-The readers of a merged gap are held for its whole span, and so is a selector that names no metric. Beyond 16,000 names, or fewer if the gaps of all tenants fill 8 MiB, every rule of the tenant that reads that time is held. Each of those can lose a page as in W43.
+The readers of a merged gap are held for its whole span, and so is a selector that names no metric. Beyond 16,000 names, or fewer if the gaps of all tenants fill 8 MiB, every rule of the tenant that reads that time is held. Each of those can lose a page, which is the open bug [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md).
 One tenant can fill a partition's 2,048 former gaps. Other tenants' readers of that partition's groups then wait on a node whose copy of the catalog lacks that change, until it has it.
 
 A catalog that `recover` revives could lose a gap too, which is [W57](bug-w57-a-revived-catalog-forgets-a-gap.md).

@@ -24,12 +24,12 @@ What the rule read is not known then, so readers take all that it recorded in th
 Nothing tells a reader that its metric was ever recorded, or where, so it could page before that handover. A revived catalog therefore lists all partitions as awaited, and a leader takes its own off the list once it has handed over all its gaps.
 That includes those which are still in their groups. A group that reads any series waits while one of its tenant's partitions is listed. Its queries need each of those anyway, so a partition that stays down holds no other tenant.
 
+The revived catalog may lack a resharding too, and with it the recorder's partition. A query learns of that from the tenant's older partitions. Its answer is then dropped, and the group waits for the new partitions as well.
+A group that the catalog lacks is not removed before the handover, if its gaps might not fit among the 2,048 that a partition remembers. From version 8 a hash stands for a metric whose name has over 512 bytes.
+
 ## What is left
 
-By the code, a reader does not wait for a partition that its tenant got in a resharding which the revived catalog lacks too. No test shows that.
-If the partition's state is lost too, no fix is possible: the survivors then have just what they would if a sender had written the metric and really missed those points, for which the page is owed.
-
-A partition also remembers only its last 2,048 former gaps, and names no metric of over 512 bytes.
+A gap that its partition has lost or forgotten too is gone. That is the open bug [W93](bug-w93-a-gap-that-no-survivor-has.md).
 
 ## The tests
 
@@ -37,11 +37,13 @@ A partition also remembers only its last 2,048 former gaps, and names no metric 
 `TestAHoleIsRememberedThoughOnlyTheLostCatalogHadIt` takes the copy before or after the move, edits or deletes the group, and restarts from snapshots. Three of its four cases fail without the former gaps.
 `TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` fails without the last handover.
 `TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot` pages without the waiting, and `TestTheRulesThatWaitForLostGapsGoOnOnceThoseAreHandedOver` shows that it ends and loses no page.
-`TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated. All revive a copy by the code that `recover` uses, and run no real processes.
+`TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce` misses its pages if the revisions are dropped, and repeats them if they are not dated.
+`TestAReaderWaitsForTheGapsOfAPartitionFromAReshardingThatTheRevivedCatalogLacks`, `TestALostRecorderKeepsItsGapUntilTheHandoverIfItsPartitionHasNoRoomForIt` and `TestARevivedCatalogGetsBackTheGapOfAMetricWithALongName` each fail without their part of the fix. In the first, the world stands in for the query that learns of the resharding.
+All revive a copy by the code that `recover` uses, and run no real processes.
 
 ## What it cost
 
-The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, `gaps_awaited` and `handed_by`, from cluster version 7. After a revival no rule runs until the catalog has taken a change from the leaders of its tenant's partitions, which they send each second. If it fails before that, they wait until it is back, which is the open bug [W90](bug-w90-rules-wait-for-a-revived-catalog.md). The revisions take their room in the catalog until they are finished, as they would have without the loss.
+The rule state's `former_gaps`, a gap's `metric` and the catalog's `lost_by`, `gaps_awaited` and `handed_by`, from cluster version 7. After a revival no rule runs until the leaders of its tenant's partitions have given their gaps. At first only the catalog could take those, which was [W90](bug-w90-rules-wait-for-a-revived-catalog.md). The revisions take their room in the catalog until they are finished, as they would have without the loss.
 
 ## What failed first
 

@@ -21,7 +21,7 @@ A rule that was made after the old one had left, by more than an interval and th
 
 The gap itself says in which window its rule last had a result. A reader then looks for points of just that time, and does not take those of a slower rule for them. If that window is after the gap, the rule has replaced its short points itself, and nothing is asked.
 
-A gap from before version 8, or a merged one, does not say that. It lasts as it did: also while the metric has no series, if some rule still records it.
+A gap from before version 8, or a merged one, does not say that. It lasts as it did: also while the metric has no series, if some rule still records it. For a merged gap that is part of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md).
 
 Early evaluation does not ask, and leaves such windows to the usual one.
 

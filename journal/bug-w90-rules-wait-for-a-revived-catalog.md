@@ -1,6 +1,4 @@
-# W90: rules wait for a revived catalog that fails again
-
-**This bug is open.**
+# W90: rules waited for a revived catalog that failed again
 
 ## How it showed
 
@@ -9,12 +7,27 @@ The tenant's rules waited until the catalog was back too, though [promise O9](..
 
 ## The cause
 
-Only a change of the catalog takes a partition off the list of those whose gaps are awaited. On real nodes whose partitions all had leaders, that list was empty about three seconds after the recovery.
+Only a change of the catalog took a partition off the list of those whose gaps are awaited. On real nodes whose partitions all had leaders, that list was empty about three seconds after the recovery.
 
-## What is left
+## The fix
 
-All of it. Undoing W57's fix would bring back a false page, which is worse. A reader could ask each awaited partition's leader for its gaps, which is a new request between nodes, and was not built.
+From cluster version 8 a reader asks the leader of each awaited partition for its tenant's gaps, and waits only for that answer. It keeps those whose rules its own catalog lacks, and treats them as if they had been handed over.
+The leader first has its log confirm that it leads. Its own copy of the catalog does not matter, so it may be a node that was down and never saw the revived one.
 
-## The test
+A node keeps each answer until the tenant's rules change. Only one of a tenant's groups asks at a time, so a partition that does not answer takes no other tenant's turn.
 
-`TestRulesGoOnThoughARevivedCatalogFailsBeforeAPartitionIsBack`, in `internal/ruler`, is marked as expected to fail.
+Groups are now defined again before the handover, so they keep the gaps of their lost rules until their next definition. Those could otherwise overflow the 2,048 that a partition remembers.
+
+## The tests
+
+All are in `internal/ruler`, and none runs real processes. `TestRulesGoOnThoughARevivedCatalogFailsBeforeAPartitionIsBack` is the first case, and was marked as expected to fail.
+`TestAReaderGetsTheLostGapsFromTheirPartitionWhileARevivedCatalogIsDown` has a hole, and pages falsely if the answer is not used. `TestAReaderGetsTheLostGapsFromALeaderThatStillHasTheLostCatalog` has the node that was down.
+`TestALostRecorderKeepsItsGapUntilTheHandoverIfItsPartitionHasNoRoomForIt` has the bound.
+
+## What it cost
+
+The request `alert.gaps`, with an empty entry for each tenant, node and awaited partition. At cluster version 7 the rules wait as they did, which `TestNoLeaderIsAskedForLostGapsBeforeTheUpgradeIsFinalized` shows.
+
+## What failed first
+
+A leader at first refused to answer until it had the revived catalog. But nodes fetch the catalog only from its replicas, so one that came back after those had failed would have held the rules as before.

@@ -56,6 +56,8 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
+| [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | Which of its metrics had a hole at which time, once a tenant has more gaps than the catalog has room for | Forgetting the oldest, as before version 7. That paged falsely |
+| [W93](bug-w93-a-gap-that-no-survivor-has.md) | A recorder's hole of which no survivor of a recovery knows, and points that a sender really missed | |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | A page that was sent just before its partition was lost, and one that was not | |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
 | [K19](bug-k19-wrong-date-that-nobody-contradicts.md) | A date that leaps for everybody, and a long stop | |
@@ -111,14 +113,11 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
 | [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 4,096 routes to one node is late while nothing has failed | A yet higher bound. Beyond any bound the choice is the same |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
-| [W90](bug-w90-rules-wait-for-a-revived-catalog.md) | Late pages if a revived catalog fails before a partition is back | Asking the partitions' leaders for their gaps, which is a new request between nodes |
 
 ### Remainders that no test shows
 
 Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
-- **Recovery.** A reader does not wait for the gaps of a partition that its tenant got in a resharding which the revived catalog lacks ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)).
-- **Gaps in recorded series.** A revived catalog gets back no gap beyond a partition's last 2,048, nor one of a metric whose name has over 512 bytes, nor one whose partition has lost its state too ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md#what-is-left)). After a merged gap of a rule that has left, the old points of a slower recorder of the metric can hold its readers for five minutes ([W81](bug-w81-a-failing-recorder-moves.md#what-it-cost)). A merged gap holds its readers for its whole span, which can lose a page as in W43 ([W44](bug-w44-a-gap-is-forgotten.md#what-it-cost)).
 - **Lists during an upgrade.** Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can confirm a list of rules or alerts that is old ([P62](bug-p62-former-voters-confirm-a-list.md#what-is-left), [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left)). An earlier build's replica also still counts while it is starting ([P69](bug-p69-a-starting-replica-confirms-a-list.md#what-it-cost)).
 - **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
 - **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).

@@ -185,6 +185,10 @@ const (
 	MergedGaps Version = 7
 	// FormerGaps has a partition remember the gaps that have left its rule groups, for a catalog that is behind or was revived.
 	FormerGaps Version = 7
+	// AskedGaps lets a reader ask a partition's leader for the gaps that a revived catalog has yet to be handed.
+	AskedGaps Version = 8
+	// HashedGapNames has a gap carry the hash of a metric whose name is too long for it.
+	HashedGapNames Version = 8
 	// FailedRecorders has a gap say for how long its rule has failed since, so that no reader goes by its last points.
 	FailedRecorders Version = 7
 	// KnownResults has a recording rule and its gaps say when it has had results, so that readers know whether a moved rule's successor has taken over.

@@ -43,7 +43,9 @@ func (s *step) gapsToKeep(state *rulestate.Group) []rulestate.RuleKey {
 		return nil
 	}
 	flow := (&groupEntry{revisions: s.listed}).knownFlow(s.cfg.Processors)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(gaps)), func(key rulestate.RuleKey) bool { return !flow.HasRecorder(key) })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(gaps)), func(key rulestate.RuleKey) bool {
+		return !flow.HasRecorder(key) && (state == nil || !s.keepsForHandover(state.Rule(key).Gap))
+	})
 }
 
 // gapsToHandOver returns the gaps of the recording rules that only superseded revisions have, in the groups that are about to finish some.
@@ -73,7 +75,8 @@ func (s *step) droppedGaps(state *rulestate.Group, g *rules.Group) []rules.Short
 	for _, gap := range graph.DroppedGaps(s.id, own) {
 		short = append(short, gap.ShortOutput())
 	}
-	for _, gap := range s.cfg.Catalog.DroppedGaps(s.tenantID) {
+	// Clipping keeps the catalog's own list from being written to.
+	for _, gap := range append(slices.Clip(s.cfg.Catalog.DroppedGaps(s.tenantID)), s.lostGaps...) {
 		o := rules.DroppedGap(gap).ShortOutput()
 		if gap.Metric == "" {
 			o = rules.DroppedGap(gap).MergedOutput(gap.Covers)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
@@ -270,9 +269,6 @@ func TestRulesGoOnAfterASecondRecoveryWhileGapsAreAwaited(t *testing.T) {
 }
 
 func TestRulesGoOnThoughARevivedCatalogFailsBeforeAPartitionIsBack(t *testing.T) {
-	if knownbug.Open(t, "W90", "the page waits for the catalog") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		w := worldThatAwaitsGaps(t)
 		w.fail("catalog", true)

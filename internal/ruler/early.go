@@ -134,7 +134,7 @@ func (s earlyStore) QueryRange(ctx context.Context, expr *query.Prepared, first,
 	if !ok {
 		return nil, nil, fmt.Errorf("a range query gave a %s", answer.Value.Type())
 	}
-	return matrix, answer.Lagging, nil
+	return matrix, answer.Lagging, s.checkLayout()
 }
 
 func (s earlyStore) Commit(ctx context.Context, op rulestate.Early) error {

@@ -1,28 +1,71 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A revived catalog may be older than a recording rule. It then has neither the rule's gap nor a revision to finish, so the leader of
 // the rule's partition hands it the gap by itself. Nothing tells a reader that there was such a rule, so all wait until their partitions have done so.
+// Meanwhile they ask those leaders themselves, since the catalog may have failed again. See asked_gaps.go.
 
-// awaitLostGaps fails while one of the tenant's partitions may have such a gap. A query needs each of them anyway.
-func (s *step) awaitLostGaps() error {
-	for _, p := range s.cfg.Catalog.GapsAwaited() {
-		if slices.Contains(s.tenant.Layout.Partitions(), p) && flowOf(s.cfg.Processors, s.source).ReadsSeries() {
+const (
+	// maxGapName bounds the name that a gap carries, since a partition keeps thousands that no quota counts.
+	maxGapName = 512
+	// hashedName comes before the hash that stands for a longer one. No name begins so, as it is not UTF-8.
+	hashedName = "\xff"
+)
+
+// awaitLostGaps fails while one of the tenant's partitions may have such a gap, and its leader does not answer. A query needs each of them anyway.
+func (s *step) awaitLostGaps(ctx context.Context) error {
+	s.gapsAwaited = s.cfg.Catalog.GapsAwaited()
+	for _, p := range s.gapsAwaited {
+		if !slices.Contains(s.tenant.Layout.Partitions(), p) || !flowOf(s.cfg.Processors, s.source).ReadsSeries() {
+			continue
+		}
+		gaps, ok := s.askForLostGaps(ctx, p)
+		if !ok {
 			return waitf(WaitCatalog, "the catalog has been recovered, and partition %d has yet to tell it of the holes in recorded series", p)
 		}
+		s.lostGaps = append(s.lostGaps, gaps...)
 	}
 	return nil
 }
 
-// handOverLostGaps does that for the partitions that this node leads. If it fails, the next round tries again.
+// keepsForHandover reports whether a gap of the step's group is one that a revived catalog may have yet to be handed.
+func (s *step) keepsForHandover(gap rulestate.Gap) bool {
+	return gap.Metric != "" && slices.Contains(s.cfg.Catalog.GapsAwaited(), s.owner.ID())
+}
+
+// awaitRoomForGaps puts off the removal of a group with such gaps, if the partition could not remember them all.
+func (s *step) awaitRoomForGaps(state *rulestate.Group) error {
+	isKept := func(r rulestate.Rule) bool { return s.keepsForHandover(r.Gap) }
+	if in := s.owner.Rules(); slices.ContainsFunc(state.Rules, isKept) && len(namedGaps(in))+len(in.AllFormerGaps()) > rulestate.MaxFormerGaps {
+		return waitf(WaitCatalog, "the catalog has been recovered, and has yet to be told of the holes in what this group recorded")
+	}
+	return nil
+}
+
+// checkLayout must follow each query. A revived catalog may lack a resharding, of which a query then learns from the partitions.
+// The step has not waited for the gaps of the new ones.
+func (s *step) checkLayout() error {
+	if len(s.gapsAwaited) == 0 {
+		return nil
+	}
+	if now, ok := s.cfg.Catalog.Tenant(s.tenantID); ok && now.Layout.ShardSize() > s.tenant.Layout.ShardSize() {
+		return waitf(WaitCatalog, "the catalog has been recovered, and the tenant has more partitions than it knew of")
+	}
+	return nil
+}
+
+// handOverLostGaps hands over those of the partitions that this node leads. If it fails, the next round tries again.
 func (s *Scheduler) handOverLostGaps(ctx context.Context) {
 	awaited := s.cfg.Catalog.GapsAwaited()
 	var handed []model.Partition
@@ -33,7 +76,8 @@ func (s *Scheduler) handOverLostGaps(ctx context.Context) {
 		// A gap that leaves its group meanwhile is found among the former ones.
 		var lost []rulestate.FormerGap
 		if slices.Contains(awaited, p) {
-			lost = s.unlistedGaps(r.Rules())
+			// Until the handover, groups keep the gaps of rules that the catalog lacks.
+			lost = slices.DeleteFunc(namedGaps(r.Rules()), s.isListed)
 		}
 		if s.handOver(ctx, r.Rules(), lost) == nil && slices.Contains(awaited, p) {
 			handed = append(handed, p)
@@ -44,16 +88,16 @@ func (s *Scheduler) handOverLostGaps(ctx context.Context) {
 	}
 }
 
-// unlistedGaps returns the gaps that are still in their groups, though the catalog lacks their rules. Those groups may wait for the handover.
-func (s *Scheduler) unlistedGaps(in *rulestate.State) (unlisted []rulestate.FormerGap) {
+// namedGaps returns the gaps that are still in their groups, and name their metrics.
+func namedGaps(in *rulestate.State) (named []rulestate.FormerGap) {
 	for _, g := range in.Groups() {
 		for key, gap := range g.Gaps() {
-			if f := (rulestate.FormerGap{Rule: rulestate.RuleID{Group: g.ID, Key: key}, Tenant: g.Tenant, Gap: gap}); gap.Metric != "" && !s.isListed(f) {
-				unlisted = append(unlisted, f)
+			if gap.Metric != "" {
+				named = append(named, rulestate.FormerGap{Rule: rulestate.RuleID{Group: g.ID, Key: key}, Tenant: g.Tenant, Gap: gap})
 			}
 		}
 	}
-	return unlisted
+	return named
 }
 
 // handOver gives the catalog those that it lacks of a partition's former gaps, and of the unlisted ones.
@@ -70,13 +114,10 @@ func (s *Scheduler) handOver(ctx context.Context, in *rulestate.State, unlisted 
 		if !ok {
 			continue
 		}
-		known := map[string][]catalog.DroppedGap{}
-		for _, gap := range s.cfg.Catalog.DroppedGaps(id) {
-			known[gap.Metric] = append(known[gap.Metric], gap)
-		}
+		known := byHash(s.cfg.Catalog.DroppedGaps(id))
 		lost := catalog.FinishRevisions{Tenant: id}
 		for _, f := range former {
-			lacking := lackingParts(f.Gap, slices.Concat(known[f.Gap.Metric], known[""]))
+			lacking := slices.DeleteFunc(partsOf(f.Gap), known.covers)
 			if len(lacking) > 0 && f.Rule.Group >= t.Generation && !s.takesBack(in, f) {
 				lost.LostBy, lost.Gaps = f.Rule.Group, append(lost.Gaps, lacking...)
 			}
@@ -91,20 +132,51 @@ func (s *Scheduler) handOver(ctx context.Context, in *rulestate.State, unlisted 
 	return nil
 }
 
-// lackingParts returns those of a rule's gaps that none of the known ones covers. What the rule read is not known, so it may have been wrong.
-func lackingParts(latest rulestate.Gap, known []catalog.DroppedGap) (lacking []catalog.DroppedGap) {
-	for gap := range latest.All {
-		covers := func(k catalog.DroppedGap) bool {
-			return k.From <= gap.From && k.To >= gap.End() && k.Covers(latest.Metric)
-		}
-		if !slices.ContainsFunc(known, covers) {
-			lacking = append(lacking, catalog.DroppedGap{
-				Metric: latest.Metric, From: gap.From, To: gap.End(), Cause: gap.Cause, Result: gap.Result,
-				Interval: max(gap.Interval, latest.Interval), Derived: true,
-			})
-		}
+// partsOf returns a rule's gaps as the catalog keeps them. What the rule read is not known, so it may have been wrong.
+func partsOf(latest rulestate.Gap) (parts []catalog.DroppedGap) {
+	part := catalog.DroppedGap{Metric: latest.Metric, Derived: true}
+	if hash, hashed := strings.CutPrefix(latest.Metric, hashedName); hashed {
+		part.Metric, part.Hashes = "", hash
 	}
-	return lacking
+	for gap := range latest.All {
+		part.From, part.To, part.Cause, part.Result, part.Interval = gap.From, gap.End(), gap.Cause, gap.Result, max(gap.Interval, latest.Interval)
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// knownGaps are a tenant's in the catalog, by the hashes of their metrics. The merged ones have an empty key.
+type knownGaps map[string][]catalog.DroppedGap
+
+func byHash(gaps []catalog.DroppedGap) knownGaps {
+	known := knownGaps{}
+	for _, gap := range gaps {
+		hash := ""
+		if gap.Metric != "" {
+			hash = catalog.HashOfMetric(gap.Metric)
+		}
+		known[hash] = append(known[hash], gap)
+	}
+	return known
+}
+
+// covers reports whether the catalog has one of the results of partsOf.
+func (known knownGaps) covers(part catalog.DroppedGap) bool {
+	hash := cmp.Or(part.Hashes, catalog.HashOfMetric(part.Metric))
+	return slices.ContainsFunc(slices.Concat(known[hash], known[""]), func(k catalog.DroppedGap) bool {
+		return k.From <= part.From && k.To >= part.To && (k.Metric != "" || k.CoversHash(hash))
+	})
+}
+
+// gapName returns the rulestate.Gap.Metric for a metric, which is empty if the cluster version has none for it.
+func (s *Scheduler) gapName(metric string) string {
+	switch {
+	case len(metric) <= maxGapName && s.cfg.allows(release.FormerGaps):
+		return metric
+	case s.cfg.allows(release.HashedGapNames):
+		return hashedName + catalog.HashOfMetric(metric)
+	}
+	return ""
 }
 
 // takesBack reports whether a gap's group has its rule again, or is about to. An unlisted gap has never left, and so has no Catalog.

@@ -151,23 +151,13 @@ func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
 // serveNamesakes answers only once the log has confirmed that this node leads. An old answer could name as firing a page
 // that has been resolved, and the resolution that is left to it would never be sent.
 func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request namesakesRequest) ([]notify.Namesake, error) {
-	r := (*s.replicas.Load())[request.Partition]
-	if r == nil || !r.Status().Leading {
-		return nil, errors.New("this node does not lead the partition")
-	}
 	var ops []rulestate.Op
 	if request.From != nil && s.cfg.allows(release.LoggedAskers) {
 		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.Now()})
 	}
-	confirmed := make(chan error, 1)
-	r.ProposeRules(rulestate.Entry(ops...), func(_ any, err error) { confirmed <- err })
-	select {
-	case err := <-confirmed:
-		if err != nil {
-			return nil, err
-		}
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	r, err := s.confirmedLeader(ctx, request.Partition, ops...)
+	if err != nil {
+		return nil, err
 	}
 	if request.Resolving {
 		h, ok := s.dispatching.Load(request.Partition)

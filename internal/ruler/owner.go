@@ -2,9 +2,11 @@ package ruler
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
@@ -119,4 +121,20 @@ func (h *ownerPartition) nextProposal() *proposal {
 	p := h.queue[0]
 	h.queue = h.queue[1:]
 	return p
+}
+
+// confirmedLeader returns this node's replica of a partition, once an entry with the given operations has confirmed that it leads.
+func (s *Scheduler) confirmedLeader(ctx context.Context, p model.Partition, ops ...rulestate.Op) (Replica, error) {
+	r := (*s.replicas.Load())[p]
+	if r == nil || !r.Status().Leading {
+		return nil, errors.New("this node does not lead the partition")
+	}
+	confirmed := make(chan error, 1)
+	r.ProposeRules(rulestate.Entry(ops...), func(_ any, err error) { confirmed <- err })
+	select {
+	case err := <-confirmed:
+		return r, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }

@@ -64,6 +64,7 @@ func NewScheduler(cfg Config) *Scheduler {
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
 	rpc.HandleJSON(cfg.Network, methodNamesakes, s.serveNamesakes)
 	rpc.HandleJSON(cfg.Network, methodRecordings, s.serveRecordings)
+	rpc.HandleJSON(cfg.Network, methodGaps, s.serveGaps)
 	return s
 }
 

@@ -81,6 +81,9 @@ type step struct {
 
 	tenant *tenant.Tenant
 	view   *query.View
+	// gapsAwaited are the catalog's as the step began, and lostGaps what the tenant's among them have answered.
+	gapsAwaited []model.Partition
+	lostGaps    []catalog.DroppedGap
 	// unreadable says that the window, or one that it waits for, needs a block that no replica can read.
 	unreadable bool
 }
@@ -116,7 +119,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if current && s.source.Superseded() && s.work.withdrawn != s.listed.changed() {
 		return immediately, s.withdraw(ctx, state)
 	}
-	if err := s.awaitLostGaps(); err != nil {
+	if err := s.awaitLostGaps(ctx); err != nil {
 		return 0, err
 	}
 	return s.advance(ctx, state)
@@ -195,6 +198,9 @@ func (s *step) remove(ctx context.Context) error {
 	state := s.state()
 	if state == nil {
 		return nil
+	}
+	if err := s.awaitRoomForGaps(state); err != nil {
+		return err
 	}
 	if state.Next != never {
 		if err := s.endSeries(ctx, state, s.time.now()); err != nil {
@@ -283,7 +289,7 @@ func (s *step) showGaps(state *rulestate.Group) {
 	s.work.window.SetDependencyGaps(gaps)
 	s.work.window.SetGapHistories(s.cfg.allows(release.GapHistories))
 	s.work.window.SetFailedRecorders(s.cfg.allows(release.FailedRecorders))
-	s.work.window.SetNamedGaps(s.cfg.allows(release.FormerGaps))
+	s.work.window.SetGapNames(s.gapName)
 	if s.cfg.allows(release.KnownResults) {
 		s.work.window.SetSuccessors(rules.Successors{Of: s.recordingsOf, Lateness: s.tenant.Settings.Lateness()})
 	}
@@ -397,6 +403,9 @@ func (s *step) QueryBatch(ctx context.Context, requests []query.Request, o *wate
 			s.metrics.earlyEvaluations.Inc()
 		}
 	}
+	if err := s.checkLayout(); err != nil {
+		return nil, err
+	}
 	return answers, nil
 }
 
@@ -415,7 +424,7 @@ func (s *step) Query(ctx context.Context, expr *query.Prepared, at int64) (parse
 	if !answer.Complete {
 		return nil, waitf(WaitQuery, "the answer lacks partitions %v", answer.Missing)
 	}
-	return answer.Value, nil
+	return answer.Value, s.checkLayout()
 }
 
 // Write implements rules.Store.

@@ -22,6 +22,8 @@ type tenantGroups struct {
 	circlesMu sync.Mutex
 	// circles has one function for all the groups of a cycle, once one of them has asked.
 	circles map[uint64]func() *rules.Circles
+
+	askedGaps askedGaps
 }
 
 // A groupEntry is the revisions of a group. It is shared by every version of the catalog that has the same.

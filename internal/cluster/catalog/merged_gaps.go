@@ -26,7 +26,11 @@ func (g DroppedGap) Covers(metric string) bool {
 	if g.Metric != "" {
 		return g.Metric == metric
 	}
-	hash := hashOfMetric(metric)
+	return g.CoversHash(HashOfMetric(metric))
+}
+
+// CoversHash is Covers for a merged gap, and the HashOfMetric of a name.
+func (g DroppedGap) CoversHash(hash string) bool {
 	_, found := sort.Find(len(g.Hashes)/hashLength, func(i int) int { return strings.Compare(hash, g.hash(i)) })
 	return found || g.Hashes == ""
 }
@@ -36,7 +40,8 @@ func (g DroppedGap) heldUntil() int64 { return g.To + g.Interval }
 
 func (g DroppedGap) hash(i int) string { return g.Hashes[i*hashLength:][:hashLength] }
 
-func hashOfMetric(metric string) string {
+// HashOfMetric returns what stands for a name in the Hashes of a gap.
+func HashOfMetric(metric string) string {
 	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, xxh3.HashString(metric)))[:hashLength]
 }
 
@@ -79,7 +84,7 @@ func mergedGap(gaps []DroppedGap) DroppedGap {
 	for _, g := range gaps {
 		merged.From, merged.To, merged.Derived = min(merged.From, g.From), max(merged.To, g.To), merged.Derived || g.Derived
 		if g.Metric != "" {
-			hashes = append(hashes, hashOfMetric(g.Metric))
+			hashes = append(hashes, HashOfMetric(g.Metric))
 		}
 		for i := range len(g.Hashes) / hashLength {
 			hashes = append(hashes, g.hash(i))

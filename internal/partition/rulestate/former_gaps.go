@@ -12,8 +12,8 @@ import (
 // A gap leaves its group once the catalog has taken it over. But a node's copy of the catalog may be from before that, and so may one
 // that a recovery revives. Such a copy still has the rule. So the state remembers these former gaps by their rules, even of a group that is gone.
 
-// maxFormerGaps bounds those of a partition. It decides what applying an entry does, so it must not change.
-const maxFormerGaps = 2048
+// MaxFormerGaps bounds those of a partition. It decides what applying an entry does, so it must not change.
+const MaxFormerGaps = 2048
 
 // A FormerGap has left its group.
 type FormerGap struct {
@@ -58,7 +58,7 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 		return
 	}
 	all := s.allFormerGaps()
-	for _, f := range all[:max(0, len(all)-maxFormerGaps)] {
+	for _, f := range all[:max(0, len(all)-MaxFormerGaps)] {
 		s.forgetFormerGap(f.Rule)
 		s.gapsForgottenAt = max(s.gapsForgottenAt, f.Catalog)
 	}

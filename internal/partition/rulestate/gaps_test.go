@@ -48,14 +48,14 @@ func TestTheFormerGapsThatLeftFirstAreForgottenFirst(t *testing.T) {
 	s := New()
 	for id := uint64(10); id <= 30; id += 10 {
 		d, a := Define{Group: id, Catalog: id, Revision: id, Next: 1}, Advance{Group: id, Revision: id, Window: 1, Next: 2}
-		for key := range RuleKey(maxFormerGaps / 2) {
+		for key := range RuleKey(MaxFormerGaps / 2) {
 			d.Rules, a.Changes = append(d.Rules, key), append(a.Changes, Change{Rule: key, Gap: Gap{From: 1, To: 1, Cause: 1}})
 		}
 		s.Apply(Entry(d, a, Remove{Group: id, Catalog: id + 1, Expect: 2, FormerGaps: true}))
 	}
 	s, err := Restore(s.Snapshot())
 	require.NoError(t, err)
-	for id, want := range map[uint64]int{10: 0, 20: maxFormerGaps / 2, 30: maxFormerGaps / 2} {
+	for id, want := range map[uint64]int{10: 0, 20: MaxFormerGaps / 2, 30: MaxFormerGaps / 2} {
 		gaps, forgottenAt := s.FormerGaps(id)
 		require.Len(t, gaps, want)
 		require.EqualValues(t, 11, forgottenAt)

@@ -118,6 +118,7 @@ type Gap struct {
 	// the first one after its end. In that case the rule has replaced its short points itself.
 	Result int64 `json:",omitempty"`
 	// Metric, from release.FormerGaps on, names a recording rule for a catalog that has never had it. Earlier gaps go by that of the latest.
+	// From release.HashedGapNames on, a hash stands for a long name.
 	Metric string `json:"-"`
 	// Earlier are the rule's gaps before this one, oldest first. They have no Earlier of their own.
 	Earlier []Gap `json:",omitempty"`

@@ -25,8 +25,6 @@ const (
 	gapMemory = 24 * time.Hour
 	// maxEarlierGaps bounds those that a rule keeps beside its latest. With a day between each two, an offset of a week sees each apart.
 	maxEarlierGaps = 7
-	// maxGapName bounds the name that a gap carries, since a partition keeps thousands that no quota counts.
-	maxGapName = 512
 )
 
 // A ShortOutput is a rule that has a gap, as other rules need to know it.
@@ -147,8 +145,8 @@ func (w *Window) SetGapHistories(allowed bool) { w.gapHistories = allowed }
 // SetFailedRecorders does the same for release.FailedRecorders.
 func (w *Window) SetFailedRecorders(allowed bool) { w.failedRecorders = allowed }
 
-// SetNamedGaps does the same for the Metric of a gap.
-func (w *Window) SetNamedGaps(allowed bool) { w.namedGaps = allowed }
+// SetGapNames tells the window the Metric for a gap of each recording rule's name, which may be empty.
+func (w *Window) SetGapNames(name func(metric string) string) { w.gapName = name }
 
 // noteFailure says in a recording rule's gap that the rule has failed in this window too, if its last points are of that gap and can still be seen.
 func (w *Window) noteFailure(r *Rule) {
@@ -176,8 +174,8 @@ func (w *Window) noteGap(r *Rule, cause int64) {
 	} else if ended {
 		gap = rulestate.Gap{From: at}
 	}
-	if r.Recording && w.namedGaps && len(r.Name) <= maxGapName {
-		gap.Metric = r.Name
+	if r.Recording && w.gapName != nil {
+		gap.Metric = cmp.Or(w.gapName(r.Name), gap.Metric)
 	}
 	gap.To, gap.Failed, gap.Result = at, 0, 0
 	gap.Cause = max(gap.Cause, cause)

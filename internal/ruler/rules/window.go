@@ -94,7 +94,7 @@ type Window struct {
 	dependencyGaps  []ShortOutput
 	gapHistories    bool
 	failedRecorders bool
-	namedGaps       bool
+	gapName         func(metric string) string
 	circles         *Circles
 	unrecorded      []string
 	succession      Succession
