@@ -1,13 +1,13 @@
 # H30: a tenant with thousands of routes is minutes late, though nothing has failed
 
-**This bug is still open** for a tenant with over 4,096 routes to one node. The second step of [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
+**This bug is still open** for a tenant with over 4,096 routes to one node, and no fix is possible in bounded memory. The second step of [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)'s fix brought it. No release had it.
 
 ## How it shows
 
 A tenant wrote to one node from 257 addresses, and each also checked that node's `/-/ready`, at least every 70 s. Nothing stopped. The node reported a lost route every 5 s all the same, for as long as that lasted. With 256 addresses it reported none.
 In F25's simulation such a tenant was 4 minutes and 25 s late, and a host that died meanwhile paged. That breaks promise R16, which gives a dead host one horizon. The delay is also just under the five minutes that raise `TidemarkAlertsDelayed`, so only `held_by` tells of it.
 
-The node cannot see whose the checks are. So a stranger can cause this, if it can check from enough of the addresses from which the tenant writes, as behind a large pool of proxies or of translated addresses. Checks from any other address do nothing, and another tenant's routes take none of this one's places.
+The node cannot see whose the checks are. So a stranger can cause this, if it can check from enough of the addresses from which the tenant writes, as behind a large pool of proxies or of translated addresses. Checks from other addresses do nothing unless there are about a hundred thousand of those, so that the tenant's own seem to have checked too. Another tenant's routes take none of this one's places.
 
 ## The cause
 
@@ -30,7 +30,15 @@ Ending an interval took 0.15 to 0.34 ms with 4,096 routes, where it took 0.18 to
 
 ## What is left
 
-A tenant with more routes is held as before. `TestManyAddressesThatGoOnCheckingAndWritingHoldNobody` goes by the bound, and is still marked as expected to fail. To see that one address of many has stopped takes a record of each, so any bound on memory leaves this choice.
+A tenant with more routes is held as before. `TestManyAddressesThatGoOnCheckingAndWritingHoldNobody` goes by the bound, and is still marked as expected to fail. So is `TestStrangersAtVeryManyAddressesHoldNoLargeTenant`.
+
+## Why no fix is possible
+
+A node's memory must be bounded, since addresses cost a sender nothing. So let n addresses, out of very many, check and write for a while. If n is large enough, there are more such sets than the node has states, and two different sets, A and B, leave it in the same one.
+From then on just the addresses of A check and write. If the set was A, nothing has stopped, and promise R16 forbids a hold. If it was B, an address has stopped, which may be a load balancer with requests that hang, and promise B1 demands one. The node has the same state and sees the same, so it breaks one of the two.
+The same goes for strangers: two sets of checkers leave the same state, and an address that writes is in only one of them.
+
+A cleverer record only moves the bound. That includes a checksum of the set, since an address checks many times, and to count it once the node must know whether it has seen it. What can be chosen is the side on which to err. Since the last step of F25, that is always the late page.
 
 ## Why the fix of F25 stays
 

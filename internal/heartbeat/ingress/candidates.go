@@ -1,90 +1,65 @@
 package ingress
 
 import (
+	"math"
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/zeebo/xxh3"
 )
 
 const (
-	// maxCheckers bounds the addresses that are known only for their checks, which need no token. The latest are kept.
-	maxCheckers = 4096
-	// maxWriters bounds the addresses that one tenant's writes can add in a writersPeriod, after which all begin afresh.
-	maxWriters    = 4096
-	writersPeriod = 3 * longestBackoff
+	// The table takes 2 MiB. While 16,000 addresses keep checking, one other in 500 seems to have checked too.
+	candidateCells  = 1 << 18
+	cellsPerAddress = 4
 )
 
-// candidates remember which addresses have checked, until they become routes.
+// candidates remember which addresses have checked lately, so that those which write too can become routes.
 //
-// Strangers can push any address out of the list of checkers. While that happens, the addresses
-// that write are remembered too, in places that take a token, and their checks are noted there.
+// A check needs no token, so strangers could push any address out of a list. This table forgets no check. Each address has a few
+// cells, which it may share with others. So strangers can make an address seem to have checked, but never hide that it has.
 type candidates struct {
-	checkers *simplelru.LRU[string, *checkRun]
-	// crowdedUntil is a while after a checker was last pushed out.
-	crowdedUntil time.Duration
-	writers      map[string]*checkRun
-	// added counts the writers by the tenant whose write added them.
-	added map[uint64]int
+	seed  uint64
+	cells []checkRun
 }
 
-// A checkRun says when an address's checks began, and when the last came. It is zero if none has.
-type checkRun struct{ first, last time.Duration }
+// A checkRun says in which interval some checks began, and in which the last came. It is zero if none has.
+type checkRun struct{ first, last int32 }
+
+func intervalsIn(d time.Duration) int32 { return int32(d / interval) }
+
+func (r checkRun) goesOn(now time.Duration) bool {
+	return r.last != 0 && intervalsIn(now)-r.last <= intervalsIn(longestBackoff)
+}
 
 // isRegular tells a load balancer from a host that has only waited for the node to be ready.
-func (r checkRun) isRegular(now time.Duration) bool {
-	return r.last-r.first >= leastSpan && now-r.last <= longestBackoff
+func (r checkRun) isRegular() bool { return r.last-r.first >= intervalsIn(leastSpan) }
+
+func newCandidates(seed uint64) *candidates {
+	return &candidates{seed: seed, cells: make([]checkRun, candidateCells)}
 }
 
-func newCandidates() *candidates {
-	checkers, _ := simplelru.NewLRU[string, *checkRun](maxCheckers, nil) // It fails only for a size that is not positive.
-	return &candidates{checkers: checkers, writers: map[string]*checkRun{}, added: map[uint64]int{}}
-}
-
-func (c *candidates) find(address string) *checkRun {
-	run, _ := c.checkers.Get(address)
-	if run == nil {
-		return c.writers[address]
+func (c *candidates) cellsOf(address string) (cells [cellsPerAddress]*checkRun) {
+	hash := xxh3.HashString128Seed(address, c.seed)
+	for i := range cells {
+		cells[i] = &c.cells[(hash.Lo+uint64(i)*hash.Hi)%candidateCells]
 	}
-	return run
+	return cells
 }
 
 func (c *candidates) checked(address string, now time.Duration) {
-	run := c.find(address)
-	if run == nil {
-		run = &checkRun{}
-		if c.checkers.Add(address, run) {
-			c.crowdedUntil = now + longestBackoff
+	for _, run := range c.cellsOf(address) {
+		if !run.goesOn(now) {
+			run.first = intervalsIn(now)
 		}
+		run.last = intervalsIn(now)
 	}
-	if run.last == 0 || now-run.last > longestBackoff {
-		run.first = now
-	}
-	run.last = now
 }
 
-// written returns the checks that have come from an address.
-func (c *candidates) written(address string, tenant uint64, now time.Duration) checkRun {
-	run := c.find(address)
-	if now < c.crowdedUntil && c.writers[address] == nil && c.added[tenant] < maxWriters {
-		if run == nil {
-			run = &checkRun{}
-		}
-		c.writers[address] = run
-		c.added[tenant]++
+// checksOf returns what an address's cells have in common, which includes its own checks for as long as those go on.
+func (c *candidates) checksOf(address string) checkRun {
+	common := checkRun{last: math.MaxInt32}
+	for _, run := range c.cellsOf(address) {
+		common = checkRun{first: max(common.first, run.first), last: min(common.last, run.last)}
 	}
-	if run == nil {
-		return checkRun{}
-	}
-	return *run
-}
-
-func (c *candidates) remove(address string) {
-	c.checkers.Remove(address)
-	delete(c.writers, address)
-}
-
-func (c *candidates) advance(now time.Duration) {
-	if now%writersPeriod == 0 {
-		c.writers, c.added = map[string]*checkRun{}, map[uint64]int{}
-	}
+	return common
 }

@@ -66,7 +66,7 @@ type Config struct {
 	Now func() time.Time
 	// Memory is what Monitor.Memory returned before the node last stopped, for the same external URL.
 	Memory Memory
-	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names.
+	// Seed is the cluster's. It keeps the sample of tenants from being chosen by their names, and the cells of candidates by their addresses.
 	Seed    uint64
 	Network rpc.Caller
 	Logger  *slog.Logger
@@ -98,7 +98,7 @@ type Monitor struct {
 func New(cfg Config) *Monitor {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	m := &Monitor{
-		cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, routes: newRoutes(),
+		cfg: cfg, memory: cfg.Memory, open: map[*Request]struct{}{}, refused: map[uint64]bool{}, routes: newRoutes(cfg.Seed),
 		signs: watermark.Ingress{Unvisited: true},
 	}
 	rpc.HandleJSON(cfg.Network, methodReport, func(_ context.Context, _ rpc.NodeID, r report) (struct{}, error) {

@@ -44,8 +44,8 @@ type route struct {
 	stopped bool
 }
 
-func newRoutes() *routes {
-	return &routes{followed: map[string]*route{}, candidates: newCandidates(), added: map[uint64]int{}, unfollowed: map[uint64]time.Duration{}, now: interval}
+func newRoutes(seed uint64) *routes {
+	return &routes{followed: map[string]*route{}, candidates: newCandidates(seed), added: map[uint64]int{}, unfollowed: map[uint64]time.Duration{}, now: interval}
 }
 
 func (rs *routes) checked(address string) {
@@ -68,14 +68,13 @@ func (rs *routes) written(address string, tenant uint64) {
 
 // consider begins to follow an address from which a tenant has written, if that has checked too.
 func (rs *routes) consider(address string, tenant uint64) {
-	switch checks := rs.candidates.written(address, tenant, rs.now); {
-	case checks.last == 0:
+	switch checks := rs.candidates.checksOf(address); {
+	case !checks.goesOn(rs.now):
 	case rs.added[tenant] < maxRoutes:
-		rs.candidates.remove(address)
 		rs.added[tenant]++
 		rs.followed[address] = &route{addedBy: tenant, wrote: map[uint64]time.Duration{}}
 		rs.checked(address)
-	case checks.isRegular(rs.now):
+	case checks.isRegular():
 		rs.unfollowed[tenant] = rs.now
 	}
 }
@@ -91,7 +90,6 @@ func (rs *routes) advance() (lost map[uint64]time.Duration) {
 	}
 	now := rs.now
 	rs.now += interval
-	rs.candidates.advance(rs.now)
 	for address, r := range rs.followed {
 		was := r.stopped
 		if now%time.Minute == 0 {

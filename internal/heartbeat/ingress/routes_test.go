@@ -13,9 +13,11 @@ import (
 	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
+const manyAddresses = 4096
+
 // lostRoutes plays a quarter of an hour after start, and counts how often each tenant's route was lost.
 func lostRoutes(each func(rs *routes, before bool)) map[uint64]int {
-	rs, times := newRoutes(), map[uint64]int{}
+	rs, times := newRoutes(1), map[uint64]int{}
 	for now := interval; now < start+15*time.Minute; now += interval {
 		each(rs, now < start)
 		for tenant := range rs.advance() {
@@ -115,10 +117,10 @@ func TestThousandsOfStrangersKeepNoLoadBalancerOut(t *testing.T) {
 		})[1]
 	}
 	require.Equal(t, 1, play(100), "beside a few strangers")
-	assert.Equal(t, 1, play(maxCheckers+1), "the load balancer was not followed, and its loss gave no sign")
+	assert.Equal(t, 1, play(manyAddresses+1), "the load balancer was not followed, and its loss gave no sign")
 }
 
-// Another tenant writes from as many addresses as it likes, while strangers fill the list of checkers.
+// Another tenant writes from as many addresses as it likes, while thousands of strangers check.
 func TestAnotherTenantsAddressesDoNotHelpStrangersToKeepALoadBalancerOut(t *testing.T) {
 	var now time.Duration
 	lost := lostRoutes(func(rs *routes, before bool) {
@@ -126,36 +128,75 @@ func TestAnotherTenantsAddressesDoNotHelpStrangersToKeepALoadBalancerOut(t *test
 			return
 		}
 		rs.checked("balancer")
-		for i := range maxCheckers + 1 {
+		for i := range manyAddresses + 1 {
 			rs.checked(strconv.Itoa(i))
 			rs.written(fmt.Sprint(now, i), 2)
 		}
 		rs.written("balancer", 1)
-		assert.LessOrEqual(t, len(rs.candidates.writers), maxWriters+1)
+		assert.LessOrEqual(t, len(rs.followed), maxRoutes+1)
 	})
 	assert.Equal(t, map[uint64]int{1: 1}, lost)
 }
 
 // The same, but the addresses that write are hosts of the load balancer's only tenant, and come before it.
 func TestATenantsOwnAddressesDoNotHelpStrangersToKeepItsLoadBalancerOut(t *testing.T) {
-	if knownbug.Open(t, "F25", "its loss gave no sign") {
-		return
-	}
 	var now time.Duration
 	lost := lostRoutes(func(rs *routes, before bool) {
 		if now += interval; !before || now <= start-30*sec {
 			return
 		}
 		rs.checked("balancer")
-		for i := range maxCheckers + 1 {
+		for i := range manyAddresses + 1 {
 			rs.checked(strconv.Itoa(i))
 		}
-		for i := range maxWriters {
+		for i := range manyAddresses {
 			rs.written(fmt.Sprint("host ", i), 1)
 		}
 		rs.written("balancer", 1)
 	})
 	assert.NotZero(t, lost[1], "the load balancer was not followed, and its loss gave no sign")
+}
+
+// amongStrangers plays three minutes, in which so many strangers check every minute. The first tenant writes from
+// twice as many hosts as it has places, and the second from a few. Both use a load balancer, which may be lost after two minutes.
+func amongStrangers(strangers int, isLost bool) (signs map[uint64][]time.Duration) {
+	rs, signs := newRoutes(1), map[uint64][]time.Duration{}
+	for now := time.Duration(0); now < 3*time.Minute; now += interval {
+		for i := 0; i < strangers && now%time.Minute == 0; i++ {
+			rs.checked(strconv.Itoa(i))
+		}
+		for i := 0; i < 2*maxRoutes && now%(15*sec) == 0; i++ {
+			rs.written("host "+strconv.Itoa(i), 1)
+			rs.written("other host "+strconv.Itoa(i%100), 2)
+		}
+		for tenant := uint64(1); tenant <= 2 && now > 30*sec && (!isLost || now < 2*time.Minute); tenant++ {
+			rs.checked(fmt.Sprint("balancer ", tenant))
+			rs.written(fmt.Sprint("balancer ", tenant), tenant)
+		}
+		for tenant := range rs.advance() {
+			signs[tenant] = append(signs[tenant], now)
+		}
+	}
+	return signs
+}
+
+func TestTensOfThousandsOfStrangersHoldNoLargeTenant(t *testing.T) {
+	assert.Empty(t, amongStrangers(50_000, false))
+}
+
+// There are so many that every address seems to have checked.
+func TestNoNumberOfStrangersHidesTheLossOfALoadBalancer(t *testing.T) {
+	signs := amongStrangers(2*candidateCells, true)
+	assert.Contains(t, signs[1], 2*time.Minute+4500*time.Millisecond, "the large tenant is not held")
+	assert.Equal(t, []time.Duration{2*time.Minute + 3500*time.Millisecond}, signs[2], "the small one is held once, for the loss")
+}
+
+// Nothing fails, and none of the tenant's hosts checks.
+func TestStrangersAtVeryManyAddressesHoldNoLargeTenant(t *testing.T) {
+	if knownbug.Open(t, "H30", "held though nothing stopped") {
+		return
+	}
+	assert.Empty(t, amongStrangers(candidateCells, false), "the tenant was held though nothing stopped")
 }
 
 // A tenant writes from more addresses than can be followed, and nothing fails. Each address also checks every half
@@ -165,7 +206,7 @@ func TestManyAddressesThatGoOnCheckingAndWritingHoldNobody(t *testing.T) {
 		return
 	}
 	signs := func(addresses int) (n int) {
-		rs := newRoutes()
+		rs := newRoutes(1)
 		for now := time.Duration(0); now < 2*time.Minute; now += interval {
 			for i := range addresses {
 				if now%(30*sec) == 0 {
@@ -184,7 +225,7 @@ func TestManyAddressesThatGoOnCheckingAndWritingHoldNobody(t *testing.T) {
 // Each of a tenant's hosts checks every half minute. One of them stops after two minutes, and the others go on.
 func TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost(t *testing.T) {
 	const hosts = 3000
-	rs := newRoutes()
+	rs := newRoutes(1)
 	var signs []time.Duration
 	for now := time.Duration(0); now < 3*time.Minute; now += interval {
 		for i := 0; i < hosts && now%(5*sec) == 0; i++ {
@@ -205,7 +246,7 @@ func TestAmongThousandsOfRoutesATenantIsHeldOnlyWhenOneIsLost(t *testing.T) {
 
 // The first tenant's hosts have taken all its places when a load balancer comes, which is lost after two minutes.
 func TestATenantIsHeldWhileItUsesARouteThatCannotBeFollowed(t *testing.T) {
-	rs := newRoutes()
+	rs := newRoutes(1)
 	var signs []time.Duration
 	for now := interval; now < 4*time.Minute; now += interval {
 		for i := range maxRoutes {
@@ -245,7 +286,7 @@ func TestHostsThatOnlyWaitForANodeToBeReadyHoldNobody(t *testing.T) {
 }
 
 func TestRoutesThatHaveEndedLeaveTheirPlaces(t *testing.T) {
-	rs := newRoutes()
+	rs := newRoutes(1)
 	for i := range 2 * maxRoutes {
 		rs.checked(fmt.Sprint(i))
 		rs.written(fmt.Sprint(i), 1)
@@ -261,7 +302,7 @@ func TestRoutesThatHaveEndedLeaveTheirPlaces(t *testing.T) {
 // The load balancer checks every 2 s, and its writes meet this intake at random, every 4 s on average.
 func TestAQuietRouteIsLostWellWithinTheLateness(t *testing.T) {
 	for seed := range uint64(200) {
-		rs, random := newRoutes(), rand.New(rand.NewPCG(seed, 1))
+		rs, random := newRoutes(1), rand.New(rand.NewPCG(seed, 1))
 		var noticed []time.Duration
 		for now := interval; now < 6*time.Minute; now += interval {
 			since := now - 5*time.Minute
