@@ -320,7 +320,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) **(open)**: a direct writer hid that the load balancer had lost a node. It still does if addresses do not tell the two apart.
 - [F23](bug-f23-many-direct-writers-outvoted-the-sample.md): seventeen direct writers outvoted any number of tenants that had lost a node.
 - [F24](bug-f24-slow-tenants-were-missed-too-late.md): tenants that seldom met a node were missed there too late.
-- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) **(open)**: strangers at many addresses kept a load balancer from being followed.
+- [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md): strangers at many addresses kept a load balancer from being followed.
 - [F26](bug-f26-a-quiet-route-was-missed-too-late.md): a load balancer that had lost a quiet node was missed too late.
 - [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md): a node that stayed gone kept an earlier loss waiting for a dead host.
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.

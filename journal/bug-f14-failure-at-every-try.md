@@ -1,6 +1,6 @@
 # F14: a sender that meets a new failure at every try was given up
 
-**This bug is still open** for a sender that has never been seen, and for a known one in the cases under "What is left".
+**This bug is still open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process. No fix is possible for those.
 
 ## How it showed
 
@@ -21,17 +21,20 @@ A loss took over the series of one that had ended at most 3 minutes before. So w
 From cluster version 7, a tick that may record a loss names the partition's tenants with longer horizons, and for each of those the loss looks back by its horizon (`watermark/long_horizon.go`). The shard keeps their series for as long.
 Losses were forgotten after an hour, though a tenant may set a horizon of up to a day. A loss of stranded series is now kept for the longest horizon of the tenants on its rolls.
 
+Cluster version 8 ends four more ways in which a wait was cut short:
+
+- **Every other loss was still forgotten after an hour.** So a new sender got no more of a longer horizon, and nor did a known one after an outage of the load balancer. The leader now tells its partition the longest horizon of its tenants, and every loss is kept for that long beyond the hour.
+- **A short outage did not keep the losses that it extends.** With a horizon of 3,000 s, a restart, and an outage 1,000 s later, a sender was given up 500 s too soon. A chain of short outages ended an hour after its first, with any horizon. Now every outage keeps them, as a long one did.
+- **A run could not begin with an outage, or go on across a long one.** We found that while fixing the rest. With the default horizon, a sender whose first try met an outage was given up 3 minutes and a horizon after it, though restarts went on. A loss now takes over the silent series of the outages that still hold a tenant, and of the losses that those extend, with their ceilings. For that, a tick that may record a loss names the horizon of every tenant.
+- **A partition keeps 1,024 losses, which is some 500 restarts in a row.** It dropped the oldest, which is the one that holds the first sender. Now, at 897, each old loss hands its ceiling on to a later one that holds the same tenant, and is then forgotten (`watermark/many_losses.go`).
+
 ## What is left
 
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
-A partition keeps 1,024 losses, which is some 500 restarts in a row. Any bound has such a limit.
-
-It still forgets every other loss after an hour. So with a horizon of 4,000 s, a sender that has never been seen is given up within it after a single restart. That could be mended, and nothing has been built. `TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` is marked as failing.
-
-An outage of the load balancer is one of those other losses. So even a known sender gets only an hour after it. And a short outage does not keep an earlier loss from being forgotten. With a horizon of 3,000 s, a restart, and an outage of 100 s that began 1,000 s later, a sender was given up an hour after the restart, which is 500 s too soon. Both were so before losses were kept for longer. `TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage` has the two, and is marked as failing.
-
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
+
+Until an upgrade is finalized, the four limits above remain, since replicas of both releases must forget the same losses.
 
 ## The tests
 
@@ -39,7 +42,10 @@ A sender that roams gets one horizon if every try meets the end of the same node
 `TestAKnownSenderIsAwaitedThroughARunWhoseFirstNodeStaysGone` fails without the rule for such a run, and `TestOneProcessThatKeepsEndingMakesNoRunWithANodeThatStaysGone` guards the other side.
 `TestASenderWithALongHorizonIsAwaitedThroughRestartsAsFarApart`, in the simulation, has an early watermark in 6 of 6 seeds without the long horizons, and none in 12 with them. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a run of over an hour, and a dead host that is given up after it.
 `TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` was marked as failing, and passes now. In 24 random runs of losses with a horizon of 5,000 s, the watermark never went back. Horizons of over an hour were not played on real processes.
-`TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody` and `TestLossesFarApartNeverMoveTheWatermarkBack` guard the other side.
+`TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` and `TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage` were marked as failing, and pass at version 8.
+So do `TestASenderIsAwaitedThroughShortOutagesInARow`, `TestAKnownSenderIsAwaitedThroughRestartsThatFollowAnOutage`, `TestAKnownSenderIsAwaitedThroughRestartsAndOutagesInTurn` and `TestAKnownSenderIsAwaitedThroughAnyNumberOfFailures`, which has 1,024 restarts. All fail without the fix, and all also demand that a dead host is given up afterwards.
+`TestHandingOnLossesGivesUpNobodySooner` compares a replica that has handed on its losses with one that has not. None of this was played on real processes.
+`TestALossTakesOverNoOutageThatHasLeftNobodySilent`, `TestLossesAmongOutagesNeverMoveTheWatermarkBack`, `TestAPodThatEndsBetweenLossesThatMakeNoRunHoldsNobody` and `TestLossesFarApartNeverMoveTheWatermarkBack` guard the other side.
 `TestASenderThatMeetsANewFailureAtEveryTryIsAwaited`, which first showed the bug, has no series at all. It is unchanged, and still marked as failing.
 
 ## What it cost
@@ -50,6 +56,10 @@ A pod that is hot from its start now waits for up to a horizon there, which is t
 
 A tenant with a long horizon now pays that for failures as far apart as its horizon. Such tenants make a tick longer only when an intake is lost, restarts or leaves. Each replica then counts its series twice more for each run that only they have. That was not timed.
 One with a horizon of over an hour has its partitions keep such losses for up to a day, within the same bound of 1,024. Every tenant's watermark there walks past them.
+
+From version 8, a tick that may record a loss takes about 10 bytes and the name for each of the partition's tenants. A node that leads a partition with losses reads the list of tenants once a second. That was not timed.
+Outages that follow each other within a horizon now hold aggregates and absences for as long as they go on, where those were at most an hour late. That is so for a false sign too, as in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). A release ends it.
+A pod that ends with an outage, or after it, is stranded by a node that is lost while the outage still holds. And in a run of over 450 restarts, a tenant keeps the ceiling of its first silent sender until those of the 200 or so restarts after that have got through too.
 
 ## What failed first
 

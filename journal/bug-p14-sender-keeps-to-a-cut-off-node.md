@@ -21,6 +21,9 @@ An earlier leader that recorded the loss, and did not call the node gone, knew b
 A leader that had started just before it recorded the loss still went by the refusal, though another node had a lifeline. From cluster version 7 it asks all other members first (`heartbeat/witness.go`).
 If one says that the node may be running, the leader remembers that until one has seen the process end, since that witness may restart too.
 
+If the only node with a lifeline did not answer within 2.5 s, the leader went by the refusal, and did not ask again. To wait for that node would lose pages whenever it is down too. So from version 8 the tick says that the end is only presumed, and the leader asks each silent witness again once that is heard from.
+If one knows better, a tick takes the end back. So does a later leader that has a lifeline or a witness. That opens the rolls again of the tenants whose last horizon still runs, and no others, so no watermark goes back. An end that the leader saw for itself is never taken back.
+
 We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too.
 
 ## What is left
@@ -32,12 +35,12 @@ To wait in both is what we first built, and it [lost pages](bug-f18-a-host-that-
 The same holds for a node that only seems to have ended, since it refuses connections and no lifeline says otherwise. That takes one of these:
 
 - a proxy between the nodes that closes their connections, and refuses new ones;
-- a firewall that rejects, if neither the leader that finds the node lost nor any node that answers it has ever reached the node directly, as when all the others start while it is up.
+- a firewall that rejects, if neither the leader that finds the node lost nor any node that answers it within the horizon has ever reached the node directly, as when all the others start while it is up.
 
 A proxy does to each connection just what the machine of a killed process does. And a leader that has never reached the node sees only a refusal, whether it has ended or not. Both are the two histories above again.
 We tried having such a leader never go by a refusal. Then a host that died as all nodes were killed, one of them for good, had not paged when `TestAHostThatDiesWithANodeThatNobodySawEndPages` ended, four minutes later.
 
-One part could still be mended. If the only node with a lifeline does not answer within 2.5 s, the leader goes by the refusal, and does not ask again. To wait for that node would lose pages whenever it is down too. But if it answers within the horizon, its word could take the end back. The log has no entry for that, and none was built. `TestAWitnessThatAnswersLateIsStillHeard` is marked as failing.
+A witness that stays silent for the whole horizon is the same again. Until it answers, the others cannot tell it from one that is down for good, beside a node that has ended and a host that has died. That host's page is due by then.
 
 A sender that gets round the node at first, and keeps to it only later, is [F17](bug-f17-sender-keeps-to-a-lost-node-later.md).
 
@@ -46,6 +49,7 @@ A sender that gets round the node at first, and keeps to it only later, is [F17]
 `TestSendersThatKeepToANodeWhichIsCutOffAreAwaited`, in the simulation, was marked as failing, and passes now, as does `TestSendersThatKeepToANodeBehindAFirewallAreAwaited`.
 `TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByLeadersThatRestart` has an early watermark in both seeds without the rule for leaders that have restarted, and passes with it. That rule was not played behind a real firewall. For the other side, we killed three real nodes as a host died, and started two again. The host paged in all three runs.
 `TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByALeaderThatNeverReachedIt` has an early watermark in 9 of 12 seeds without the witnesses, and in none with them. `TestAHostThatDiesWithANodeThatItsLeaderNeverReachedPages` guards the other side. `TestAnyMemberCanSayThatARefusingIntakeMayBeRunning` in `heartbeat` has 13 nodes, each of which is the only witness in turn.
+`TestAWitnessThatAnswersLateIsStillHeard` was marked as failing, and passes now. `TestSendersThatKeepToANodeBehindAFirewallAreAwaitedOnALateWitnessesWord` pauses the only witness for 40 s, and has an early watermark in 8 of 8 seeds if the end is not taken back. `TestAHostThatDiesWithANodeWhoseOnlyWitnessIsLatePages`, `TestAnEndThatWasOnlyPresumedIsTakenBackWithinTheHorizon` and `TestEndsThatAreTakenBackNeverMoveTheWatermarkBack` guard the other side. A late witness was not played behind a real firewall.
 `TestSendersThatKeepToANodeWhichSeemsToHaveEndedAreAwaited` is marked as failing. The scenarios in `patient` and `gone` show where the wait begins and ends.
 
 We ran the story `late-split` on real processes again, with seed 1. The program of 16d2cac paged after 97 s. The first fix paged nobody, and nor did the narrower one.
@@ -61,6 +65,8 @@ Alerts whose series had arrived still took 17 s, and the other doubtful ones 122
 If a lost node's process ends only after the nodes that saw it lost have restarted, nobody can call it gone. Hosts that died with the loss then wait until it is back or removed, as they would have without those restarts if it had lost power.
 
 A leader that has just started now waits as the others do if a lifeline of theirs was not closed in good order, as when a machine has lost power and is back without its node. It asks one witness once a round meanwhile. If that one has restarted, and no other has a lifeline, it asks every other member once a round.
+
+A late witness now causes the same wait as one that answers in time. One that has no intake, and does not answer, is called once a round for as long as the lost node refuses connections.
 
 Each replica counts its series four times at a loss, also at a restart, and five times every 10 s while it waits. It was once. Snapshots have two new fields.
 

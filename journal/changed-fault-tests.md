@@ -1456,3 +1456,8 @@ It now also takes a page with the start of the very next spell, but only if all 
 
 To compare the two judges, we took each spell's firing notifications, its resolutions, and both out of that run's record in turn. They agreed on all 93 forgeries, and found a new failure in the same 73.
 No second reader has checked this change yet.
+
+## Losses that are remembered, late witnesses, and a table of checkers
+
+The two marked tests of long horizons in `watermark` ([F14](bug-f14-failure-at-every-try.md)) now play cluster version 8, which the fix needs, and also demand that the wait ends. `TestAWitnessThatAnswersLateIsStillHeard` only lost its mark.
+The tests of `heartbeat/ingress` ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)) went by the bounds of two lists that are gone, and now name the same 4,096 themselves. One checked the length of the list of writers, and checks the number of routes in its place.

@@ -48,6 +48,8 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
 | [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
+| [F14](bug-f14-failure-at-every-try.md) | Restarts that a sender which was never seen meets, and ones that nobody meets. A sender that always meets one node's crash, and a dead host | Waiting through one node's crashes. That lost the page for a dead host |
+| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A sender that keeps to a node which has ended, or seems so to all, and a host that died with it | Waiting in both. That lost pages |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
@@ -67,6 +69,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [H27](bug-h27-a-strangers-checks-at-a-quiet-node.md) | A stranger's checks, and the load balancer's | Going by addresses. That made a false page |
 | [H28](bug-h28-pods-that-end-held-their-tenant-for-good.md) | An agent's pod that checks a node and ends, and a proxy's | Two shorter holds, by hand. Both gave up a host behind the proxies |
 | [H29](bug-h29-a-stranger-checks-through-the-balancer.md) | A stranger who rests from checking through the load balancer, and a short loss of its packets | Taking the sign out, by hand. A request that hung was given up |
+| [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | In bounded memory, very many routes that all go on, and as many of which one has stopped | |
 | [Q10](bug-q10-one-sender-taken-for-a-pair.md) | One sender's two series, and a pair | |
 | [Q26](bug-q26-halves-with-different-intervals.md) | A target that is down, and one that only the faster half has lost | Two merges. Both made new false pages, and one lost real ones |
 | [Q7](bug-q7-pair-looks-like-a-reset.md) | A half whose successor's first point is still to come, and a single server that has stopped | |
@@ -108,10 +111,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 |---|---|---|
 | [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
 | [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
-| [F14](bug-f14-failure-at-every-try.md) | A wait of over an hour for a new sender or after an outage of the load balancer, and over some 500 restarts in a row. For a sender that has never been seen, or always meets one node's crash, no fix is possible | Remembering every loss for the longest horizon of any tenant. Only losses that strand series are told of those |
-| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A firewall that only a node which answers late can tell from a process's end. For a node that has ended, or seems so to all, no fix is possible | An entry that takes back a node's end while its last horizon runs. It must not move a watermark back |
-| [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) | A new load balancer, while thousands of strangers check a node and each of its tenants writes there from thousands of other addresses | Holding such a tenant. Strangers could then delay any large one |
-| [H30](bug-h30-a-tenant-with-many-routes-is-late.md) | A tenant with over 4,096 routes to one node is late while nothing has failed | A yet higher bound. Beyond any bound the choice is the same |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 
 ### Remainders that no test shows

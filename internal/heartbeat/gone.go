@@ -36,9 +36,13 @@ type inquiry struct {
 	vouched bool
 	// voucher is the witness that said so when they were last asked, or zero. Only the one call under way uses it.
 	voucher rpc.NodeID
+	// hasLifeline says that this node's own lifeline has not seen it end, though it refuses connections.
+	hasLifeline bool
+	// unheard are the witnesses that have not answered about a refusing one. It is nil while they are being asked again.
+	unheard []rpc.NodeID
 }
 
-// findGone sets the round's gone and refusing intakes, and calls the other absent ones for the sake of later rounds.
+// findGone sets the round's gone, refusing and running intakes, and calls the other absent ones for the sake of later rounds.
 func (p *Proposer) findGone(ctx context.Context, r *round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -50,7 +54,11 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 		if p.fates[id] == nil {
 			p.fates[id] = &inquiry{}
 		}
-		switch in := p.fates[id]; {
+		in := p.fates[id]
+		if in.vouched || in.hasLifeline {
+			r.running = append(r.running, id)
+		}
+		switch {
 		case id == p.cfg.Network.Self():
 		case in.fate == unknown:
 			in.fate = beingCalled
@@ -59,6 +67,7 @@ func (p *Proposer) findGone(ctx context.Context, r *round) {
 			r.gone = append(r.gone, id)
 		case in.fate == refusing:
 			r.refusing = append(r.refusing, id)
+			p.askAgain(ctx, r, id, in)
 		}
 	}
 }
@@ -69,16 +78,45 @@ func (p *Proposer) ping(ctx context.Context, id rpc.NodeID, version release.Vers
 	_, err := p.cfg.Network.Call(call, id, rpc.Control, methodPing, nil)
 	found := fateOf(err)
 	var seen sighting
+	var unheard []rpc.NodeID
 	if found == refusing && version >= release.LifelineWitnesses {
-		seen, in.voucher = p.askWitnesses(ctx, id, in.voucher)
+		seen, in.voucher, unheard = p.askWitnesses(ctx, id, in.voucher)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in.vouched = seen.MayBeRunning || (in.vouched && !seen.Ended)
+	in.unheard = unheard
+	in.hasLifeline = errors.Is(err, rpc.ErrMayBeRunning)
+	in.vouched = seen.MayBeRunning || (in.vouched && !seen.Ended && found != ended)
 	if found == refusing && in.vouched {
 		found = unknown
 	}
 	in.fate = found
+}
+
+// askAgain calls the witnesses that have not answered, but for the intakes among them that are absent themselves. p.mu must be held.
+func (p *Proposer) askAgain(ctx context.Context, r *round, id rpc.NodeID, in *inquiry) {
+	var due, absent []rpc.NodeID
+	for _, witness := range in.unheard {
+		if slices.Contains(r.absent, witness) {
+			absent = append(absent, witness)
+		} else {
+			due = append(due, witness)
+		}
+	}
+	if len(due) == 0 {
+		return
+	}
+	in.unheard = nil
+	p.pings.Go(func() {
+		members := p.cfg.Members()
+		seen, voucher, unheard := p.askEach(ctx, slices.DeleteFunc(due, func(w rpc.NodeID) bool { return !slices.Contains(members, w) }), id)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		in.unheard = append(absent, unheard...)
+		if seen.MayBeRunning {
+			in.fate, in.vouched, in.voucher = unknown, true, voucher
+		}
+	})
 }
 
 // fateOf takes the result of a call to an intake.
@@ -103,6 +141,20 @@ func (l *leaderState) newsOfGone(r *round, state *watermark.State, lost []rpc.No
 		hasEnded := slices.Contains(r.gone, id) || (slices.Contains(r.refusing, id) && slices.Contains(l.foundLost, id))
 		if hasEnded && (slices.Contains(lost, id) || state.MayBeRunning(id)) {
 			news = append(news, id)
+		}
+	}
+	return news
+}
+
+// newsOfRunning returns the intakes whose end the partition has only presumed, and of which some node knows better.
+// The leader that takes an end back may presume it again, as if it had found the intake lost.
+func (l *leaderState) newsOfRunning(r *round, state *watermark.State) (news []rpc.NodeID) {
+	for _, id := range r.running {
+		if state.IsPresumedGone(id) {
+			news = append(news, id)
+			if !slices.Contains(l.foundLost, id) {
+				l.foundLost = append(l.foundLost, id)
+			}
 		}
 	}
 	return news

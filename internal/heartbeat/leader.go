@@ -57,9 +57,10 @@ type round struct {
 	members, absent []rpc.NodeID
 	gone            []rpc.NodeID    // those of absent whose processes have ended
 	refusing        []rpc.NodeID    // those of absent that refuse connections, and were never seen to run
+	running         []rpc.NodeID    // those of absent that refuse connections, though some node's lifeline has not seen them end
 	version         release.Version // the cluster's
-	// longHorizons, if it is set, returns those of each partition's tenants. It reads all tenants, so it is called only for a loss.
-	longHorizons func() map[model.Partition]map[string]int64
+	// horizons and longHorizons, if they are set, return those of each partition's tenants. They read all tenants, so they are called only for losses.
+	horizons, longHorizons func() map[model.Partition]map[string]int64
 }
 
 // A leaderState is a leader's memory, for one term of one partition. It is pure.
@@ -115,6 +116,10 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 		}
 	}
 	tick.Gone = l.newsOfGone(r, state, tick.Lost)
+	if r.version >= release.LateWitnesses {
+		tick.PresumedGone = slices.DeleteFunc(slices.Clone(tick.Gone), func(id rpc.NodeID) bool { return !slices.Contains(r.refusing, id) })
+		tick.Running = l.newsOfRunning(r, state)
+	}
 	mayRecordLoss := len(tick.Lost) > 0
 	refusals := map[string]watermark.Hold{}
 	for _, id := range r.senders {
@@ -136,10 +141,29 @@ func (l *leaderState) plan(r *round, state *watermark.State) (*watermark.Tick, m
 			tick.Heartbeats = append(tick.Heartbeats, hb)
 		}
 	}
-	if mayRecordLoss && r.longHorizons != nil && r.version >= release.LongHorizons {
-		tick.LongHorizons = r.longHorizons()[l.partition]
+	if r.horizons != nil {
+		l.nameHorizons(r, state, tick, mayRecordLoss)
 	}
 	return tick, live
+}
+
+// nameHorizons adds what the tick needs of the tenants' settings, since applying it must not depend on the catalog.
+func (l *leaderState) nameHorizons(r *round, state *watermark.State, tick *watermark.Tick, mayRecordLoss bool) {
+	if max(r.version, state.Version()) < release.RememberedLosses {
+		if mayRecordLoss && r.version >= release.LongHorizons {
+			tick.LongHorizons = r.longHorizons()[l.partition]
+		}
+		return
+	}
+	mayBeginOutage := slices.ContainsFunc(tick.Heartbeats, func(hb watermark.Heartbeat) bool { return state.MayBeginOutage(hb.Ingress) })
+	if mayRecordLoss || mayBeginOutage || len(tick.Running) > 0 || state.HasManyLosses() {
+		tick.LongHorizons = r.horizons()[l.partition]
+	}
+	if r.version >= release.RememberedLosses && state.HasLosses() {
+		if longest := watermark.LongestOf(r.longHorizons()[l.partition]); longest != state.LongestHorizon() {
+			tick.LongestHorizon = longest
+		}
+	}
 }
 
 // dateFor returns the time of a partition's tick. It is before the partition's clock only if that is to be set back.

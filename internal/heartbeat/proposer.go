@@ -191,7 +191,8 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	round := p.beginRound(members, result.began, recorded)
 	round.version = version
 	if p.cfg.Tenants != nil {
-		round.longHorizons = sync.OnceValue(func() map[model.Partition]map[string]int64 { return longHorizonsOf(p.cfg.Tenants()) })
+		round.horizons = horizonsOf(p.cfg.Tenants, func(watermark.Terms) bool { return true })
+		round.longHorizons = horizonsOf(p.cfg.Tenants, watermark.Terms.HasLongHorizon)
 	}
 	p.next = &roundResult{done: make(chan struct{})}
 	p.mu.Unlock()
@@ -241,21 +242,24 @@ func (p *Proposer) runRound(ctx context.Context) int64 {
 	return round.now
 }
 
-func longHorizonsOf(tenants []*tenant.Tenant) map[model.Partition]map[string]int64 {
-	horizons := map[model.Partition]map[string]int64{}
-	for _, t := range tenants {
-		terms := watermark.TermsOf(t)
-		if !terms.HasLongHorizon() {
-			continue
-		}
-		for _, p := range t.Layout.Partitions() {
-			if horizons[p] == nil {
-				horizons[p] = map[string]int64{}
+// horizonsOf puts off reading the tenants until their horizons are needed.
+func horizonsOf(tenants func() []*tenant.Tenant, wanted func(watermark.Terms) bool) func() map[model.Partition]map[string]int64 {
+	return sync.OnceValue(func() map[model.Partition]map[string]int64 {
+		horizons := map[model.Partition]map[string]int64{}
+		for _, t := range tenants() {
+			terms := watermark.TermsOf(t)
+			if !wanted(terms) {
+				continue
 			}
-			horizons[p][t.ID] = terms.Horizon
+			for _, p := range t.Layout.Partitions() {
+				if horizons[p] == nil {
+					horizons[p] = map[string]int64{}
+				}
+				horizons[p][t.ID] = terms.Horizon
+			}
 		}
-	}
-	return horizons
+		return horizons
+	})
 }
 
 func awaitedBy(led []Replica) (keys []uint64) {

@@ -32,34 +32,40 @@ func (p *Proposer) witness(ctx context.Context, _ rpc.NodeID, intake rpc.NodeID)
 	return sighting{MayBeRunning: err == nil || errors.Is(err, rpc.ErrMayBeRunning), Ended: fateOf(err) == ended}, nil
 }
 
-// askWitnesses returns all that the other members know between them, since any one may be the last that has a lifeline.
-// It also returns one that says that the intake may be running, or zero. Given that one again, it asks no other while that still says so.
-func (p *Proposer) askWitnesses(ctx context.Context, intake, voucher rpc.NodeID) (all sighting, _ rpc.NodeID) {
+// askWitnesses is askEach for all the other members, since any one may be the last that has a lifeline.
+// Given the voucher of an earlier call, it asks no other while that still says that the intake may be running.
+func (p *Proposer) askWitnesses(ctx context.Context, intake, voucher rpc.NodeID) (_ sighting, _ rpc.NodeID, unheard []rpc.NodeID) {
 	witnesses := slices.DeleteFunc(slices.Clone(p.cfg.Members()), func(id rpc.NodeID) bool { return id == p.cfg.Network.Self() || id == intake })
 	if slices.Contains(witnesses, voucher) {
-		if seen := p.askWitness(ctx, voucher, intake); seen.MayBeRunning {
-			return seen, voucher
+		if seen, _ := p.askWitness(ctx, voucher, intake); seen.MayBeRunning {
+			return seen, voucher, nil
 		}
 	}
-	sightings := make([]sighting, len(witnesses))
+	return p.askEach(ctx, witnesses, intake)
+}
+
+// askEach returns all that some witnesses know between them. It also returns one that says that the intake may be running or, if none does, those that did not answer.
+func (p *Proposer) askEach(ctx context.Context, witnesses []rpc.NodeID, intake rpc.NodeID) (all sighting, voucher rpc.NodeID, unheard []rpc.NodeID) {
+	sightings, errs := make([]sighting, len(witnesses)), make([]error, len(witnesses))
 	var calls sync.WaitGroup
 	for i, id := range witnesses {
-		calls.Go(func() { sightings[i] = p.askWitness(ctx, id, intake) })
+		calls.Go(func() { sightings[i], errs[i] = p.askWitness(ctx, id, intake) })
 	}
 	calls.Wait()
 	for i, s := range sightings {
 		if s.MayBeRunning {
-			return s, witnesses[i]
+			return s, witnesses[i], nil
+		}
+		if errs[i] != nil {
+			unheard = append(unheard, witnesses[i])
 		}
 		all.Ended = all.Ended || s.Ended
 	}
-	return all, 0
+	return all, 0, unheard
 }
 
-// askWitness takes a witness that does not answer for one that knows nothing.
-func (p *Proposer) askWitness(ctx context.Context, witness, intake rpc.NodeID) sighting {
+func (p *Proposer) askWitness(ctx context.Context, witness, intake rpc.NodeID) (sighting, error) {
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	seen, _ := rpc.CallJSON[sighting](ctx, p.cfg.Network, witness, rpc.Control, methodWitness, intake)
-	return seen
+	return rpc.CallJSON[sighting](ctx, p.cfg.Network, witness, rpc.Control, methodWitness, intake)
 }

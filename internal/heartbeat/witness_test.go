@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -90,9 +89,6 @@ func TestTheOtherMembersAreLeftAloneWhileOneSaysThatAnIntakeMayBeRunning(t *test
 
 // The only node with a lifeline is paused when it is first asked, and is back long before the senders' horizon ends.
 func TestAWitnessThatAnswersLateIsStillHeard(t *testing.T) {
-	if knownbug.Open(t, "P14", "not asked again") {
-		return
-	}
 	network := sightings{}
 	takenForEnded := inquire(t, network)
 	takenForEnded()

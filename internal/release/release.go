@@ -175,6 +175,10 @@ const (
 	LongHorizons Version = 7
 	// LifelineWitnesses has a leader that never reached a lost node ask others whether its process has ended.
 	LifelineWitnesses Version = 7
+	// LateWitnesses lets a tick take back a node's end that was only presumed, when a witness knows better.
+	LateWitnesses Version = 8
+	// RememberedLosses has a partition keep each loss for as long as it may hold any tenant, and hand on the oldest when it has too many.
+	RememberedLosses Version = 8
 	// ToldShares has the catalog's leader tell every node how large the large tenants are, so that none is taken for a flood after a start.
 	ToldShares Version = 7
 	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.

@@ -16,12 +16,9 @@ func (t *Tick) Encode() []byte {
 		Now:        t.Now,
 		Version:    uint32(t.Version),
 		Heartbeats: codec.Convert(t.Heartbeats, Heartbeat.ToProto),
-		Lost:       codec.Convert(t.Lost, func(id rpc.NodeID) uint64 { return uint64(id) }),
-		Removed:    codec.Convert(t.Removed, func(id rpc.NodeID) uint64 { return uint64(id) }),
-		Gone:       codec.Convert(t.Gone, func(id rpc.NodeID) uint64 { return uint64(id) }),
-		LongHorizons: codec.ConvertMap(t.LongHorizons, func(tenant string, horizon int64) *watermarkpb.LongHorizon {
-			return &watermarkpb.LongHorizon{Tenant: []byte(tenant), Horizon: horizon}
-		}),
+		Lost:       idsToProto(t.Lost), Removed: idsToProto(t.Removed),
+		Gone: idsToProto(t.Gone), PresumedGone: idsToProto(t.PresumedGone), Running: idsToProto(t.Running),
+		LongHorizons: horizonsToProto(t.LongHorizons), LongestHorizon: t.LongestHorizon,
 	}
 	if t.All != 0 {
 		m.AllWithin = new(t.Now - t.All)
@@ -74,21 +71,40 @@ func (d *decoder) tick(m *watermarkpb.Tick) *Tick {
 		Now:        m.Now,
 		Version:    release.Version(m.Version),
 		Heartbeats: codec.Convert(m.Heartbeats, d.heartbeat),
-		Lost:       codec.Convert(m.Lost, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
-		Removed:    codec.Convert(m.Removed, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
-		Gone:       codec.Convert(m.Gone, func(id uint64) rpc.NodeID { return rpc.NodeID(id) }),
-	}
-	if len(m.LongHorizons) > 0 {
-		t.LongHorizons = map[string]int64{}
-	}
-	for _, h := range m.LongHorizons {
-		t.LongHorizons[string(h.Tenant)] = h.Horizon
+		Lost:       idsFromProto(m.Lost), Removed: idsFromProto(m.Removed),
+		Gone: idsFromProto(m.Gone), PresumedGone: idsFromProto(m.PresumedGone), Running: idsFromProto(m.Running),
+		LongHorizons: horizonsFromProto(m.LongHorizons), LongestHorizon: m.LongestHorizon,
 	}
 	if m.AllWithin != nil {
 		t.All = m.Now - *m.AllWithin
 		t.IntakesVersion = m.IntakesVersion
 	}
 	return t
+}
+
+func idsToProto(ids []rpc.NodeID) []uint64 {
+	return codec.Convert(ids, func(id rpc.NodeID) uint64 { return uint64(id) })
+}
+
+func idsFromProto(ids []uint64) []rpc.NodeID {
+	return codec.Convert(ids, func(id uint64) rpc.NodeID { return rpc.NodeID(id) })
+}
+
+func horizonsToProto(horizons map[string]int64) []*watermarkpb.LongHorizon {
+	return codec.ConvertMap(horizons, func(tenant string, horizon int64) *watermarkpb.LongHorizon {
+		return &watermarkpb.LongHorizon{Tenant: []byte(tenant), Horizon: horizon}
+	})
+}
+
+func horizonsFromProto(ms []*watermarkpb.LongHorizon) map[string]int64 {
+	if len(ms) == 0 {
+		return nil
+	}
+	horizons := map[string]int64{}
+	for _, h := range ms {
+		horizons[string(h.Tenant)] = h.Horizon
+	}
+	return horizons
 }
 
 // ToProto returns the heartbeat's message.

@@ -73,14 +73,15 @@ func TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
 
 // A sender that has never been seen leaves no series for whose sake the loss would be kept.
 func TestANewSenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt(t *testing.T) {
-	if knownbug.Open(t, "F14", "given up within its horizon") {
-		return
-	}
-	s := newScenarioAt(t, release.LongHorizons)
+	s := newScenarioAt(t, release.RememberedLosses)
 	s.playAll("horizon 4000", "wait 20", "start 1", "wait 3500")
 	require.Less(t, relative(s.state.MarkFor(s.terms)), 30.0)
 	s.playAll("wait 300")
 	assert.Less(t, relative(s.state.MarkFor(s.terms)), 30.0, "given up within its horizon")
+	s.playAll("wait 300")
+	assert.Greater(t, relative(s.state.MarkFor(s.terms)), 4000.0, "awaited for over a horizon")
+	s.playAll("wait 3600")
+	assert.False(t, s.state.HasLosses(), "the loss is never forgotten")
 }
 
 // The sender's last try meets an outage of the load balancer, and its next is due over an hour after its first failure.
@@ -90,10 +91,7 @@ func TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage(t *testing.T) {
 		"a restart before it":       {"horizon 3000", "start 1", "wait 1000"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.Open(t, "F14", "given up within its horizon") {
-				return
-			}
-			s := newScenarioAt(t, release.LongHorizons)
+			s := newScenarioAt(t, release.RememberedLosses)
 			s.playAll("roam 1 1 20")
 			s.playAll(story...)
 			s.playAll("unreachable 1", "wait 100", "reachable 1")
@@ -101,7 +99,74 @@ func TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage(t *testing.T) {
 			require.Less(t, markOfASilentRoamer(s), 15.0)
 			s.playAll("wait 400")
 			assert.Less(t, markOfASilentRoamer(s), 15.0, "given up within its horizon")
+			s.playAll("wait 300")
+			assert.Greater(t, markOfASilentRoamer(s), 4000.0, "a dead host is awaited for over a horizon")
 		})
+	}
+}
+
+// Each try meets another short outage of the load balancer, for longer than losses are remembered.
+func TestASenderIsAwaitedThroughShortOutagesInARow(t *testing.T) {
+	for horizon, apart := range map[int]int{90: 60, 3000: 2900} {
+		s := newScenarioAt(t, release.RememberedLosses)
+		s.hurried = true
+		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20")
+		for s.now < zero+150*minute {
+			s.playAll("unreachable 1", "wait 10", "reachable 1", fmt.Sprint("wait ", apart))
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %.0f s", relative(s.now))
+		}
+		s.playAll("wait 110")
+		require.Greater(t, markOfASilentRoamer(s), 9000.0, "a dead host is awaited for over a horizon after the last")
+		s.playAll(fmt.Sprint("wait ", 3800+horizon))
+		require.False(t, s.state.HasLosses(), "the outages are never forgotten")
+	}
+}
+
+// The first try meets an outage of the load balancer, and each later one the restart of another node.
+func TestAKnownSenderIsAwaitedThroughRestartsThatFollowAnOutage(t *testing.T) {
+	for horizon, apart := range map[int]int{90: 60, 1500: 1400} {
+		s := newScenarioAt(t, release.RememberedLosses)
+		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20", "unreachable 1", "wait 30", "reachable 1", fmt.Sprint("wait ", apart))
+		s.hurried = true
+		expected := s.state.Expected()
+		require.True(t, expected != nil && expected("acme", 1, zero), "the shard may forget the series")
+		require.Equal(t, horizon == 90, expected("other", 1, zero), "it keeps another tenant's for as long")
+		for i := range 8 {
+			s.playAll("roam 1 2 20", fmt.Sprint("start ", 1+i%3), fmt.Sprint("wait ", apart))
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d restarts", i+1)
+		}
+		s.playAll("wait 110")
+		require.Greater(t, markOfASilentRoamer(s), 600.0, "a dead host is awaited for over a horizon after the run")
+	}
+}
+
+// The sender's first try meets a restart, and the next ones a long outage and restarts in turn.
+func TestAKnownSenderIsAwaitedThroughRestartsAndOutagesInTurn(t *testing.T) {
+	s := newScenarioAt(t, release.RememberedLosses)
+	s.playAll("roam 1 1 20", "start 1", "wait 80")
+	for i := range 3 {
+		s.playAll("roam 1 2 20", "unreachable 1", "wait 300", "reachable 1", "wait 60")
+		require.True(t, s.state.Expected()("acme", 1, zero), "the shard may forget the series after %d outages", i+1)
+		for j := range 6 {
+			s.playAll("roam 1 2 20", fmt.Sprint("start ", 2+j%2), "wait 60")
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d outages and %d restarts", i+1, j+1)
+		}
+	}
+	s.playAll("wait 45")
+	require.Greater(t, markOfASilentRoamer(s), 2000.0, "a dead host is awaited for over a horizon after the run")
+}
+
+// A node is cut off after an outage. One pod has ended, with the outage or after it.
+func TestALossTakesOverNoOutageThatHasLeftNobodySilent(t *testing.T) {
+	for name, story := range map[string][]string{
+		"the outage is over":       {"roam 1 2 20", "wait 100"},
+		"every sender got through": {"wait 20", "roam 1 1 20", "wait 20"},
+	} {
+		s := newScenarioAt(t, release.RememberedLosses)
+		s.playAll("roam 1 1 20", "unreachable 1", "wait 30", "reachable 1")
+		s.playAll(story...)
+		s.playAll("roam 1 2 20", "lose 2", "wait 20", "roam 1 2 20", "wait 400")
+		assert.Greater(t, relative(s.state.MarkFor(s.terms)), 30.0, name)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 //
 // A node is gone if it has said goodbye, has started anew, or has been removed, or if the partition's leader has found
 // that its process has ended. testdata/scenarios/gone has an example of each.
+//
+// A leader that has never reached the node can only presume its end, from a refusal. A node that knows better may answer late, and the end is then taken back.
 
 // MayBeRunning reports whether series are awaited on the chance that a lost intake is still running.
 func (s *State) MayBeRunning(id rpc.NodeID) bool {
@@ -28,6 +30,44 @@ func (s *State) noteGone(gone []rpc.NodeID, shard Shard) {
 	for _, l := range s.losses {
 		if l.mayBeRunning() && slices.Contains(gone, l.intake) {
 			s.markGone(l, shard)
+		}
+	}
+}
+
+// IsPresumedGone reports whether a lost intake's end could still be taken back.
+func (s *State) IsPresumedGone(id rpc.NodeID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.losses, func(l *loss) bool { return l.intake == id && l.presumedGone && l.returned == 0 })
+}
+
+func (s *State) notePresumedGone(presumed []rpc.NodeID) {
+	for _, l := range s.losses {
+		if l.mayBeRunning() && slices.Contains(presumed, l.intake) {
+			l.presumedGone = true
+		}
+	}
+}
+
+// noteRunning takes back an end that was only presumed, if some tenant's last horizon still runs.
+// It opens only the rolls that still hold, or the watermark would go back.
+func (s *State) noteRunning(running []rpc.NodeID) {
+	for _, l := range s.losses {
+		if !l.presumedGone || l.returned != 0 || !slices.Contains(running, l.intake) {
+			continue
+		}
+		l.presumedGone = false
+		goneAt := l.goneAt
+		for tenant, r := range l.rolls {
+			t := Terms{Tenant: tenant, Horizon: s.longHorizons[tenant]}
+			if r.missing == 0 || s.Clock() >= goneAt+t.Horizon || !r.holds(t, s.Clock()) {
+				continue
+			}
+			l.goneAt = 0
+			if r.closed {
+				r.closed, r.horizonFrom = false, never
+				l.openRolls++
+			}
 		}
 	}
 }

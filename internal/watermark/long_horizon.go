@@ -2,6 +2,7 @@ package watermark
 
 import (
 	"maps"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/watermark/watermarkpb"
@@ -11,9 +12,27 @@ import (
 //
 // Applying the log must not depend on the catalog, so a tick that may record a loss names those tenants. Doing the same for all
 // tenants would strand the pods that had ended in between.
+//
+// From release.RememberedLosses on it names every tenant, so that a run can also begin with an outage that still holds one.
 
 // HasLongHorizon reports whether a tick that may record a loss must name the tenant.
 func (t Terms) HasLongHorizon() bool { return t.Horizon > reachBack }
+
+// LongestHorizon returns the longest retry horizon for which the partition keeps its losses. Up to reachBack it needs no telling.
+func (s *State) LongestHorizon() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return max(s.longestHorizon, reachBack)
+}
+
+// LongestOf returns what LongestHorizon should be for a partition with these horizons.
+func LongestOf(horizons map[string]int64) int64 {
+	longest := int64(reachBack)
+	for _, horizon := range horizons {
+		longest = max(longest, horizon)
+	}
+	return longest
+}
 
 // A longHorizon is what a loss of stranded series keeps of such a tenant. since stands for the loss's own.
 type longHorizon struct{ horizon, since int64 }
@@ -32,9 +51,56 @@ func (s *State) noteLongHorizons(l *loss) {
 	}
 }
 
-// dropUnusedHorizons keeps those of the tenants that have rolls.
+// takeOverOutages has a new loss take over each tenant's series from the outages that still hold it,
+// and from the losses of stranded series that those extend. It returns them by tenant.
+func (s *State) takeOverOutages(l *loss) (taken map[string][]*loss) {
+	if !s.remembers() || !slices.ContainsFunc(s.losses, func(o *loss) bool { return o.kind == unreachable }) {
+		return nil
+	}
+	taken = map[string][]*loss{}
+	for tenant, h := range l.longHorizons {
+		for o, later := range s.lossesHolding(Terms{Tenant: tenant, Horizon: h.horizon}) {
+			switch {
+			case o.kind == unreachable:
+				h.since = min(h.since, o.clock-Recent)
+			case len(taken[tenant]) > 0 && o.joinsRuns() && later.awaitsRoamers && l.mayTakeOver(o):
+				h.since = min(h.since, o.sinceFor(tenant))
+			default:
+				continue
+			}
+			taken[tenant] = append(taken[tenant], o)
+		}
+		l.longHorizons[tenant] = h
+	}
+	return taken
+}
+
+// inheritCeilings keeps those of the losses that have left some series silent ever since. No run would, since an outage joins none.
+func (l *loss) inheritCeilings(taken map[string][]*loss) {
+	for tenant, r := range l.rolls {
+		for _, o := range taken[tenant] {
+			if r.silentSince < max(o.last, o.returned)+loadBalancerDelay {
+				l.inherited[tenant] = l.ceiling(tenant).lower(o.ceiling(tenant))
+			}
+		}
+	}
+}
+
+// noteLongHorizonsOfOutage lets the shard keep such tenants' series for as long as a later loss may take them over.
+func (s *State) noteLongHorizonsOfOutage(l *loss) {
+	l.longHorizons = map[string]longHorizon{}
+	for tenant, horizon := range s.longHorizons {
+		if s.remembers() && horizon > reachBack {
+			l.longHorizons[tenant] = longHorizon{horizon: horizon}
+		}
+	}
+}
+
+// dropUnusedHorizons keeps those of the tenants that have rolls, and for which they make a difference.
 func (l *loss) dropUnusedHorizons() {
-	maps.DeleteFunc(l.longHorizons, func(tenant string, _ longHorizon) bool { return l.rolls[tenant] == nil })
+	maps.DeleteFunc(l.longHorizons, func(tenant string, h longHorizon) bool {
+		return l.rolls[tenant] == nil || (h.horizon <= reachBack && h.since == l.since)
+	})
 }
 
 // sinceFor returns when a tenant's series must have been written, at the earliest, to be on its roll.

@@ -66,9 +66,11 @@ type loss struct {
 	returned   int64 // when the intake came back, or zero
 	goneAt     int64 // when its process was known to have ended, or zero: see gone.go
 	last       int64 // the latest time from which any tenant's retry horizon runs
+	// presumedGone says that goneAt rests on a refusal alone.
+	presumedGone bool
 
 	rollCall
-	longHorizons map[string]longHorizon // by tenant, for stranded series
+	longHorizons map[string]longHorizon // by tenant, for stranded series and outages
 }
 
 // concerns knows a wiped node by its name, as its senders do.
@@ -350,7 +352,7 @@ func (s *State) recordLoss(how lossKind) *loss {
 	return l
 }
 
-// insertLoss makes room by dropping the oldest loss, but for one whose sign still lasts.
+// insertLoss makes room by dropping the oldest loss, but for one whose sign still lasts. That is a last resort: see many_losses.go.
 func (s *State) insertLoss(i int, l *loss) {
 	s.losses = slices.Insert(s.losses, i, l)
 	if len(s.losses) > maxLosses {
@@ -361,13 +363,14 @@ func (s *State) insertLoss(i int, l *loss) {
 }
 
 // expireLosses forgets the losses whose last sign was before a time, unless a long one that followed closely may still extend them.
+// From release.RememberedLosses on any outage counts as long, since each extends those before it, and many can make a chain.
 func (s *State) expireLosses(before int64) {
 	longBegan := int64(never)
 	for i, l := range slices.Backward(s.losses) {
 		switch {
-		case !l.hasOpenRolls() && l.last+l.keptBeyondRetention() < before && l.last+max(maxRollCall, l.reach()) < longBegan:
+		case !l.hasOpenRolls() && l.last+l.keptBeyondRetention() < before && l.last+max(maxRollCall, l.reach(), s.longestHorizon+lastRefusal) < longBegan:
 			s.losses = slices.Delete(s.losses, i, i+1)
-		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack || l.continuesARun()):
+		case l.lasting && (l.hasOpenRolls() || l.last > l.clock+reachBack || l.continuesARun() || (s.remembers() && (l.kind == unreachable || l.total))):
 			longBegan = l.clock
 		}
 	}

@@ -202,6 +202,25 @@ func TestLossesFarApartNeverMoveTheWatermarkBack(t *testing.T) {
 	}
 }
 
+// The same with outages of the load balancer, which a loss may take over.
+func TestLossesAmongOutagesNeverMoveTheWatermarkBack(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, s := rand.New(rand.NewPCG(seed, 7)), newScenarioAt(t, release.RememberedLosses)
+			s.playAll("horizon 30", "roam 1 1 6")
+			for range 25 {
+				id := 1 + random.IntN(3)
+				verbs := []string{"start %d", "lose %d", "unreachable %d", "reachable %d", "write %d 1 3", "roam %d 3 6", "refuse %d"}
+				if s.intakes[rpc.NodeID(id)] == nil {
+					verbs = []string{"start %d", "gone %d"}
+				}
+				s.playAll(fmt.Sprintf(verbs[random.IntN(len(verbs))], id), fmt.Sprint("wait ", 1+random.IntN(30)))
+			}
+		})
+	}
+}
+
 // The same with few nodes, which often fail twice in a row, and whose processes are found to have ended at any time.
 func TestNodesThatAreGoneNeverMoveTheWatermarkBack(t *testing.T) {
 	for seed := range uint64(60) {

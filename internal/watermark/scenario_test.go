@@ -30,6 +30,7 @@ const zero = 1_800_000_000 * second
 //	gap S               time passes without a tick
 //	start I [NAME]      also restarts; lose I, goodbye I, return I, remove I
 //	gone I              the leader finds that the process of I has ended
+//	presume I           it goes by a refusal for that; running I is a witness's word that it may not have
 //	unready I, ready I  I has yet to tell load balancers to come, and does; notice I sends them away
 //	split I, whole I    I's heartbeats say that the cluster may have split, and no longer do
 //	unreachable I       they say that the load balancer is down; again I is a new sign of that, and reachable I the end
@@ -68,18 +69,21 @@ func TestScenarios(t *testing.T) {
 }
 
 type scenario struct {
-	t             testing.TB
-	state         *State
-	terms         Terms
-	version       release.Version
-	now           int64
-	intakes       map[rpc.NodeID]*Heartbeat // running
-	idle          map[rpc.NodeID]*Heartbeat
-	lost, removed []rpc.NodeID
-	gone          []rpc.NodeID
-	series        map[int64]lastWrite
-	log           [][]byte
-	out           strings.Builder
+	t                 testing.TB
+	state             *State
+	terms             Terms
+	version           release.Version
+	now               int64
+	intakes           map[rpc.NodeID]*Heartbeat // running
+	idle              map[rpc.NodeID]*Heartbeat
+	lost, removed     []rpc.NodeID
+	gone              []rpc.NodeID
+	presumed, running []rpc.NodeID
+	// hurried checks only that the watermark does not go back, for stories with hundreds of losses, except just before old ones are handed on.
+	hurried bool
+	series  map[int64]lastWrite
+	log     [][]byte
+	out     strings.Builder
 }
 
 type lastWrite struct {
@@ -126,6 +130,10 @@ func (s *scenario) play(words []string) {
 		s.removed = append(s.removed, id)
 	case "gone":
 		s.gone = append(s.gone, id)
+	case "presume":
+		s.gone, s.presumed = append(s.gone, id), append(s.presumed, id)
+	case "running":
+		s.running = append(s.running, id)
 	case "return":
 		s.intakes[id] = s.idle[id]
 	case "unready", "ready":
@@ -188,8 +196,12 @@ func (s *scenario) hold(id rpc.NodeID, h Hold) {
 
 func (s *scenario) tick() {
 	s.now += second
-	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Gone: s.gone, Version: s.version}
+	tick := Tick{Now: s.now, Lost: s.lost, Removed: s.removed, Gone: s.gone, PresumedGone: s.presumed, Running: s.running, Version: s.version}
 	if s.version >= release.LongHorizons && s.terms.HasLongHorizon() {
+		tick.LongHorizons = map[string]int64{s.terms.Tenant: s.terms.Horizon}
+	}
+	if s.version >= release.RememberedLosses {
+		tick.LongestHorizon = LongestOf(tick.LongHorizons)
 		tick.LongHorizons = map[string]int64{s.terms.Tenant: s.terms.Horizon}
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.intakes)) {
@@ -204,14 +216,19 @@ func (s *scenario) tick() {
 			delete(s.intakes, id)
 		}
 	}
-	s.lost, s.gone = nil, nil
+	s.lost, s.gone, s.presumed, s.running = nil, nil, nil, nil
 	s.apply(tick.Encode())
 }
 
 func (s *scenario) apply(entry []byte) {
+	before := s.state.MarkFor(s.terms)
+	if s.hurried && len(s.state.losses) < manyLosses {
+		require.Nil(s.t, s.state.Apply(entry, s))
+		require.GreaterOrEqual(s.t, s.state.MarkFor(s.terms), before, "the watermark went back")
+		return
+	}
 	twin, err := Restore(s.state.Snapshot())
 	require.NoError(s.t, err)
-	before := s.state.MarkFor(s.terms)
 	require.Nil(s.t, s.state.Apply(entry, s))
 	require.Nil(s.t, twin.Apply(entry, s))
 	require.Equal(s.t, s.state.Snapshot(), twin.Snapshot())

@@ -16,7 +16,7 @@ func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	m := &watermarkpb.Snapshot{
-		Clock: s.Clock(), Now: s.now, IntakesVersion: s.intakesVersion, Version: uint32(s.version),
+		Clock: s.Clock(), Now: s.now, IntakesVersion: s.intakesVersion, Version: uint32(s.version), LongestHorizon: s.longestHorizon,
 		Intakes:  codec.Convert(s.intakes, Intake.toProto),
 		Losses:   codec.Convert(s.losses, (*loss).toProto),
 		Releases: codec.ConvertMap(s.releases, releaseToProto),
@@ -46,6 +46,7 @@ func Restore(snapshot []byte) (*State, error) {
 	s.clock.Store(m.Clock)
 	s.now = m.Now
 	s.version = release.Version(m.Version)
+	s.longestHorizon = m.LongestHorizon
 	s.intakesVersion = m.IntakesVersion
 	s.intakes = codec.Convert(m.Intakes, intakeFromProto)
 	s.losses = codec.Convert(m.Losses, d.loss)
@@ -114,7 +115,7 @@ func (l *loss) toProto() *watermarkpb.Loss {
 		lasting = 1
 	}
 	return &watermarkpb.Loss{
-		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt, LongHorizons: longHorizonsToProto(l.longHorizons),
+		Lasting: lasting, Patient: l.patient, GoneAt: l.goneAt, PresumedGone: l.presumedGone, LongHorizons: longHorizonsToProto(l.longHorizons),
 		Intake: uint64(l.intake), Name: []byte(l.name), Address: l.address, Since: l.since, Kind: uint32(l.kind), Total: l.total,
 		Clock: l.clock, At: l.at, FreezeFrom: l.freezeFrom, Returned: l.returned, Last: l.last, NextCall: l.nextCall, Deadline: l.deadline, SawLoadBalancer: l.sawLoadBalancer,
 		Inherited: codec.ConvertMap(l.inherited, func(tenant string, c ceiling) *watermarkpb.Inherited {
@@ -135,7 +136,7 @@ func (d *decoder) loss(m *watermarkpb.Loss) *loss {
 	}
 	l := &loss{
 		intake: rpc.NodeID(m.Intake), name: string(m.Name), address: m.Address, kind: lossKind(m.Kind), total: m.Total, lasting: m.Lasting > 0, narrowed: m.Lasting > 1, patient: m.Patient,
-		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, goneAt: m.GoneAt, last: m.Last, inherited: map[string]ceiling{},
+		clock: m.Clock, at: m.At, freezeFrom: m.FreezeFrom, returned: m.Returned, goneAt: m.GoneAt, presumedGone: m.PresumedGone, last: m.Last, inherited: map[string]ceiling{},
 		rollCall: rollCall{rolls: map[string]*roll{}, since: m.Since, nextCall: m.NextCall, deadline: m.Deadline, sawLoadBalancer: m.SawLoadBalancer},
 	}
 	for _, h := range m.Inherited {

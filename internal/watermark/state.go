@@ -20,8 +20,8 @@ const (
 	// minOutage is the shortest break in service that counts as one. Intakes let a
 	// request wait about this long, so a shorter one has refused nobody.
 	minOutage = 10 * second
-	// retention is how long losses and releases are remembered after their last sign,
-	// and so the longest retry horizon that counts, except for stranded series.
+	// retention is how long losses and releases are remembered after their last sign. From
+	// release.RememberedLosses on, losses are kept for the longest retry horizon beyond that.
 	retention = 60 * minute
 	// MaxClockLead is how far the clock must be ahead of everyone to be set back.
 	MaxClockLead = minute
@@ -78,6 +78,7 @@ type State struct {
 	losses         []*loss               // oldest first
 	releases       map[string]int64
 	lateStreams    map[string]map[uint32]lateStream // by tenant and stream
+	longestHorizon int64                            // the last that a tick has named
 	// longHorizons are those of the tick that is being applied.
 	longHorizons map[string]int64
 }
@@ -105,6 +106,8 @@ func (s *State) Lasts() bool {
 }
 
 func (s *State) lasts() bool { return s.version >= release.LastingWaits }
+
+func (s *State) remembers() bool { return s.version >= release.RememberedLosses }
 
 // LastTick returns the time at which the partition's leader last wrote a tick.
 func (s *State) LastTick() int64 {
@@ -204,6 +207,7 @@ func (s *State) tick(t *Tick, shard Shard) {
 	heartbeats := slices.DeleteFunc(t.Heartbeats, s.isDuplicate)
 	s.version = max(s.version, t.Version)
 	s.longHorizons = t.LongHorizons
+	s.longestHorizon = cmp.Or(t.LongestHorizon, s.longestHorizon)
 	before := s.now
 	served := s.anyInService()
 	s.now = max(t.Now, t.All)
@@ -236,6 +240,8 @@ func (s *State) tick(t *Tick, shard Shard) {
 		s.applyHeartbeat(hb, shard)
 	}
 	s.noteRemovals(t.Removed)
+	s.noteRunning(t.Running)
+	s.notePresumedGone(t.PresumedGone)
 	s.noteGone(slices.Concat(t.Gone, t.Removed), shard)
 	s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && slices.Contains(t.Removed, in.ID) })
 	if !served && s.anyInService() && s.anyLeaving() {
@@ -253,6 +259,9 @@ func (s *State) tick(t *Tick, shard Shard) {
 	s.awaitBacklogs(shard)
 	s.advance(t.Now)
 	s.expire()
+	if s.remembers() && len(t.LongHorizons) > 0 && s.hasManyLosses() {
+		s.handOnOldLosses()
+	}
 	if s.now/minute != before/minute {
 		s.expireLateStreams()
 	}
@@ -366,7 +375,7 @@ func (s *State) expire() {
 		}
 	}
 	old := clock - retention
-	s.expireLosses(old)
+	s.expireLosses(old - s.longestHorizon)
 	// An intake stays listed until it is removed, since its removal may end a wait, and a split may bring it back.
 	if !s.lasts() {
 		s.intakes = slices.DeleteFunc(s.intakes, func(in Intake) bool { return in.Away && in.At < old })

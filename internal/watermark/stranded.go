@@ -28,6 +28,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 	l := *of
 	l.kind = stranded
 	l.total = false
+	l.inherited = maps.Clone(of.inherited)
 	l.rollCall = rollCall{rolls: map[string]*roll{}, since: of.since, nextCall: of.at, deadline: never}
 	idleBefore := of.clock - Recent
 	if !l.patient {
@@ -40,6 +41,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 		}
 	}
 	s.noteLongHorizons(&l)
+	outages := s.takeOverOutages(&l)
 	c := newCensus(&l, shard)
 	add := func(tenant string, includesIdle bool) {
 		if n := c.count(tenant, includesIdle); n.All > 0 {
@@ -57,6 +59,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 			add(tenant, true)
 		}
 	}
+	l.inheritCeilings(outages)
 	l.dropUnusedHorizons()
 	l.openRolls = len(l.rolls)
 	if l.hasOpenRolls() {
@@ -249,25 +252,58 @@ func (l *loss) strandedOutlook(t Terms, clock int64, awaitsRoamers bool) Outlook
 func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	now := s.now
-	losses := slices.DeleteFunc(slices.Clone(s.losses), func(l *loss) bool { return !l.lasting || (!l.hasOpenRolls() && l.last < now-l.reach()) })
+	// Time stands still for the losses that an outage extends, since a loss after that may take over their series.
+	now, pauses := s.now, s.remembers()
+	var losses []*loss // newest first
+	asOf := now
+	for _, l := range slices.Backward(s.losses) {
+		if l.lasting && (l.hasOpenRolls() || l.last >= asOf-l.reach()) {
+			losses = append(losses, l)
+			if pauses && l.kind == unreachable {
+				asOf = min(asOf, l.clock)
+			}
+		}
+	}
 	if len(losses) == 0 {
 		return nil
 	}
 	return func(tenant string, address uint32, at int64) bool {
-		return slices.ContainsFunc(losses, func(l *loss) bool {
-			r := l.rolls[tenant]
-			onRoll := r != nil && r.horizonFrom > now-max(reachBack, l.longHorizons[tenant].horizon)
-			switch {
-			case l.kind == stranded && l.patient:
-				return onRoll && at < l.stoppedBy() && (address == l.address || r.includesIdle || at+second > l.sinceFor(tenant))
-			case l.kind == stranded:
-				return onRoll && address == l.address && (r.includesIdle || at+second > l.since)
-			case l.kind == unreachable:
-				return (onRoll || !l.narrowed) && at+second > l.since && at < l.at+loadBalancerDelay
+		asOf := now
+		for _, l := range losses {
+			reached := asOf - max(reachBack, l.longHorizons[tenant].horizon)
+			if l.expects(tenant, address, at, reached) {
+				return true
 			}
-			// The clock leaps after an outage, before it is known whether the load balancer has come back too.
-			return l.total && at+second > l.clock-lookBack && at < l.at
-		})
+			if pauses && l.kind == unreachable && l.concernsAfter(tenant, reached) {
+				asOf = min(asOf, l.clock)
+			}
+		}
+		return false
 	}
+}
+
+// expects is Expected for one loss, which no longer counts if it had ended at the time reached.
+func (l *loss) expects(tenant string, address uint32, at, reached int64) bool {
+	r := l.rolls[tenant]
+	switch {
+	case !l.concernsAfter(tenant, reached):
+		return false
+	case l.kind == stranded && l.patient:
+		return at < l.stoppedBy() && (address == l.address || r.includesIdle || at+second > l.sinceFor(tenant))
+	case l.kind == stranded:
+		return address == l.address && (r.includesIdle || at+second > l.since)
+	case l.kind == unreachable:
+		return at+second > l.since && at < l.at+loadBalancerDelay
+	}
+	// The clock leaps after an outage, before it is known whether the load balancer has come back too.
+	return l.total && at+second > l.clock-lookBack && at < l.at
+}
+
+// concernsAfter reports whether a tenant's last horizon begins after a time.
+func (l *loss) concernsAfter(tenant string, at int64) bool {
+	if l.kind == stranded || l.narrowed {
+		r := l.rolls[tenant]
+		return r != nil && r.horizonFrom > at
+	}
+	return l.hasOpenRolls() || l.last >= at
 }

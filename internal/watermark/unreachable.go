@@ -42,6 +42,11 @@ func (s *State) Unreachable() bool {
 	return slices.ContainsFunc(s.losses, func(l *loss) bool { return l.ongoing(s.Clock()) })
 }
 
+// MayBeginOutage reports whether what an intake tells may be recorded as a new outage.
+func (s *State) MayBeginOutage(in Ingress) bool {
+	return in.Unreachable && (in.SignAge < freshSign || !s.Unreachable())
+}
+
 // noteIngress starts an outage, or prolongs those that are going on.
 func (s *State) noteIngress(heartbeats []Heartbeat, shard Shard) {
 	var seen, suspected, unvisited bool
@@ -94,6 +99,7 @@ func (s *State) recordUnreachable(freeze int64, shard Shard) {
 	if !l.lasting {
 		return
 	}
+	s.noteLongHorizonsOfOutage(l)
 	l.deadline = l.at + freeze
 	l.since = l.clock - lookBack
 	for _, earlier := range s.losses {

@@ -119,7 +119,15 @@ type Tick struct {
 	// The intakes whose processes are known to have ended. It is set only from cluster version 4 on.
 	Gone []uint64 `protobuf:"fixed64,8,rep,packed,name=gone,proto3" json:"gone,omitempty"`
 	// The partition's tenants with a retry horizon of over 3 minutes, if the tick may record a loss. It is set only from cluster version 7 on.
-	LongHorizons  []*LongHorizon `protobuf:"bytes,9,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
+	// From version 8 on it has all its tenants, and is also set if running is, or if the partition has too many losses.
+	LongHorizons []*LongHorizon `protobuf:"bytes,9,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
+	// The rest are set only from cluster version 8 on.
+	// If it is not 0, the longest retry horizon of the partition's tenants has changed to this.
+	LongestHorizon int64 `protobuf:"varint,10,opt,name=longest_horizon,json=longestHorizon,proto3" json:"longest_horizon,omitempty"`
+	// Those of gone of which the leader knows only that they refuse connections.
+	PresumedGone []uint64 `protobuf:"fixed64,11,rep,packed,name=presumed_gone,json=presumedGone,proto3" json:"presumed_gone,omitempty"`
+	// The intakes that were presumed gone, and may be running after all.
+	Running       []uint64 `protobuf:"fixed64,12,rep,packed,name=running,proto3" json:"running,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +221,27 @@ func (x *Tick) GetGone() []uint64 {
 func (x *Tick) GetLongHorizons() []*LongHorizon {
 	if x != nil {
 		return x.LongHorizons
+	}
+	return nil
+}
+
+func (x *Tick) GetLongestHorizon() int64 {
+	if x != nil {
+		return x.LongestHorizon
+	}
+	return 0
+}
+
+func (x *Tick) GetPresumedGone() []uint64 {
+	if x != nil {
+		return x.PresumedGone
+	}
+	return nil
+}
+
+func (x *Tick) GetRunning() []uint64 {
+	if x != nil {
+		return x.Running
 	}
 	return nil
 }
@@ -729,9 +758,11 @@ type Snapshot struct {
 	Releases    []*Release    `protobuf:"bytes,7,rep,name=releases,proto3" json:"releases,omitempty"`
 	LateStreams []*LateStream `protobuf:"bytes,8,rep,name=late_streams,json=lateStreams,proto3" json:"late_streams,omitempty"`
 	// The highest that a tick has had.
-	Version       uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint32 `protobuf:"varint,9,opt,name=version,proto3" json:"version,omitempty"`
+	// The last that a tick has had.
+	LongestHorizon int64 `protobuf:"varint,10,opt,name=longest_horizon,json=longestHorizon,proto3" json:"longest_horizon,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -823,6 +854,13 @@ func (x *Snapshot) GetLateStreams() []*LateStream {
 func (x *Snapshot) GetVersion() uint32 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Snapshot) GetLongestHorizon() int64 {
+	if x != nil {
+		return x.LongestHorizon
 	}
 	return 0
 }
@@ -1188,8 +1226,10 @@ type Loss struct {
 	Patient bool `protobuf:"varint,18,opt,name=patient,proto3" json:"patient,omitempty"`
 	// In the stranded series of a patient loss, when the node was known to take no more requests, or 0.
 	GoneAt int64 `protobuf:"varint,19,opt,name=gone_at,json=goneAt,proto3" json:"gone_at,omitempty"`
-	// In the stranded series of a loss, the tenants with rolls that its tick named.
-	LongHorizons  []*LongHorizon `protobuf:"bytes,20,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
+	// In the stranded series of a loss, the tenants with rolls that its tick named. From cluster version 8 on, an outage has those with long horizons.
+	LongHorizons []*LongHorizon `protobuf:"bytes,20,rep,name=long_horizons,json=longHorizons,proto3" json:"long_horizons,omitempty"`
+	// gone_at rests on a refusal alone, and can be taken back.
+	PresumedGone  bool `protobuf:"varint,21,opt,name=presumed_gone,json=presumedGone,proto3" json:"presumed_gone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1362,6 +1402,13 @@ func (x *Loss) GetLongHorizons() []*LongHorizon {
 		return x.LongHorizons
 	}
 	return nil
+}
+
+func (x *Loss) GetPresumedGone() bool {
+	if x != nil {
+		return x.PresumedGone
+	}
+	return false
 }
 
 // Inherited is what a loss keeps of one tenant's troubles.
@@ -1619,7 +1666,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x05Entry\x12.\n" +
 	"\x04tick\x18\x01 \x01(\v2\x18.tidemark.watermark.TickH\x00R\x04tick\x127\n" +
 	"\arelease\x18\x02 \x01(\v2\x1b.tidemark.watermark.ReleaseH\x00R\areleaseB\a\n" +
-	"\x05entry\"\xd5\x02\n" +
+	"\x05entry\"\xbd\x03\n" +
 	"\x04Tick\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\"\n" +
 	"\n" +
@@ -1632,7 +1679,11 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\aremoved\x18\x06 \x03(\x06R\aremoved\x12\x18\n" +
 	"\aversion\x18\a \x01(\rR\aversion\x12\x12\n" +
 	"\x04gone\x18\b \x03(\x06R\x04gone\x12D\n" +
-	"\rlong_horizons\x18\t \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizonsB\r\n" +
+	"\rlong_horizons\x18\t \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizons\x12'\n" +
+	"\x0flongest_horizon\x18\n" +
+	" \x01(\x03R\x0elongestHorizon\x12#\n" +
+	"\rpresumed_gone\x18\v \x03(\x06R\fpresumedGone\x12\x18\n" +
+	"\arunning\x18\f \x03(\x06R\arunningB\r\n" +
 	"\v_all_within\"U\n" +
 	"\vLongHorizon\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x18\n" +
@@ -1673,7 +1724,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\n" +
 	"series_low\x18\x02 \x01(\x06R\tseriesLow\x12\x18\n" +
 	"\alongest\x18\x03 \x01(\x03R\alongest\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x92\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xbb\x03\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12'\n" +
@@ -1683,7 +1734,9 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06losses\x18\x06 \x03(\v2\x18.tidemark.watermark.LossR\x06losses\x127\n" +
 	"\breleases\x18\a \x03(\v2\x1b.tidemark.watermark.ReleaseR\breleases\x12A\n" +
 	"\flate_streams\x18\b \x03(\v2\x1e.tidemark.watermark.LateStreamR\vlateStreams\x12\x18\n" +
-	"\aversion\x18\t \x01(\rR\aversion\"\xb2\x01\n" +
+	"\aversion\x18\t \x01(\rR\aversion\x12'\n" +
+	"\x0flongest_horizon\x18\n" +
+	" \x01(\x03R\x0elongestHorizon\"\xb2\x01\n" +
 	"\x06Intake\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x14\n" +
@@ -1716,7 +1769,7 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\x06detail\x18\x0f \x01(\fR\x06detail\x12\x1a\n" +
 	"\bidentity\x18\x10 \x01(\rR\bidentity\x12\x18\n" +
 	"\aretried\x18\x11 \x01(\bR\aretried\x12\x19\n" +
-	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\xe8\x04\n" +
+	"\bgrown_to\x18\x12 \x01(\x03R\agrownTo\"\x8d\x05\n" +
 	"\x04Loss\x12\x16\n" +
 	"\x06intake\x18\x01 \x01(\x06R\x06intake\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x12\n" +
@@ -1739,7 +1792,8 @@ const file_internal_watermark_watermarkpb_watermark_proto_rawDesc = "" +
 	"\alasting\x18\x11 \x01(\rR\alasting\x12\x18\n" +
 	"\apatient\x18\x12 \x01(\bR\apatient\x12\x17\n" +
 	"\agone_at\x18\x13 \x01(\x03R\x06goneAt\x12D\n" +
-	"\rlong_horizons\x18\x14 \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizons\"Z\n" +
+	"\rlong_horizons\x18\x14 \x03(\v2\x1f.tidemark.watermark.LongHorizonR\flongHorizons\x12#\n" +
+	"\rpresumed_gone\x18\x15 \x01(\bR\fpresumedGone\"Z\n" +
 	"\tInherited\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x125\n" +
 	"\aceiling\x18\x02 \x01(\v2\x1b.tidemark.watermark.CeilingR\aceiling\"\x91\x02\n" +

@@ -259,7 +259,40 @@ func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedByALeaderThatNeverReache
 	})
 }
 
-// The same, but the node's process has ended, and a host has died with it.
+// The only node with a lifeline is paused while the others, which have just started, find the first node lost.
+func startAllButAPausedWitness(w *world) {
+	for _, n := range w.nodes[1:4] {
+		n.bounce(2 * sec)
+	}
+	w.nodes[4].freeze(40 * sec)
+}
+
+func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedOnALateWitnessesWord(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 5, 4, byProbe, false, likePrometheus, func(w *world) {
+		// Only one tenant keeps its rules, so that a seed replays.
+		w.amend(func(v *view) { v.groups = v.groups[:len(w.teams[0].groups)] })
+		startAllButAPausedWitness(w)
+		w.pinned, w.rejection, w.rejectedSince = true, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning), w.Now
+		for _, other := range w.nodes[1:] {
+			w.cutLink(w.nodes[0], other, w.Now+6*time.Minute)
+		}
+		w.Pass(6 * time.Minute)
+	})
+}
+
+func TestAHostThatDiesWithANodeWhoseOnlyWitnessIsLatePages(t *testing.T) {
+	t.Parallel()
+	playOutage(t, 5, 1, byProbe, false, likePrometheus, func(w *world) {
+		w.teams[0].agents[1].deadUntil = w.Now + time.Hour
+		w.nodes[0].kill(false)
+		startAllButAPausedWitness(w)
+		w.Pass(5 * time.Minute)
+		w.Require(w.behind() == "", "alerts stalled: %s", w.behind())
+	})
+}
+
+// As for a leader that never reached it, but the node's process has ended, and a host has died with it.
 func TestAHostThatDiesWithANodeThatItsLeaderNeverReachedPages(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 3, 4, byProbe, false, likePrometheus, func(w *world) {

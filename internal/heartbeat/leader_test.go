@@ -1,0 +1,75 @@
+package heartbeat
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/watermark"
+)
+
+// A loneLeader leads a partition with one intake, two tenants and no series.
+type loneLeader struct {
+	t         *testing.T
+	leader    leaderState
+	state     *watermark.State
+	version   release.Version
+	heartbeat watermark.Heartbeat
+}
+
+func newLoneLeader(t *testing.T, version release.Version) *loneLeader {
+	l := &loneLeader{t: t, state: watermark.New(), version: version, heartbeat: watermark.Heartbeat{Intake: 1, Epoch: 1, At: 1_800_000_000 * second}}
+	l.tick()
+	l.tick()
+	return l
+}
+
+func (*loneLeader) CountSeries(uint32, int64) map[string]watermark.SeriesCount { return nil }
+func (*loneLeader) LastWritten(string, model.SeriesID) (int64, bool)           { return 0, false }
+
+func (l *loneLeader) tick() *watermark.Tick {
+	l.heartbeat.At += second
+	a := &arrival{heartbeat: l.heartbeat}
+	a.complete.add(0)
+	r := &round{
+		verdict: verdict{now: l.heartbeat.At}, version: l.version,
+		arrivals: map[rpc.NodeID]*arrival{1: a}, senders: []rpc.NodeID{1}, members: []rpc.NodeID{1},
+		horizons: func() map[model.Partition]map[string]int64 {
+			return map[model.Partition]map[string]int64{0: {"usual": 90 * second, "patient": 4000 * second}}
+		},
+		longHorizons: func() map[model.Partition]map[string]int64 {
+			return map[model.Partition]map[string]int64{0: {"patient": 4000 * second}}
+		},
+	}
+	tick, live := l.leader.plan(r, l.state)
+	l.leader.liveness = live
+	require.Nil(l.t, l.state.Apply(tick.Encode(), l))
+	return tick
+}
+
+func TestALeaderNamesTheHorizonsOnlyWhenItsPartitionNeedsThem(t *testing.T) {
+	l := newLoneLeader(t, release.RememberedLosses)
+	assert.Empty(t, l.tick().LongHorizons, "in good health")
+	l.heartbeat.Unreachable = true
+	assert.Len(t, l.tick().LongHorizons, 2, "as an outage begins")
+	l.heartbeat.SignAge = 10 * second
+	assert.Empty(t, l.tick().LongHorizons, "while it lasts")
+	assert.EqualValues(t, 4000*second, l.state.LongestHorizon())
+	assert.Zero(t, l.tick().LongestHorizon, "it has not changed")
+	l.heartbeat.Epoch++
+	assert.Len(t, l.tick().LongHorizons, 2, "at a restart")
+}
+
+func TestALeaderTellsNothingNewBeforeTheUpgradeIsFinalized(t *testing.T) {
+	l := newLoneLeader(t, release.RememberedLosses-1)
+	for range 2 {
+		l.heartbeat.Epoch++
+		tick := l.tick()
+		assert.Len(t, tick.LongHorizons, 1)
+		assert.Zero(t, tick.LongestHorizon)
+	}
+}
