@@ -714,6 +714,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md): a list waited four seconds for holders that had no replica.
 - [P69](bug-p69-a-starting-replica-confirms-a-list.md): a replica that had not caught up since its start could confirm a list of alerts.
 - [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md): during an upgrade and a move, a starting replica that had forgotten its promotion let a minority confirm a list.
+- [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md): during an upgrade, a replica of an earlier build still let a minority confirm a list.
 - [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md): a request with a bad point got one needless 503 as a resharding settled.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md): a quota owner that took over again within a minute granted series beyond `max_series`.

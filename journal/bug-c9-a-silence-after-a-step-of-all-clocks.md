@@ -49,7 +49,9 @@ Going by the headers alone failed a client that reads its clock after it has sen
 
 ## What is left
 
-`TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` in `internal/heartbeat` is marked as expected to fail. It shows that the node no longer takes a start for the present if the request was 6 s on its way. It posts no silence, and no test shows the other two cases.
+Three tests in `internal/heartbeat` are marked as expected to fail, one for each row below. `TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` has a request that was 6 s on its way.
+`TestASilenceFromAClientThatHasSteppedFirstBeginsAtOnce` has a machine that has not stepped, and `TestAPlannedSilenceDoesNotBeginAtOnceAtAMachineThatAloneIsAhead` one that alone is ahead.
+They post no silence, and put the question by which the API decides whether a start means the present.
 
 No fix is possible for a client that names a start, as amtool does. The request has only that time, and says neither what the client's clock showed nor when it was sent. In each of these pairs, every node sees the same clocks and the same request:
 

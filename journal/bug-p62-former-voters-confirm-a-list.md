@@ -26,7 +26,7 @@ On three real nodes with six groups, none of 20 lists was marked with all up, wi
 
 ## What it cost
 
-One more field for each group in the answer, which earlier builds ignore. Their own answers count only on a leader's word, so the fix is whole once all nodes run this release. No round trip was added, and the cases of P60 no longer need a leader.
+One more field for each group in the answer, which earlier builds ignore. Their own answers at first counted only on a leader's word, which left [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md). No round trip was added, and the cases of P60 no longer need a leader.
 A list that needs a replica which is starting or stalled waits up to 4 s for it, and is then marked, as a query is.
 
 ## What failed first
@@ -38,7 +38,3 @@ Nothing was built. We had meant to have the log confirm the leader before it nam
 A second reader listed 24 groups at every node, over and over, while one real node grew to three and then to five, and two at a time were drained and resumed. In three of four such moves, those two were cut off, paused or killed.
 It was done once with this build alone, and once at cluster version 6 with two nodes of the build before. Of 2,372 lists, 31 were marked, all during a fault. No other lacked a group or an alert, or was more than two evaluations behind an earlier list.
 Those runs did not aim at the moment that this bug needs. Reading found that moment open in a mixed cluster, which is [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md).
-
-## What is left
-
-Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can still confirm a list, as [P71's page](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left) says. No test shows that.

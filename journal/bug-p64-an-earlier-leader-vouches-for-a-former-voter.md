@@ -14,6 +14,7 @@ An earlier build's leader names its voters, but not where in the log they change
 ## The fix
 
 The answer of an earlier build counts towards a majority of the newest voters only if a leader has named those very voters.
+The fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md) has since taken the place of this rule, and its tests have the case of the one below.
 
 ## The tests
 

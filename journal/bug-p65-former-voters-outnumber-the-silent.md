@@ -14,6 +14,7 @@ A list is confirmed by either of two counts, and P64 mended one. The other asks 
 ## The fix
 
 That count leaves out each replica that an earlier build's leader does not name.
+The fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md) has since taken the place of this rule, and its tests have the case of the one below.
 
 ## The tests
 

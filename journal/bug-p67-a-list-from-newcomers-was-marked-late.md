@@ -22,7 +22,7 @@ We played the first case twice more. The first list took 4.0 and 4.1 s, and none
 
 ## What it cost
 
-Nothing that we know of. It needs the voters that replicas have named since the fix of [P62](bug-p62-former-voters-confirm-a-list.md), so newcomers of an earlier release still leave the whole wait.
+Nothing that we know of. It needs the voters that replicas have named since the fix of [P62](bug-p62-former-voters-confirm-a-list.md). Those of an earlier release are asked for them since the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md).
 
 ## What failed first
 

@@ -29,7 +29,7 @@ We played the first case again. All ten lists named the partition, and from the 
 ## What it cost
 
 Beside a dead node, lists are marked until a second one that restarts has caught up. With three of five real nodes down and two of them starting, 281 of 5,022 lists in the next twelve seconds were marked, where none had been.
-A replica of a build from before the fix of P62 does not say that it is starting, and still counts.
+A replica of a build from before the fix of P62 does not say that it is starting, and still counted. That was [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md).
 
 ## What failed first
 

@@ -27,10 +27,9 @@ During a move in a mixed cluster, a starting newcomer can hold up a list that mo
 
 We also tried to ignore the voters that a starting replica names. That ended the needless marks while a leader answers, but left more short lists unmarked than before, so we did not keep it.
 
-## What is left
+## What was left
 
-As the page of [P62](bug-p62-former-voters-confirm-a-list.md#what-it-cost) says, its fix is whole only once all nodes run this release. Until then, a deposed leader that has missed a move and a replica of an earlier build can confirm a list. The first test leaves that out.
-They name the same voters as a sound leader and a voter do at the start of a move, while the third voter and the newcomer are silent.
+A deposed leader that had missed a move and a replica of an earlier build could still confirm a list, and the first test left that out. That was [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md).
 
 ## How it was attacked
 

@@ -1461,3 +1461,11 @@ No second reader has checked this change yet.
 
 The two marked tests of long horizons in `watermark` ([F14](bug-f14-failure-at-every-try.md)) now play cluster version 8, which the fix needs, and also demand that the wait ends. `TestAWitnessThatAnswersLateIsStillHeard` only lost its mark.
 The tests of `heartbeat/ingress` ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)) went by the bounds of two lists that are gone, and now name the same 4,096 themselves. One checked the length of the list of writers, and checks the number of routes in its place.
+
+## Earlier builds and a list
+
+With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership. These changes have yet to have a second reader.
+
+- `TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` and `TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` handed such answers straight to the count. Their cases, on both sides, are now among those of `TestAMinorityWithAnEarlierBuildConfirmsNoList` and `TestAMajorityWithAnEarlierBuildConfirmsAList`, which ask over a network and do not choose the order of the answers.
+- The model in `list_model_test.go` still tries two orders. An earlier build now differs there only while it is starting, and both of its tests have lost their exceptions for one.
+- Four fake answers in `internal/api/rulesapi` have gained a membership in which all three holders vote. What their tests assert is the same.

@@ -117,9 +117,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 
 Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
-- **Lists during an upgrade.** Until all nodes run this release, a deposed leader that has missed a move and a replica of an earlier build can confirm a list of rules or alerts that is old ([P62](bug-p62-former-voters-confirm-a-list.md#what-is-left), [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md#what-is-left)). An earlier build's replica also still counts while it is starting ([P69](bug-p69-a-starting-replica-confirms-a-list.md#what-it-cost)).
 - **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
 - **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).
-- **Silences.** The marked test of [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md#what-is-left) has a slow request. None has a machine that has not stepped, or one that alone is ahead.
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

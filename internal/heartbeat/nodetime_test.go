@@ -240,3 +240,36 @@ func TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce(t *testing.T) {
 		require.True(t, n.time.SteppedTo(startsAt) || startsAt <= n.time.Now().UnixMilli(), "the silence is left pending")
 	})
 }
+
+// The client has stepped forwards before the nodes' machines. It begins a silence at once, by naming its own time.
+func TestASilenceFromAClientThatHasSteppedFirstBeginsAtOnce(t *testing.T) {
+	if knownbug.Open(t, "C9", "the silence is left pending") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		const step = 95 * sec
+		c := newCluster(t, 3, 1)
+		c.sendToAll(c.nodes, time.Minute)
+		startsAt := time.Now().Add(step).UnixMilli()
+		c.nodes[1].skew.Store(int64(step))
+		require.True(t, c.nodes[1].time.SteppedTo(startsAt), "the step is not noticed")
+		n := c.nodes[0]
+		require.True(t, n.time.SteppedTo(startsAt) || startsAt <= n.time.Now().UnixMilli(), "the silence is left pending")
+	})
+}
+
+// One machine is an hour ahead. A client whose clock is right sends it a silence that is to begin in an hour.
+func TestAPlannedSilenceDoesNotBeginAtOnceAtAMachineThatAloneIsAhead(t *testing.T) {
+	if knownbug.Open(t, "C9", "the silence mutes an hour early") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1)
+		c.sendToAll(c.nodes, time.Minute)
+		n := c.nodes[0]
+		n.skew.Store(int64(time.Hour))
+		c.sendToAll(c.nodes, 10*sec)
+		require.WithinDuration(t, time.Now(), n.time.Now(), 5*sec, "the node has followed its machine")
+		require.False(t, n.time.SteppedTo(time.Now().Add(time.Hour).UnixMilli()), "the silence mutes an hour early")
+	})
+}

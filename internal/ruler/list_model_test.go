@@ -57,8 +57,8 @@ func (s scene) confirmed() (verdicts []bool) {
 		replicas = append(replicas, id)
 		a := progress{from: id, Leading: id == s.leader}
 		a.addVoters(multiraft.Status{Leading: a.Leading, Serving: !h.starting, Voters: s.memberships[h.knows], ConfigIndex: uint64(h.knows + 1)}, id)
-		if h.earlierBuild {
-			a.Membership = nil
+		if h.earlierBuild && h.starting { // It gives a query no position, and so names no voters.
+			a.Membership = &membership{Starting: true}
 		}
 		if !h.silent {
 			answers = append(answers, a)
@@ -89,7 +89,7 @@ func everyScene(visit func(scene)) {
 		}
 		choices := []holder{{silent: true}}
 		for i := range s.memberships {
-			choices = append(choices, holder{knows: i}, holder{knows: i, starting: true}, holder{knows: i, earlierBuild: true})
+			choices = append(choices, holder{knows: i}, holder{knows: i, starting: true}, holder{knows: i, starting: true, earlierBuild: true})
 		}
 		for _, h := range choices {
 			fill(scene{memberships: s.memberships, holders: append(s.holders, h)}, nodes)
@@ -106,27 +106,22 @@ func everyScene(visit func(scene)) {
 	}
 }
 
-// This is promise R13. It leaves out a deposed leader beside a replica of an earlier build, which cannot say that it knows better.
+// This is promise R13.
 func TestNoListIsConfirmedWhileTheOtherVotersCouldHaveCommitted(t *testing.T) {
 	everyScene(func(s scene) {
 		present := len(s.memberships) - 1
-		deposed := s.leader != 0 && s.holders[s.leader-1].knows < present
-		if deposed && slices.ContainsFunc(s.holders, func(h holder) bool { return h.earlierBuild }) {
-			return
-		}
 		if voters := s.memberships[present]; 2*s.count(voters, holder.caughtUp) < len(voters) {
 			require.NotContains(t, s.confirmed(), true, "the list is not marked: %+v", s)
 		}
 	})
 }
 
-// This is promise Q1. It leaves out replicas that have missed a change of voters, and earlier builds during a move.
+// This is promise Q1. It leaves out replicas that have missed a change of voters.
 func TestEveryListThatMostVotersAnswerIsConfirmed(t *testing.T) {
 	everyScene(func(s scene) {
 		present := len(s.memberships) - 1
 		voters := s.memberships[present]
-		moving := present > 0 || len(voters) < len(s.holders)
-		leftOut := func(h holder) bool { return (h.caughtUp() && h.knows < present) || (h.earlierBuild && moving) }
+		leftOut := func(h holder) bool { return h.caughtUp() && h.knows < present }
 		if !slices.ContainsFunc(s.holders, leftOut) && 2*s.count(voters, holder.caughtUp) > len(voters) {
 			require.NotContains(t, s.confirmed(), false, "the list is marked: %+v", s)
 		}

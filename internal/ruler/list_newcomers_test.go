@@ -71,34 +71,3 @@ func TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList(t *testing.T) {
 	assert.False(t, split{holders: all, voters: all, answering: ids{2, 3}, starting: ids{2}}.confirmsAList(t), "node 1 is dead")
 	assert.False(t, split{holders: all, voters: all, answering: all, starting: ids{1, 2}}.confirmsAList(t), "node 1 is starting too")
 }
-
-// This is promise R13. Node 4 has taken the place of node 2, which has not heard of that. Node 1 has, and was then cut off and deposed.
-func TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList(t *testing.T) {
-	type ids = []rpc.NodeID
-	confirm := func(answers ...progress) bool {
-		p := poll{replicas: ids{1, 2, 3, 4}}
-		for _, a := range answers {
-			p.add(a)
-		}
-		return p.best.confirmed
-	}
-	leader := progress{from: 1, Leading: true, Voters: ids{1, 3, 4}}
-	former := progress{from: 2, Membership: &membership{Index: 5, Voters: ids{1, 2, 3}}}
-	assert.False(t, confirm(leader, former), "a list from one of three voters is not marked")
-	assert.False(t, confirm(former, leader), "a list from one of three voters is not marked")
-	assert.True(t, confirm(leader, progress{from: 3}), "a voter of the same build")
-	assert.True(t, confirm(leader, progress{from: 3, Membership: &membership{Index: 9, Voters: leader.Voters}}), "a voter of this build")
-}
-
-// This is promise R13. Nodes 4 and 5 have taken the places of nodes 2 and 3, which have heard only of the promotions.
-func TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList(t *testing.T) {
-	type ids = []rpc.NodeID
-	outdated := &membership{Index: 5, Voters: ids{1, 2, 3, 4, 5}}
-	p := poll{replicas: outdated.Voters}
-	p.add(progress{from: 2, Membership: outdated})
-	p.add(progress{from: 1, Leading: true, Voters: ids{1, 4, 5}})
-	p.add(progress{from: 3, Membership: outdated})
-	assert.False(t, p.best.confirmed, "a list from one of three voters is not marked")
-	p.add(progress{from: 4})
-	assert.True(t, p.best.confirmed, "two of the three have answered")
-}

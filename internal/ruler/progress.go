@@ -40,9 +40,9 @@ type progress struct {
 	Added map[rulestate.RuleKey]int64 `json:"added,omitempty"`
 	// Rules are sent only on request, and only those with alerts or an error.
 	Rules map[rulestate.RuleKey]ruleProgress `json:"rules,omitempty"`
-	// Membership comes with the Rules, except from earlier builds.
+	// Membership comes with the Rules, except from earlier builds. See earlier_builds.go.
 	Membership *membership `json:"membership,omitempty"`
-	// Voters come with the Rules from a leader, unless some have only just become voters. Earlier builds know no more than this.
+	// Voters come with the Rules from a leader, unless some have only just become voters. Only earlier builds read them.
 	Voters []rpc.NodeID `json:"voters,omitempty"`
 	// NoVote comes with the Rules from a replica that is no voter, as far as it knows.
 	NoVote bool `json:"no_vote,omitempty"`
@@ -185,9 +185,7 @@ type poll struct {
 	replicas []rpc.NodeID
 	best     progress
 	answers  []progress
-	newest   *membership  // of those that the answers have
-	named    []rpc.NodeID // the Voters that a leader has named
-	undated  []rpc.NodeID // the same from an earlier build, which does not say whether they are newer than newest
+	newest   *membership // of those that the answers have
 	led      bool
 	// vacant has the holders that have replied to a list without a replica that has caught up, and for how long they have had none.
 	vacant map[rpc.NodeID]time.Duration
@@ -209,17 +207,8 @@ func (p *poll) add(answer progress) {
 	}
 	p.answers = append(p.answers, answer)
 	p.led = p.led || answer.Leading
-	if answer.Voters != nil {
-		p.named = answer.Voters
-		if answer.Membership == nil {
-			p.undated = answer.Voters
-		}
-	}
-	switch m := answer.Membership; {
-	case m != nil && (p.newest == nil || m.Index >= p.newest.Index):
+	if m := answer.Membership; m != nil && len(m.Voters) > 0 && (p.newest == nil || m.Index >= p.newest.Index) {
 		p.newest = m
-	case p.newest == nil && answer.Voters != nil:
-		p.newest = &membership{Voters: answer.Voters}
 	}
 	p.best.confirmed = confirmed || p.votersOutnumberSilent() || p.mostVotersAnswered()
 }
@@ -234,7 +223,6 @@ func (p *poll) votersOutnumberSilent() bool {
 		case a.starting():
 			silent++
 		case p.newest != nil && !slices.Contains(p.newest.Voters, a.from):
-		case p.undated != nil && !slices.Contains(p.undated, a.from):
 		case !a.NoVote:
 			votes++
 		}
@@ -244,18 +232,14 @@ func (p *poll) votersOutnumberSilent() bool {
 
 // mostVotersAnswered reports whether a majority of the newest voters have answered. During a move and after a recovery,
 // the catalog also names replicas that have no vote. If those voters were outdated, one of such a majority would
-// have said so, as package quorum explains. The answer of an earlier build cannot, and counts only if a leader names the same voters.
+// have said so, as package quorum explains.
 func (p *poll) mostVotersAnswered() bool {
 	if p.newest == nil {
 		return false
 	}
 	votes := 0
 	for _, a := range p.answers {
-		sure := slices.Equal(p.named, p.newest.Voters)
-		if a.Membership != nil {
-			sure = !a.Membership.Starting && !a.Membership.Unannounced
-		}
-		if sure && slices.Contains(p.newest.Voters, a.from) {
+		if m := a.Membership; m != nil && !m.Starting && !m.Unannounced && slices.Contains(p.newest.Voters, a.from) {
 			votes++
 		}
 	}
@@ -296,6 +280,9 @@ func (s *Scheduler) gatherBy(
 				request.Groups[p.source.Owner] = append(request.Groups[p.source.Owner], p.source.Created)
 			}
 			answers, err := rpc.CallJSON[[]progress](ctx, s.cfg.Network, node, rpc.Read, methodProgress, request)
+			if err == nil && withRules && slices.ContainsFunc(answers, progress.lacksMembership) {
+				answers, err = s.askEarlierBuild(ctx, node, request)
+			}
 			return reply{node, answers}, err
 		},
 		Take: func(_ []*poll, r reply) {

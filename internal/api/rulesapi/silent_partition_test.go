@@ -62,6 +62,9 @@ func (l idleListener) Accept() (net.Conn, error) { <-l; return nil, net.ErrClose
 func (l idleListener) Close() error              { close(l); return nil }
 func (idleListener) Addr() net.Addr              { return &net.UnixAddr{Net: "pipe"} }
 
+// allVote is the membership of a partition that is not being moved.
+func allVote() map[string]any { return map[string]any{"index": 1, "voters": []rpc.NodeID{2, 3, 4}} }
+
 const oneAlert = "{name: g, rules: [{alert: High, expr: up}]}"
 
 // listsBy returns a function that asks a node without replicas for a list. It has the real ruler and watermarks, and a catalog that is current.
@@ -112,9 +115,9 @@ func TestAListFromALaggingReplicaAloneIsWholeOrMarked(t *testing.T) {
 		for _, n := range networks[1:] {
 			rpc.HandleJSON(n, "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]map[string]any, error) {
 				if n.Self() == 2 {
-					return []map[string]any{{"id": 1, "last": now - 60_000, "next": now}}, nil
+					return []map[string]any{{"id": 1, "membership": allVote(), "last": now - 60_000, "next": now}}, nil
 				}
-				return []map[string]any{{"id": 1, "last": now, "next": now + 60_000, "leading": n.Self() == 3, "rules": firing}}, nil
+				return []map[string]any{{"id": 1, "membership": allVote(), "last": now, "next": now + 60_000, "leading": n.Self() == 3, "rules": firing}}, nil
 			})
 		}
 		list := listsBy(networks[0])
@@ -136,7 +139,7 @@ func besideAStall(t *testing.T, stall time.Duration) (list func(path string) str
 			if n.Self() == 3 && !clock.Sleep(ctx, time.Until(end)) {
 				return nil, ctx.Err()
 			}
-			return []map[string]any{{"id": 1, "next": time.Now().UnixMilli()}}, nil
+			return []map[string]any{{"id": 1, "membership": allVote(), "next": time.Now().UnixMilli()}}, nil
 		})
 	}
 	networks[3].Close()
@@ -306,7 +309,7 @@ func TestAHolderWithoutAReplicaIsWaitedForUnlessAnotherHasLongBeenSilent(t *test
 					if time.Now().Before(made) {
 						return nil, nil
 					}
-					return []map[string]any{{"id": 1, "next": time.Now().UnixMilli()}}, nil
+					return []map[string]any{{"id": 1, "membership": allVote(), "next": time.Now().UnixMilli()}}, nil
 				})
 				asNode4(networks[3])
 				assert.Contains(t, listsBy(networks[0])("/api/v1/alerts"), `"complete":true`)

@@ -231,23 +231,35 @@ func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Positio
 	}
 	slices.Sort(groups)
 	asks := p.cfg.AsksRetentions != nil && p.cfg.AsksRetentions()
-	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: slices.Compact(groups), WithRetentionsVersion: asks})
-	if err != nil {
-		return nil, 0, err
-	}
 	timeout := callTimeout
 	if p.isBusy(node) {
 		timeout = stallLimit // Asking again would only go to the back of its queue.
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	return ask(ctx, p.cfg.Network, node, slices.Compact(groups), asks)
+}
+
+// Positions sends one node a probe of its own. A replica whose position does not count yet is left out.
+func Positions(ctx context.Context, network rpc.Caller, node rpc.NodeID, groups []uint32) ([]quorum.Position, error) {
+	positions, _, err := ask(ctx, network, node, groups, false)
+	return positions, err
+}
+
+func ask(
+	ctx context.Context, network rpc.Caller, node rpc.NodeID, groups []uint32, withRetentions bool,
+) (_ []quorum.Position, retentions uint64, _ error) {
+	request, err := proto.Marshal(&querypb.ProbeRequest{Groups: groups, WithRetentionsVersion: withRetentions})
+	if err != nil {
+		return nil, 0, err
+	}
 	// Probes use the Control class of connection, so that a probe never waits behind a large answer.
-	body, err := p.cfg.Network.Call(ctx, node, rpc.Control, method, request)
+	body, err := network.Call(ctx, node, rpc.Control, method, request)
 	if err != nil {
 		return nil, 0, err
 	}
 	in := codec.NewReader(body)
-	if asks {
+	if withRetentions {
 		retentions = in.Uvarint()
 	}
 	positions, err := quorum.DecodePositions(in.Rest())
