@@ -13,7 +13,7 @@ A group without a state begins at the time of its revision, so that it loses no 
 ## The fix
 
 From cluster version 8 the catalog knows. Every five minutes a partition's leader notes there a time before which all pages that ended have been taken as resolved by every destination.
-That is two minutes ago, but earlier for a group that is behind or whose Alertmanager is down. The note names the version of the catalog, so it says nothing of a group that is made later. It goes no further than the time that its node has run through, in case the date is wrong, and one that lies in the future is ignored.
+That is two minutes ago, but earlier for a group that is behind or whose Alertmanager is down. The note names the version of the catalog, so it says nothing of a group that is made later. It is replaced at once when the date is set back, and one that lies in the future is ignored.
 
 A group without a state still evaluates all its windows, but those before the noted time open no page. The alerts that fire at that time then get theirs, with their true start, so that they are repeated and resolved as before.
 
@@ -47,4 +47,5 @@ A rule that is deleted while its group goes through the old windows has its aler
 
 ## What failed first
 
-A note went by the partition's clock alone. If that was ahead, and the partition was lost as it was set right, the breaches of the minutes between never paged. `TestANoteOfPagesVouchesForNoTimeThatTheDateHasLeapt` shows that.
+A note from a date that was ahead stayed until the next was due. If the date was set right and the partition lost in between, the breaches of the minutes that came again never paged. `TestANoteOfPagesIsTakenBackWhenTheDateIsSetBack` shows that.
+To cap the note at the time that the node has run through passed in simulation, but a real node counts a leap of up to 15 minutes as run through. The note that takes the other back needs the catalog, and is tried again only in the next round.

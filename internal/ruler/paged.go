@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
@@ -25,7 +24,13 @@ const (
 
 // notePaged makes the notes of the partitions that this node leads, until ctx ends.
 func (s *Scheduler) notePaged(ctx context.Context) {
-	for clock.Sleep(ctx, untilNote(s.cfg.Clock.Now())) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(untilNote(s.cfg.Clock.Now())):
+		case <-s.clockSetBack: // The last notes speak of windows that will now be evaluated again.
+		}
 		if !s.cfg.allows(release.NotedPages) {
 			continue
 		}
@@ -50,12 +55,8 @@ func untilNote(now time.Time) time.Duration {
 }
 
 func (s *Scheduler) pagedOf(r Replica) catalog.Paged {
-	now := r.Clock()
-	if s.cfg.Proven != nil {
-		now = min(now, s.cfg.Proven()) // A date that has leapt may be set back, and those windows would then be evaluated again.
-	}
 	// The version is read before the groups, and those before their pages, so that whatever happens in between is not vouched for.
-	note := catalog.Paged{Catalog: s.cfg.Catalog.RulesVersion(), Until: now - pagedMargin.Milliseconds(), Behind: map[uint64]int64{}}
+	note := catalog.Paged{Catalog: s.cfg.Catalog.RulesVersion(), Until: r.Clock() - pagedMargin.Milliseconds(), Behind: map[uint64]int64{}}
 	for id, listed := range byGroup(s.cfg.Catalog.RuleRevisionsAt(r.ID())) {
 		if state := r.Rules().Group(id); state != nil {
 			note.Behind[id] = max(state.Next, state.PagedUntil)

@@ -147,8 +147,8 @@ func TestANoteOfPagesFromAWrongDateIsIgnored(t *testing.T) {
 	})
 }
 
-// The date is ten minutes ahead when the note is made. It is set right as the partition is lost, and the breach follows.
-func TestANoteOfPagesVouchesForNoTimeThatTheDateHasLeapt(t *testing.T) {
+// The date is ten minutes ahead when the note is made. It is set right just before the partition is lost, and the breach follows.
+func TestANoteOfPagesIsTakenBackWhenTheDateIsSetBack(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
 		w.send(`load{host="a"} 0-400=1 400-460=9 460-1500=1`)
@@ -156,8 +156,9 @@ func TestANoteOfPagesVouchesForNoTimeThatTheDateHasLeapt(t *testing.T) {
 		w.runTo(200)
 		w.ahead.Store(600_000)
 		require.NotContains(t, w.runTo(310), "High")
-		w.elect(0, 9, false)
 		w.ahead.Store(0)
+		w.runTo(312)
+		w.elect(0, 9, false)
 		w.runTo(1000)
 		w.resetPartition()
 		assert.Contains(t, w.runTo(1100), "High", "a missed page")
