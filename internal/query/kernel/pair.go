@@ -2,11 +2,8 @@ package kernel
 
 import (
 	"cmp"
-	"math"
-	"os"
 	"slices"
 	"sort"
-	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
@@ -70,7 +67,7 @@ func (p *Pair) Floats(w Window, end int64, merged []promql.FPoint) (_ float64, o
 	if !b.differs {
 		return 0, false
 	}
-	return extrapolateWindow(w, b.end, b.points, b.leastGap) * b.scale, true
+	return extrapolateWindow(w, b.end, b.points, b.leastGap), true
 }
 
 // A HistogramWindow is what Prometheus's function must be given in place of a pair's native histograms.
@@ -80,7 +77,6 @@ type HistogramWindow struct {
 
 	window   Window
 	leastGap int64
-	scale    float64
 }
 
 // Histograms is Floats for native histograms, whose arithmetic is left to Prometheus.
@@ -91,7 +87,7 @@ func (p *Pair) Histograms(w Window, end int64, merged []promql.HPoint) Histogram
 	for i := 0; b.isLedIn && i < len(b.points); i++ {
 		b.points[i] = p.storedHistogram(b.points[i])
 	}
-	return HistogramWindow{Points: b.points, End: b.end, window: w, leastGap: b.leastGap, scale: b.scale}
+	return HistogramWindow{Points: b.points, End: b.end, window: w, leastGap: b.leastGap}
 }
 
 // storedHistogram returns a merged point as its half has stored it, since the engine strips the buckets where it needs only
@@ -114,9 +110,6 @@ func (w HistogramWindow) Correct(result *histogram.FloatHistogram) {
 	if w.leastGap > 0 {
 		stretch(result, w.window, w.End, w.Points, w.leastGap)
 	}
-	if w.scale > 0 && w.scale != 1 {
-		result.Mul(w.scale)
-	}
 }
 
 // A pointKind lets floats and histograms be treated alike.
@@ -129,8 +122,6 @@ type pointKind[P any] struct {
 type basis[P any] struct {
 	points        []P
 	end, leastGap int64
-	// scale is what the result must be multiplied by.
-	scale float64
 	// differs is false if Prometheus's function of the merged points is right.
 	differs, isLedIn bool
 }
@@ -141,23 +132,16 @@ func chooseBasis[P any](p *Pair, w Window, end int64, merged []P, halves [][]P, 
 	}
 	j := junctionWindow[P]{
 		start: end - w.Range, end: end, first: kind.timeOf(merged[0]), last: kind.timeOf(merged[len(merged)-1]),
-		junction: p.firstJunction(w, end), goesOn: p.goesOnAfter(end), isCounter: w.Func != "delta", pointKind: kind, all: p.Junctions,
+		junction: p.firstJunction(w, end), goesOn: p.goesOnAfter(end), isCounter: w.Func != "delta", pointKind: kind,
+	}
+	// The halves' points reach only so far from a junction. In a short window one server does not always have a rate either.
+	if w.Range <= pair.Reach && j.leastSpan() > 0 {
+		if b, ok := j.basis(merged, halves); ok {
+			return b
+		}
 	}
 	interval := pairInterval(p.Takeovers, j.first, j.last)
-	b := basis[P]{points: merged, end: end, leastGap: interval, scale: 1, differs: interval > 0}
-	// The halves' points reach only so far from a junction. In a short window one server does not always have a rate either.
-	if w.Range > pair.Reach || j.leastSpan() <= 0 {
-		return b
-	}
-	if better, ok := j.basis(merged, halves); ok {
-		b = better
-	}
-	b.scale = 1
-	if strings.Contains(trial, "clamp") {
-		b.scale = j.clockCorrection(b.points, halves)
-	}
-	b.differs = b.differs || b.scale != 1
-	return b
+	return basis[P]{points: merged, end: end, leastGap: interval, differs: interval > 0}
 }
 
 // firstJunction is that of a window. Its interval is 0 if there is none.
@@ -179,7 +163,6 @@ func (p *Pair) goesOnAfter(t int64) bool {
 type junctionWindow[P any] struct {
 	start, end, first, last int64
 	junction                model.Junction
-	all                     []model.Junction
 	goesOn, isCounter       bool
 	pointKind[P]
 }
@@ -187,36 +170,10 @@ type junctionWindow[P any] struct {
 // basis is false if the series begins or ends in the window.
 func (j junctionWindow[P]) basis(merged []P, halves [][]P) (_ basis[P], ok bool) {
 	before, ok := j.scrapeBefore(merged[0], halves)
-	if strings.Contains(trial, "leave") && len(merged) > 2 && j.timeOf(merged[1])-j.first < j.junction.Interval*9/10 && j.timeOf(merged[1]) <= j.start+j.junction.Interval && j.last-j.timeOf(merged[1]) >= j.leastSpan() &&
-		(!strings.Contains(trial, "pref") || slices.ContainsFunc(halves[0], func(p P) bool { return j.timeOf(p) == j.timeOf(merged[1]) })) {
-		return basis[P]{points: merged[1:], end: j.end, leastGap: j.junction.Interval, differs: true}, true
-	}
-	if trial == "high" && len(halves) == 2 {
-		var own [2][]P
-		var rise [2]float64
-		whole := 0
-		for i, half := range halves {
-			from, to := j.bounds(half)
-			if own[i] = half[from:to]; to > from {
-				k := j
-				k.first, k.last = j.timeOf(half[from]), j.timeOf(half[to-1])
-				if k.isWhole(own[i]) {
-					whole++
-				}
-				rise[i] = j.valueOf(half[to-1]) - j.valueOf(half[from])
-			}
-		}
-		if whole == 2 && rise[0] >= 0 && rise[1] >= 0 {
-			if rise[1] > rise[0] {
-				own[0] = own[1]
-			}
-			return basis[P]{points: own[0], end: j.end, differs: true}, true
-		}
-	}
 	for _, half := range halves {
 		from, to := j.bounds(half)
 		points := half[from:to]
-		if j.isWhole(points) && !(strings.Contains(trial, "end") && ok && j.isCounter && j.timeOf(points[len(points)-1]) > j.last && slices.ContainsFunc(j.all, func(x model.Junction) bool { return x.T == j.timeOf(points[len(points)-1]) })) && !j.missesARise(points, merged) && !(ok && (j.beginsWithALeap(points, before) || j.repeatsARise(points, before))) {
+		if j.isWhole(points) && !j.missesARise(points, merged) && !(ok && (j.beginsWithALeap(points, before) || j.repeatsARise(points, before))) {
 			return basis[P]{points: points, end: j.end, differs: true}, true
 		}
 	}
@@ -338,55 +295,4 @@ func (j junctionWindow[P]) scrapeBefore(first P, halves [][]P) (before P, ok boo
 		}
 	}
 	return before, ok && earliest-j.timeOf(before) <= j.junction.Interval*3/2 && (j.goesOn || j.end-latest < j.junction.Interval*11/10)
-}
-
-var trial = os.Getenv("CAND")
-
-// clockCorrection is the factor that brings a counter's slope over some points back between the lowest and the highest of
-// the halves' own steps there.
-func (j junctionWindow[P]) clockCorrection(points []P, halves [][]P) float64 {
-	if !j.isCounter || len(points) < 2 {
-		return 1
-	}
-	for i := 1; i < len(points); i++ {
-		if j.valueOf(points[i]) < j.valueOf(points[i-1]) {
-			return 1
-		}
-	}
-	first, last := points[0], points[len(points)-1]
-	lowest, highest, steps := math.Inf(1), 0.0, 0
-	var runs [][2]P
-	for _, half := range halves {
-		from, to := j.bounds(half)
-		if from > 0 && j.start-j.timeOf(half[from-1]) < j.junction.Interval*3/2 {
-			from--
-		}
-		for i := from + 1; i < to; i++ {
-			steps++
-			slope := j.slope(half[i-1], half[i])
-			lowest, highest = min(lowest, slope), max(highest, slope)
-			if j.timeOf(half[i])-j.timeOf(half[i-1]) <= j.junction.Interval*3/2 {
-				runs = append(runs, [2]P{half[i-1], half[i]})
-			}
-		}
-	}
-	slices.SortFunc(runs, func(a, b [2]P) int { return cmp.Compare(j.valueOf(a[0]), j.valueOf(b[0])) })
-	reached := j.valueOf(first)
-	for _, run := range runs {
-		if j.valueOf(run[0]) <= reached {
-			reached = max(reached, j.valueOf(run[1]))
-		}
-	}
-	slope := j.slope(first, last)
-	if strings.Contains(trial, "three") && steps < 3 {
-		return 1
-	}
-	if !(reached >= j.valueOf(last) && slope > 0 && lowest >= 0) {
-		return 1
-	}
-	return min(max(slope, lowest), highest) / slope
-}
-
-func (j junctionWindow[P]) slope(from, to P) float64 {
-	return (j.valueOf(to) - j.valueOf(from)) / float64(j.timeOf(to)-j.timeOf(from))
 }
