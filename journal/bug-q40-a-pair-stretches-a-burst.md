@@ -91,11 +91,13 @@ For `histogram_count` the engine strips the buckets from the merged points. Afte
 
 ## What is still open
 
-A window of over 31 minutes is computed as in version 6. A burst in it can count for about one interval's share more than for one server, which is under 1% at 15 s, and a tenth for an hour at 5 minutes. `TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes` is marked as failing, with 117 where one server has 109. At intervals of over ten minutes, such a window also has the dip of P32 and the hole of Q7.
+A window of over 31 minutes is computed as in version 6, apart from [one case](bug-q48-a-burst-between-two-close-scrapes.md#the-fix). A burst in it can count for about one interval's share more than for one server, which is under 1% at 15 s, and a tenth for an hour at 5 minutes. `TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes` is marked as failing, with 117 where one server has 109. At intervals of over ten minutes, such a window also has the dip of P32 and the hole of Q7.
 
 We tried giving those slow windows the junction's interval, as takeovers do for faster pairs. At 15 minutes that ended the dip over three intervals, and raised the highest burst from 1.38 to 1.96 times one server's. So we left it out.
 
-What is left to try is to carry the halves' points from further off. It is not only a matter of memory. Beyond 31 minutes, a window's edge and its junction can lie on either side of a resharding, in parts of which neither knows of the other. So every pair would have to carry both halves near a resharding, or a resharding would change the answer.
+The stretch cannot be ended without another false page. Where the points fall short, a rate [must dip, stretch a burst or show it for longer](bug-q49-a-pair-shows-a-burst-for-longer.md#why-no-fix-is-possible-for-all-of-it). Over many intervals the stretch is small, and showing bursts for longer is no better. In the [later count](bug-p32-a-pairs-rate-dips.md#wrong-clocks), with true clocks, it made 340 false pages over twelve intervals where stretching made 269, and 254 for 225 over twenty.
+
+For the dip of slow pairs, what is left to try is to carry the halves' points from further off. It is not only a matter of memory. Beyond 31 minutes, a window's edge and its junction can lie on either side of a resharding, in parts of which neither knows of the other. So every pair would have to carry both halves near a resharding, or a resharding would change the answer.
 
 ## How it was attacked
 

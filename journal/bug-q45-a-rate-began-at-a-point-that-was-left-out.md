@@ -16,7 +16,11 @@ We first left out only the junctions after a point that is lower than the prefer
 
 ## The tests
 
-`TestAPairsRateIsNotLedInByAPointThatTheMergeLeftOut` in `internal/query` has both cases. It failed without the fix. Of 30,000 random histories, none now has a highest rate over two or four intervals that is 1.5 times that of version 6. Over eight intervals 20 have. Those that we traced leap in version 6 too, twice, and a window that is led in holds both leaps. That is the [exception for counters that jump](exceptions-for-answers.md).
+`TestAPairsRateIsNotLedInByAPointThatTheMergeLeftOut` in `internal/query` has both cases. It failed without the fix. Of 30,000 random histories, none now has a highest rate over two or four intervals that is 1.5 times that of version 6. Over eight intervals 20 have. Those that we traced leap in version 6 too, twice, and a window that is led in holds both leaps.
+
+## Two leaps in one window
+
+That is no bug of its own. Both leaps are among the merged points, so every version shows each of them, and a range that is an interval longer holds both in version 6 too. The same points come from a single counter with two bursts and a reset between them, for which it is right to count both. So it is the [exception for counters that jump](exceptions-for-answers.md), which are two series and need a label that tells them apart.
 
 ## What it cost
 

@@ -10,15 +10,21 @@ The merge leaves the point at 303 s out, because `irate` would leap. So the rise
 
 ## The fix
 
-A window does not go by a half whose first point is such a junction, and is higher than the scrape before the window. It is led in by that scrape instead, so the rise is shown until 333 s. This begins at cluster version 7, and is for ranges of up to 31 minutes. In a longer one the rise is still shown for up to a quarter of an interval less than by one server, which is part of what is open of Q40.
+A window does not go by a half whose first point is such a junction, and is higher than the scrape before the window. It is led in by that scrape instead, so the rise is shown until 333 s. This begins at cluster version 7.
+
+At first that was only for ranges of up to 31 minutes, and a longer one still showed the rise for up to a quarter of an interval less than one server. The halves' own points reach only that far from a junction. But here the junction is at the window's beginning, so they are at hand. A longer window is now led in too, if it begins at a junction that the merge has left out, and spans less than one server's points.
 
 ## The tests
 
 `TestAPairShowsABurstBetweenTwoCloseScrapesForAnInterval` in `internal/query` failed without the fix. None of the 12,000 bursts is now shown too briefly over two or four intervals, with true clocks or wrong ones, and none for longer than its window.
 
+`TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourAsOneServerDoes` has a longer range, with a half that goes and one that comes. It failed without the second part.
+
 ## What it cost
 
 For a moment, such a window has points of both halves at its ends, and so the error of [P32](bug-p32-a-pairs-rate-dips.md) if their clocks differ.
+
+If each half has a counter of its own, a long window that is led in can [hold one more leap](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#two-leaps-in-one-window). In 3 of 4,000 such histories the highest rate over an hour rose by a tenth or a fifth, and each had been over a hundred times the true one already.
 
 ## How it was attacked
 

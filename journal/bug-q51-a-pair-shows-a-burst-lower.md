@@ -1,6 +1,6 @@
 # Q51: a pair can show a burst lower than one server when a half takes over
 
-**This bug is open.**
+**This bug is open.** No fix is possible without a false page.
 
 ## How it showed
 
@@ -12,9 +12,17 @@ Of 896 such pages that both halves alone would send, the pair lost 53, in cluste
 
 PromQL stretches the rise between a window's first and last points over the whole window. One server's points leave out a whole interval. At a change of half a pair's can leave out less, so they are stretched less.
 
-## What is left to try
+## What failed
 
-Nothing has been built for it. To go by one half in every such window loses whole bursts, as the [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) did. The higher of the two halves' own rates would do where both are whole, and [P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open) could use the same.
+To go by one half in every such window loses whole bursts, as the [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) did.
+
+We built the higher of the two halves' own rates, where both are whole, in the commit "kernel: try four ways to take a pair's rate at a change of half, and count their pages". The marked test passed. In 3,000 random histories with true clocks, the lost pages went from 946 to 918, and the false ones from 1,187 to 1,212. Worse, it put off the sum of many counters that seldom rise, such as those of errors. With no change in traffic, that rose to 1.73 times the true rate over 30 s, and 1.24 times over a minute. So we took it back. `TestTheSumOfAPairsBurstsIsEvenAcrossAChangeOfHalf` fails with it.
+
+## Why no fix is possible
+
+Take the case above, with many counters that each rise once, at evenly spread moments. The evaluation at 297 s has the rises until 285, and that at 327 s those from 311 on. Each has 15 s of them, and doubles them. That leaves 26 s of rises to the evaluation at 312 s. If it doubles them all, their sum is 26/15 of the truth, and a rule about a rise in traffic pages falsely. If it leaves some to a later evaluation, that one is too high instead.
+
+A counter that rises in those 26 s has the same points in a history in which a rule reads it alone, and in one in which its rate is recorded and summed with the others. The first demands 200 of each such counter, and the second 115 on average. We keep the answer that pages nobody falsely, and which is never below the true rise.
 
 ## The test
 

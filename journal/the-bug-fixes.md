@@ -73,6 +73,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [Q10](bug-q10-one-sender-taken-for-a-pair.md) | One sender's two series, and a pair | |
 | [Q26](bug-q26-halves-with-different-intervals.md) | A target that is down, and one that only the faster half has lost | Two merges. Both made new false pages, and one lost real ones |
 | [Q7](bug-q7-pair-looks-like-a-reset.md) | A half whose successor's first point is still to come, and a single server that has stopped | |
+| [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A counter with one burst that a rule reads alone, and one whose rate is summed with many like it | The higher of the halves' own rates. Sums were up to 1.73 times too high |
 
 ### A real attempt failed
 
@@ -99,9 +100,9 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | One entry for all of a request's exemplars. On a thin link it stopped other tenants' writes | Sending entries of a MiB at once, which loses their order |
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
-| [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | Each half's points from further off, which a resharding divides |
-| [P32](bug-p32-a-pairs-rate-dips.md) | Stretching less than an interval. Wrong clocks then made rates far too high | Where the halves overlap, taking each step of a rate from one half |
-| [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | Going by a whole half that begins later. Some bursts were never shown | Deciding for each rise when it leaves the window |
+| [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | For the dip of slow pairs, each half's points from further off, which a resharding divides. The stretch can only be traded for Q49 |
+| [P32](bug-p32-a-pairs-rate-dips.md) | For a counter with uneven steps: the higher of the halves' own rates, which made sums too high. Where the halves do not overlap, no fix is possible | Measuring the clocks' difference over many series |
+| [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | Going by a whole half that begins later, and deciding for each rise when it leaves the window. Some bursts were never shown. For a clock that is behind, refusing a half's last point, which lost pages. For most of it no fix is possible | |
 
 ### Nothing has been built for what is left
 
@@ -110,14 +111,11 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
-| [Q51](bug-q51-a-pair-shows-a-burst-lower.md) | A burst that a pair stretches less than one server | The higher of the halves' own rates. It was found late, and changes every window at a change of half |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 
 ### Remainders that no test shows
 
 Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
 
-- **Pairs with wrong clocks.** A burst can be shown for longer than the window if one half's clock is behind ([Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#with-a-clock-that-is-behind)). A rate can dip, or stretch a burst, if both halves also miss scrapes in one window ([P32](bug-p32-a-pairs-rate-dips.md#what-is-still-open)).
-- **Other cases of pairs.** In a range of over 31 minutes, a burst between two close scrapes is shown for up to a quarter of an interval too briefly ([Q48](bug-q48-a-burst-between-two-close-scrapes.md#the-fix)). If each half has a counter of its own, a window can hold two leaps where it held one ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md#the-tests)).
 
 Some [failed runs](failures-without-a-cause.md) were never traced.

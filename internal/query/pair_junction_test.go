@@ -243,13 +243,90 @@ func TestJunctionsWaitForTheClusterVersion(t *testing.T) {
 
 // The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1.
 func TestAPairsRateIsEvenThoughItsClocksDiffer(t *testing.T) {
-	if knownbug.Open(t, "P32", "the highest rate") {
-		return
-	}
 	p := newPairedNode(t)
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, func(at float64) float64 { return risingCounter(at + 1.5) }, scrapeTimes(15, 4, 900)...)
 	require.InDelta(t, 1, p.at(`max_over_time(rate(n[1m])[8m:1s])`, 600)[0], 0.01, "the highest rate")
+}
+
+// The preferred half is away for five minutes, and the other runs throughout. They overlap everywhere but from the first one's
+// return at 600 s until the other's next scrape, which its clock can put at 622 s.
+func TestAPairsRateIsEvenWhereverItsHalvesOverlap(t *testing.T) {
+	p := newPairedNode(t)
+	for _, offset := range []float64{1, 4, 11} {
+		for _, skew := range []float64{-7, -1.5, 1.5, 7} {
+			scrapes := map[string][]float64{p.preferred: append(scrapeTimes(15, 0, 300), scrapeTimes(15, 600, 900)...), p.other: scrapeTimes(15, offset, 900)}
+			p.sendCounter(rollingRestart{scrapes: scrapes, skew: skew}, "n", fmt.Sprint(offset, " ", skew), risingCounter)
+		}
+	}
+	for _, seconds := range []float64{30, 60, 180} {
+		for _, expr := range waysToIncrease("n", seconds) {
+			all := p.ruleValues(expr, 250.25, 850, 1)
+			require.Len(t, all, 12, expr)
+			for _, s := range all {
+				for _, point := range s.Floats {
+					if point.T < afterEpoch(600) || point.T > afterEpoch(622) {
+						require.InDelta(t, seconds, point.F, 1e-6, "%s of %s at %d", expr, s.Metric, point.T-epoch)
+					}
+				}
+			}
+		}
+	}
+}
+
+// The counter rises by 100 more at 301 s, just after the preferred half's last scrape and just before the other's first. In the
+// second case that half's clock is so slow that the halves seem to overlap.
+func TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock(t *testing.T) {
+	for _, skew := range []float64{0, -7} {
+		p := newPairedNode(t)
+		scrapes := map[string][]float64{p.preferred: scrapeTimes(15, 0, 300), p.other: scrapeTimes(15, 305, 900)}
+		p.sendCounter(rollingRestart{scrapes: scrapes, skew: skew}, "n", "h", func(at float64) float64 { return risingCounter(at) + 100*min(1, math.Floor(at/301)) })
+		for _, expr := range waysToIncrease("n", 60) {
+			require.Greater(t, p.only(expr, 340), 160.0, "%s with a skew of %v", expr, skew)
+		}
+	}
+}
+
+// The other half's clock is 1.5 s slow. Either half alone has a rate of exactly 1, also for the counter whose steps are uneven.
+func TestAPairsRateIsEvenWhereItsHalvesOwnStepsDoNotShowAWrongClock(t *testing.T) {
+	if knownbug.Open(t, "P32", "the largest error") {
+		return
+	}
+	uneven := func(at float64) float64 { return risingCounter(at) + 2*math.Sin(2*math.Pi*at/45) }
+	for name, c := range map[string]struct {
+		preferred, other []float64
+		valueAt          func(float64) float64
+	}{
+		"the halves do not overlap": {scrapeTimes(15, 0, 300), scrapeTimes(15, 305.5, 900), risingCounter},
+		"the preferred half begins": {scrapeTimes(15, 300, 900), scrapeTimes(15, 5.5, 900), risingCounter},
+		"the steps are uneven":      {scrapeTimes(15, 0, 300), scrapeTimes(15, 5.5, 900), uneven},
+	} {
+		p := newPairedNode(t)
+		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: c.preferred, p.other: c.other}, skew: -1.5}, "n", "h", c.valueAt)
+		assert.InDelta(t, 0, p.only(`max_over_time(abs(rate(n[1m]) - 1)[8m:1s])`, 600), 0.01, "the largest error if %s", name)
+	}
+}
+
+// If both halves miss a scrape at about the same time, nobody has scraped for over an interval. PromQL then dips, and stretches a
+// burst, as it does for one server that has missed a scrape.
+func TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes(t *testing.T) {
+	p := newPairedNode(t)
+	r := rand.New(rand.NewPCG(19, 20))
+	missingOne := func(offset float64, missed int) []float64 {
+		return slices.Delete(scrapeTimes(15, offset, 900), missed, missed+1)
+	}
+	for host := range 100 {
+		burstAt := 200 + 4*float64(host)
+		burst := func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/burstAt)) }
+		pair := rollingRestart{scrapes: map[string][]float64{p.preferred: missingOne(0, 26), p.other: missingOne(float64(r.IntN(15)), 25+r.IntN(3))}, skew: float64(r.IntN(15) - 7)}
+		for name, h := range map[string]rollingRestart{"pair": pair, "alone": {scrapes: map[string][]float64{p.preferred: pair.scrapes[p.preferred]}}} {
+			p.sendCounter(h, "even_"+name, fmt.Sprint(host), risingCounter)
+			p.sendCounter(h, "burst_"+name, fmt.Sprint(host), burst)
+		}
+	}
+	for _, expr := range []string{`-min(min_over_time(rate(even_%s[1m])[8m:1s]))`, `max(max_over_time(increase(burst_%s[3m])[8m:1s]))`} {
+		require.LessOrEqual(t, p.only(fmt.Sprintf(expr, "pair"), 750), p.only(fmt.Sprintf(expr, "alone"), 750)+1e-6, expr)
+	}
 }
 
 func TestAPairStretchesABurstOverAnHourNoMoreThanOneServerDoes(t *testing.T) {
@@ -336,6 +413,50 @@ func secondsOfABurst(t *testing.T, window int, burstAt float64, other []float64)
 // The other half begins 3 s after the preferred one's last scrape. A rule that is evaluated every 15 s must not miss the burst.
 func TestAPairShowsABurstBetweenTwoCloseScrapesForAnInterval(t *testing.T) {
 	require.GreaterOrEqual(t, secondsOfABurst(t, 30, 302, scrapeTimes(15, 303, 900)), 15, "the seconds of the burst")
+}
+
+// The merge leaves out the other half's point beside the preferred one's last or first, which are a minute apart.
+func TestAPairShowsABurstBetweenTwoCloseScrapesOverAnHourAsOneServerDoes(t *testing.T) {
+	for burstAt, scrapes := range map[float64][2][]float64{
+		6030: {scrapeTimes(300, 0, 6000), scrapeTimes(300, 6060, 12_000)},
+		5970: {scrapeTimes(300, 6000, 12_000), scrapeTimes(300, 240, 5940)},
+	} {
+		p := newPairedNode(t)
+		h := rollingRestart{scrapes: map[string][]float64{p.preferred: scrapes[0], p.other: scrapes[1]}}
+		p.sendCounter(h, "n", "h", func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/burstAt)) })
+		for _, expr := range waysToIncrease("n", 3600) {
+			require.Equal(t, 55, len(p.graph(expr+" > 0", 5010, 11_010, 60)), "the minutes for which %s has the burst at %v", expr, burstAt)
+		}
+	}
+}
+
+// Each counter rises once, and one does so in every second. A fix of how high or for how long a pair shows one burst must not
+// put their sum off, which is 1 for either half alone.
+func TestTheSumOfAPairsBurstsIsEvenAcrossAChangeOfHalf(t *testing.T) {
+	for _, offset := range []float64{4, 11} {
+		p := newPairedNode(t)
+		for burstAt := 200.5; burstAt < 400; burstAt++ {
+			burst := func(at float64) float64 { return 1e6 + min(1, math.Floor(at/burstAt)) }
+			p.send("n", fmt.Sprint(burstAt), p.preferred, burst, scrapeTimes(15, 0, 300)...)
+			p.send("n", fmt.Sprint(burstAt), p.other, burst, scrapeTimes(15, offset, 900)...)
+		}
+		for _, expr := range []string{`sum(rate(n[30s]))`, `sum(rate(n[1m]))`} {
+			for _, point := range p.ruleValues(expr, 290, 380, 1)[0].Floats {
+				require.InDelta(t, 1, point.F, 1e-6, "%s at %d, with an offset of %v", expr, point.T-epoch, offset)
+			}
+		}
+	}
+}
+
+// The other half's clock is 5 s slow, so its point at 298 s has a burst that the preferred half's first, at 300 s, lacks.
+func TestAPairShowsABurstNoLongerThanItsWindowThoughAClockIsBehind(t *testing.T) {
+	if knownbug.Open(t, "Q49", "the evaluations with the burst") {
+		return
+	}
+	p := newPairedNode(t)
+	scrapes := map[string][]float64{p.preferred: scrapeTimes(15, 300, 900), p.other: scrapeTimes(15, 3, 900)}
+	p.sendCounter(rollingRestart{scrapes: scrapes, skew: -5}, "n", "h", func(at float64) float64 { return 1e6 + 100*min(1, math.Floor(at/302)) })
+	require.LessOrEqual(t, len(p.graph(`increase(n[1m]) > 0`, 254, 404, 15)), 4, "the evaluations with the burst")
 }
 
 // One server has a burst for 45 s, so a rule with a `for` of that length ignores it.
