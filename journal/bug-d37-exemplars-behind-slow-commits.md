@@ -24,7 +24,7 @@ Starting both at once would have been simpler. But then every retry of a tenant 
 
 Each MiB of one request's exemplars, which is about 3,000, is a commit of its own, and those come in a row. So a request with 2 MiB is stuck while commits take over 4 s, and one with 4 MiB while they take over 2 s. It gets 503 and holds the watermark, so nothing is lost and nobody is paged. Smaller requests get through, and so does any if `exemplar_bytes` is 1 MiB or less.
 
-The entries could be sent at once. We have not built that. They would be stored in any order, so that a newer exemplar could make room for an older one. And a waiting request would hold up to three times `exemplar_bytes` where it holds 3 MiB, which is more than the fix of [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md) can count.
+The entries could be sent at once. We have not built that. They would be stored in any order, so that a newer exemplar could make room for an older one. And a waiting request would hold up to three times `exemplar_bytes` where it holds 3 MiB, which is more than the fix of [D35](bug-d35-waiting-exemplars-took-uncounted-memory.md) can count. They would also queue megabytes on a thin link, as in [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md).
 
 ## The tests
 

@@ -41,7 +41,7 @@ Each node sees the same messages at the same times of its own monotonic clock. O
 
 `TestAStreamOfDeletionsShutsOutNoFarWriteOfTheirOwnSeries` in `internal/intake` was the marked test, and asserts what it did. It and `TestAStreamOfDeletionsShutsOutNoSlowExemplarOfTheirOwnSeries` fail without the fix. `TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite` in `internal/partition` guards that the longer wait ends, and that a write from before the call is still refused.
 `TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds` was marked next, and passes unchanged. It and `TestAStreamOfDeletionsShutsOutNoPointOfTheirOwnSeriesThatTakesSeconds` fail with a fixed wait of 3 s.
-`TestDeletionsWaitLongerForASlowerWriteButNotForEver` and `TestLongDeletionsThatHaveWaitedLongestAreStillToldApart` are in `internal/partition`. The longer time for a deletion has no test but the run above.
+`TestDeletionsWaitLongerForASlowerWriteButNotForEver` and `TestLongDeletionsThatHaveWaitedLongestAreStillToldApart` are in `internal/partition`. The longer time for a deletion has no test but the run above. The fault run with seed 11, which deletes series, kept its promises with the fix.
 
 ## What it cost
 
