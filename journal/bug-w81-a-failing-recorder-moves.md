@@ -17,6 +17,7 @@ The gap of a rule that has left its group lasts for as long as its last points a
 A query that fails for a limit counts as yes.
 
 A series that was left out has no such point. So from cluster version 8 each recording rule keeps when it has had results: the first, and its latest run of failures. The gap also lasts while another rule of its metric has had none since the gap's end, and the reader asks that rule's partition.
+A slow rule that works, but has had no window since, may be taking over or may only share the metric. The reader evaluates it for the gap's end, and is held if that gives a series which is not stored.
 A rule that was made after the old one had left, by more than an interval and the tenant's lateness, was handed no series and does not count. If a rule has failed twice, nothing is known of the time before it last resumed, and a reader that is so far behind is held.
 
 The gap itself says in which window its rule last had a result. A reader then looks for points of just that time, and does not take those of a slower rule for them. If that window is after the gap, the rule has replaced its short points itself, and nothing is asked.
@@ -33,7 +34,7 @@ Until the upgrade is finalized, an alert can page up to five minutes too soon if
 
 `TestNoReaderGoesByTheShortLastPointsOfAFailingRecorderThatMoves`, in `internal/ruler`, edits the old group, deletes it, and has the catalog finish nothing. It pages without a fix. Each case also demands the page for the metric's absence once its points are gone.
 `TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` pages with the first fix alone. So do the slow successor, the offset and the rule without any stored series of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced`.
-`TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric` showed the case of a shared metric, and was marked as expected to fail until version 8. `TestAReaderWaitsForTheFirstResultOfAMovedRecordersSuccessor` has other successors, restarts, and a reader that is behind.
+`TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric` showed the case of a shared metric, and was marked as expected to fail until version 8. `TestAReaderWaitsForTheFirstResultOfAMovedRecordersSuccessor` has other successors, restarts, and a reader that is behind. `TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver` pages unless the slow rule is evaluated.
 `TestAReaderOfAMovedRecorderGoesOnUnlessASuccessorOwesAResult` and `TestTheOldPointsOfASlowerRecorderDoNotProlongAnInheritedGap` are the other side, and the second misses its page without the gap's `result`. `TestNoResultsAreKeptBeforeTheUpgradeIsFinalized` has version 7.
 No test has a merged gap, early evaluation or real processes in those five minutes.
 
@@ -43,6 +44,7 @@ One more query for each reader of the metric in each window, for five minutes af
 They are held for that long too if another rule of the metric fails throughout, even one that has nothing to do with the move. The old series would then go on as well.
 
 Version 8 has a rule's `results`, a gap's `result` in the rule state and the catalog, and the request `alert.recordings`. Each recording rule adds about 20 bytes to the log in its first window, and when it begins or ceases to fail.
+Until a slow rule of the metric has had its next window, each group that reads it parses that rule's group and evaluates the rule, in each of its own windows.
 A reader that evaluates windows from before the upgrade was finalized knows of no results then, and is held for the five minutes.
 
 ## What failed first

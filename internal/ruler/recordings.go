@@ -39,6 +39,15 @@ func (s *step) recordingsOf(ctx context.Context, id uint64) (rules.Recordings, e
 	return known, nil
 }
 
+// recordersOf implements rules.Successors.Recorders.
+func (s *step) recordersOf(id uint64, metric string) []*rules.Rule {
+	g, err := parse(s.cfg.Processors, s.tenantGroups.entries[id].source)
+	if err != nil {
+		return nil // A revision that is not valid records nothing.
+	}
+	return g.RecordersOf(metric)
+}
+
 func (s *Scheduler) serveRecordings(_ context.Context, _ rpc.NodeID, request recordingsRequest) (rules.Recordings, error) {
 	if r := (*s.replicas.Load())[request.Partition]; r != nil {
 		if g := r.Rules().Group(request.Group); g != nil && g.Next >= request.Next {

@@ -100,6 +100,40 @@ func TestAReaderOfAMovedRecorderGoesOnUnlessASuccessorOwesAResult(t *testing.T) 
 	}
 }
 
+// The second recorder is slow. Just after one of its windows it is edited to take over host y, or host y begins and is its own too.
+func TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver(t *testing.T) {
+	for name, edited := range map[string]bool{"it is edited": true, "the series is new to it": false} {
+		t.Run(name, func(t *testing.T) {
+			for _, full := range []bool{false, true} {
+				bubble.Test(t, func(t *testing.T) {
+					w := newWorld(t, "http://a")
+					w.send(`other{host="z"} 0-1200=1`)
+					w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+					slow := recorderOfY
+					if edited {
+						slow = recorderOfOther
+					}
+					w.load(`{name: slow, interval: 5m, rules: [`+slow+`]}`, 0)
+					w.load(`{name: reader, interval: 20s, rules: [`+missingY+`]}`, 1)
+					w.runTo(40)
+					window := int((w.nodes[0].replicas[0].state.Group(2).Next - w.epoch) / 1000)
+					w.send(fmt.Sprintf(`load{host="y"} %d-1200=1`, window+25))
+					w.runTo(window + 25)
+					w.fail("headroom", full)
+					pages := w.runTo(window + 90)
+					if edited {
+						w.load(`{name: slow, interval: 5m, rules: [`+recorderOfBoth+`]}`, 0)
+					}
+					w.delete("g")
+					pages += w.runTo(window + 130)
+					w.fail("headroom", false)
+					assert.Empty(t, pages+w.runTo(window+800), "a false page when full is %v", full)
+				})
+			}
+		})
+	}
+}
+
 // The rule that leaves has taken its gap over from its input. A slow rule of the same metric has its last point in that gap.
 func TestTheOldPointsOfASlowerRecorderDoNotProlongAnInheritedGap(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

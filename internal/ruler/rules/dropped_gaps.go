@@ -69,7 +69,7 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 			}
 			lasts := seen || err != nil
 			if !lasts {
-				if lasts, err = w.awaitsSuccessor(ctx, w.dependencyGaps[i], s, o.gap.End()); err != nil {
+				if lasts, err = w.awaitsSuccessor(ctx, store, w.dependencyGaps[i], s, o.gap.End()); err != nil {
 					return err
 				}
 			}

@@ -2,9 +2,14 @@ package rules
 
 import (
 	"context"
+	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
 )
 
 // When a recording rule leaves its group, its series go on for five minutes, unless the other rules of its metric replace or end them.
@@ -38,6 +43,8 @@ func RecordingsOf(state *rulestate.Group) Recordings {
 type Successors struct {
 	// Of returns those of a group that the window depends on, as of that window or later.
 	Of func(ctx context.Context, group uint64) (Recordings, error)
+	// Recorders returns the rules by which such a group now records a metric.
+	Recorders func(group uint64, metric string) []*Rule
 	// Lateness is how long after a rule has left another may be made, and still be handed its series.
 	Lateness time.Duration
 }
@@ -46,7 +53,7 @@ type Successors struct {
 func (w *Window) SetSuccessors(s Successors) { w.successors = &s }
 
 // awaitsSuccessor reports whether a rule that may have been handed the series of a gap has had no result between the gap's end and a time.
-func (w *Window) awaitsSuccessor(ctx context.Context, o ShortOutput, s selector, at int64) (bool, error) {
+func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput, s selector, at int64) (bool, error) {
 	if w.successors == nil || at > max(o.gap.Cause, o.gap.Result)+lookback.Milliseconds() {
 		return false, nil
 	}
@@ -70,12 +77,60 @@ func (w *Window) awaitsSuccessor(ctx context.Context, o ShortOutput, s selector,
 			if !defined && !ceases {
 				r.Since = known.Last // The group has yet to come to the revision that adds it.
 			}
-			if r.Since <= madeBy && !r.Results.WorkedBetween(o.gap.End(), at) {
+			switch {
+			case r.Since > madeBy:
+			case !r.Results.WorkedBetween(o.gap.End(), at):
 				return true, nil
+			case known.windowAfter(o.gap.End(), f.Interval) >= at:
+				if owes, err := w.owesSeries(ctx, store, debt{id, name, o.gap.End(), at}); owes || err != nil {
+					return owes, err
+				}
 			}
 		}
 	}
 	return false, nil
+}
+
+// windowAfter returns the first window after a time, of a group with the given interval.
+func (r Recordings) windowAfter(t int64, interval time.Duration) int64 {
+	step := max(interval.Milliseconds(), 1)
+	return t + 1 + ((r.Last-t-1)%step+step)%step
+}
+
+// A debt is what a group would have recorded of a metric at a gap's end, and is not stored at a later time.
+type debt struct {
+	group   uint64
+	metric  string
+	end, at int64
+}
+
+// owesSeries reports whether there is any. It tells a slow rule that takes over at its next window from one that only shares the metric.
+// If a query fails by its own fault, there may be.
+func (w *Window) owesSeries(ctx context.Context, store Store, d debt) (bool, error) {
+	if owes, asked := w.debts[d]; asked {
+		return owes, nil
+	}
+	owed, err := seriesOf(ctx, store, w.successors.Recorders(d.group, d.metric), d.end)
+	if len(owed) > 0 {
+		var stored promql.Vector
+		stored, err = newestOf(ctx, store, d.metric, d.at)
+		for _, s := range stored {
+			delete(owed, string(model.FromPrometheus(s.Metric)))
+		}
+	}
+	if err != nil && !isFault(err) {
+		return false, err
+	}
+	w.debts[d] = len(owed) > 0 || err != nil
+	return w.debts[d], nil
+}
+
+func newestOf(ctx context.Context, store Store, metric string, at int64) (promql.Vector, error) {
+	expr, err := query.Prepare(fmt.Sprintf("{__name__=%q}", metric))
+	if err != nil {
+		return nil, fault{err}
+	}
+	return instant(ctx, store, expr, at)
 }
 
 // recordingsOf asks each group once for all of the window's rules.

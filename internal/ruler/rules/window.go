@@ -100,6 +100,7 @@ type Window struct {
 	succession      Succession
 	successors      *Successors
 	recordings      map[uint64]Recordings
+	debts           map[debt]bool
 	// retiring has the series of retired rules, by the last rule of the group that still records their metric.
 	// That rule may take them over, so their stale markers wait for it.
 	retiring map[*Rule][]model.Labels
@@ -110,7 +111,7 @@ type Window struct {
 // NewWindow begins the window state.Next. The state must be of the group's revision.
 func NewWindow(g *Group, state *rulestate.Group, graph *Graph, external External) *Window {
 	w := &Window{group: g, state: state, external: external, out: output{at: state.Next, graph: graph}, gaps: map[*Rule]rulestate.Gap{}}
-	w.recorded, w.recordings = map[*Rule]bool{}, map[uint64]Recordings{}
+	w.recorded, w.recordings, w.debts = map[*Rule]bool{}, map[uint64]Recordings{}, map[debt]bool{}
 	if gaps := state.Gaps(); len(gaps) > 0 {
 		for _, r := range g.Rules {
 			if gap, ok := gaps[r.Key]; ok {
