@@ -36,6 +36,9 @@ In `block`, `TestMilestonesLeadFromEveryVersionToTheLastThatWasSaved` and `TestA
 
 The earlier steps have `TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone`, `TestALateWriteOfThePointerDoesNotHideTheNextList` and `TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList`, which run at versions 7 and 8.
 
+The story itself was not played on real nodes. With milestones, `tidemark-lab verify --bucket --block-duration 2s --delete` kept every promise with seed 6810, and the fault test of an upgrade passed.
+The scenario `upgrade` from a build of version 7, with those flags, `--speed 1` and seed 6811, broke promise 5: six pages were up to 189 s late after a run of restarts. The commit before this fix did the same with that seed. Both runs were ended after five minutes, and their cause was not traced.
+
 ## What it cost
 
 A new kind of object. A partition at version 100,000 has about 25, and as many for each earlier ID of which it has blocks. A save writes and reads back one or a few, and a leader's first save all. Each is deleted in its time. A new leader reads about ten names once, and a restore as many for each list. Before version 8, each save makes one more read, and so does each listing of a leader that did not choose the ID.
