@@ -232,9 +232,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [L94](bug-l94-a-former-clusters-volume.md): a former cluster's unmounted volume kept every later one from starting afresh.
 - [L95](bug-l95-a-lone-node-did-not-stop.md): a node that was alone did not stop while its folder for state hung.
 - [L96](bug-l96-the-mark-stayed-at-the-old-address.md): a first node that had grown at another peer address no longer rejoined from a copy of its running disk.
-- [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md): nor does one whose copy is from before there were marks. Trusting such a disk lost writes, so the wait is kept as a cost.
+- [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) **(open)**: nor does one whose copy is from before there were marks. Trusting such a disk lost writes, and no rule can do both.
 - [L100](bug-l100-a-mark-that-was-left-behind.md): a mark that a growth had left behind vouched for a restored process, whose writes were discarded.
 - [L101](bug-l101-a-move-after-the-growth.md): a first node that had moved to another peer address after it grew no longer rejoined from a copy of its running disk.
+- [L102](bug-l102-a-mark-in-two-files.md): a mark that a crash had left in two files vouched for a restored process.
 - [L80](bug-l80-a-copy-at-the-same-addresses.md): a recovery still repeated the deletions of a copy that had the original's addresses.
 - [L81](bug-l81-a-sole-survivor-confirms-no-retention.md): the sole survivor of a recovery answered 503 to a change of retention.
 - [L84](bug-l84-a-late-handover-is-repeated.md): with a slow disk, a handover that had deposed its leader for nothing was repeated at once.
@@ -291,9 +292,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md): a leader with an old limit evicted exemplars that had been acknowledged.
 - [Z32](bug-z32-a-large-write-at-a-paused-node.md): a large write that a proxy kept open at a paused node brought a deleted point back.
 - [Z33](bug-z33-long-deletions-shut-out-other-series.md): long or many deletions shut out a tenant's slow writes of other series.
-- [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md): a stream of deletions shut out a slow write of the same series.
+- [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) **(open)**: a stream of deletions shut out a slow write of the same series. Its retry now gets through, but can be late.
 - [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md): one large entry of exemplars stopped other tenants' writes on a thin link.
 - [Z36](bug-z36-reading-the-headers-lost-a-writes-date.md): with TLS or small packets, a large write that had waited at a paused node looked new, and could bring deleted points back.
+- [Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md): a stream of deletions still shut out a far sender that retries only every half minute.
 
 ### Late data
 

@@ -31,4 +31,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader followed the mark through each step of a growth, and found that a crash in the middle leaves it in both files: [L102](bug-l102-a-mark-in-two-files.md).

@@ -30,4 +30,4 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader ran the tests on real processes again. By reading they tried a cluster that shrinks and grows again at either address, and machines that share a home, and found only [L102](bug-l102-a-mark-in-two-files.md).

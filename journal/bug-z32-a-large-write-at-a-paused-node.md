@@ -21,6 +21,8 @@ So it is a [later write](bug-z19-abandoned-write.md#what-cannot-be-told-apart), 
 
 A node could refuse whatever has come during a pause. That would promise nothing more, since no client can know whether its proxy had passed on the first byte.
 
+A second reader agrees with this and with the argument about proxies. They took a clause out of the page on deleting again, which said that every write that is still being sent is a later one. A running node dates such a write by its headers and refuses it, and the promise needs no exception for a write that has not yet reached a node.
+
 ## The tests
 
 `TestALargeWriteThatAProxyKeepsOpenBringsNoDeletedPointBack` in `test/cluster` fails without the fix. With it, it passed 30 times of 30 on busy cores.

@@ -14,7 +14,7 @@ A replica remembered 8 KiB of a tenant's deletions, and took the rest to name ev
 
 The deletions of the last 9 s have a MiB. That is as long as a running node keeps a request, so older ones can refuse a write once, and not its retry. A timer gives the room back. A node's replicas share one copy of each deletion.
 
-Beyond a MiB it is as before, which is part of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md).
+Beyond a MiB such a write is refused as before, and the tenant's deletions then [wait for its retry](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md).
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # Z34: a stream of deletions shut out a slow write of the same series
 
-The fix of [Z19](bug-z19-abandoned-write.md) caused it, and no release had it.
+The fix of [Z19](bug-z19-abandoned-write.md) caused it, and no release had it. No write is shut out any more, but the bug is open for [one that is stored too late](#what-is-left).
 
 ## How it showed
 
@@ -12,7 +12,7 @@ A deletion waits 250 ms for the writes that are under way. A write that takes lo
 
 ## The fix
 
-Once a leader has refused a write that was over 250 ms old, the tenant's deletions wait longer there: three times the write's age, but from 3 to 9 s. That lasts for three such waits, and holds for those that are already waiting too. The retry then either gets ahead of a deletion, or is clearly later than its call.
+Once a leader has refused a write that was over 250 ms old, the tenant's deletions wait longer there: three times the write's age, but from 3 to 9 s. That lasts for three such waits, or [longer for a sender that retries seldom](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md), and holds for those that are already waiting too. The retry then either gets ahead of a deletion, or is clearly later than its call.
 A running node keeps no request for over 9 s, which is why the wait grows no further. The rule for refusing is as it was, and nothing is dropped, so a wrong guess still costs only time.
 
 A deletion of series now has 19 s in place of 10, so that it does not fail for its own wait. A leader's room for recent deletions goes by when it noted them, since their calls can be 9 s older.
@@ -28,7 +28,9 @@ On three real nodes, two clients deleted a metric without a pause. A third wrote
 
 Now no two were refused in a row, and the deletions that we printed, which were one client's, all got 204. So did deletions through the node with 600 ms, which took up to 12.9 s.
 
-## Why the first try is refused
+## What is left
+
+The first try is still refused, and so is one whenever the longer wait has ended, or at a new leader. If each try takes seconds, the two take over the 10 s of promise G16. Only deletions that always wait for 9 s would prevent that, and we did not build those.
 
 A write that overlaps a deletion may be ordered before it, so a leader could leave out the named points and acknowledge the rest. We did not build that. It would help a write that waited at its intake, but not one on a link whose round trip is longer than a deletion lasts. Take a deletion at the leader, and a round trip of 4 s:
 
@@ -42,11 +44,11 @@ Each node sees the same messages at the same times of its own monotonic clock. O
 `TestAStreamOfDeletionsShutsOutNoFarWriteOfTheirOwnSeries` in `internal/intake` was the marked test, and asserts what it did. It and `TestAStreamOfDeletionsShutsOutNoSlowExemplarOfTheirOwnSeries` fail without the fix. `TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite` in `internal/partition` guards that the longer wait ends, and that a write from before the call is still refused.
 `TestAStreamOfDeletionsShutsOutNoWriteOfTheirOwnSeriesThatTakesSeconds` was marked next, and passes unchanged. It and `TestAStreamOfDeletionsShutsOutNoPointOfTheirOwnSeriesThatTakesSeconds` fail with a fixed wait of 3 s.
 `TestDeletionsWaitLongerForASlowerWriteButNotForEver` and `TestLongDeletionsThatHaveWaitedLongestAreStillToldApart` are in `internal/partition`. The longer time for a deletion has no test but the run above. The fault run with seed 11, which deletes series, kept its promises with the fix.
+`TestAWriteThatTakesSecondsIsTakenInTimeDuringDeletionsOfItsSeries` shows what is left, and is marked as expected to fail.
 
 ## What it cost
 
 For 9 to 27 s after such a refusal, each of the tenant's deletions takes from 3 to 9 s. One write that has waited for 3 s at a paused node is enough for the longest. A node works on two of the tenant's at a time, so more of those that queue can get 503.
-The slow sender still gets one 503 whenever that time has passed, and at a new leader. If each of its tries takes seconds, those two can take over 10 s together.
 A deletion of series whose partition has no majority gets its 503 after 19 s. A node of an earlier build still gives it 10 s, so there it can get 503 for the wait.
 
 ## What failed first
@@ -55,6 +57,9 @@ A fixed wait of 3 s, for 9 s. A write that took longer with its round trips was 
 
 ## How it was attacked
 
-The wait that grows with the write's age has had no second reader. One attacked the fixed wait. They had a deletion that waits 250 ms pass one that waits 3 s, on a fake clock. A write from before either call was refused, and one from after both was not. The slow one is then dated just after the quick one, which can only refuse more. `TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls` keeps that, and fails if the dates are not kept in order.
+A second reader attacked the fixed wait. They had a deletion that waits 250 ms pass one that waits 3 s, on a fake clock. A write from before either call was refused, and one from after both was not. The slow one is then dated just after the quick one, which can only refuse more. `TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls` keeps that, and fails if the dates are not kept in order.
 
 The rest they only read, and they ran no real processes. Followers and a new leader date a deletion by the short wait, which is never too early. A deletion that is sent to a leader again keeps its first date, and waits again. The longer wait holds no lock, and no place that another tenant needs, so a tenant can slow only its own deletions.
+
+Another attacked the wait that grows, and found [Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md), and that promise G16 is still broken. On a fake clock they had up to 60 clients delete at once with selectors of 45 KiB, and up to 20 with 600 KiB. Of eight far writes of other series, only the first was refused each time.
+They also ran one real node of 755861b2 with two of this build, and left a write at a paused node of each kind. It got 503, and the point stayed deleted. The next deletions took up to 9.3 s, and got 204 through either build.

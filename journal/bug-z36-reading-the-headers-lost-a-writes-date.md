@@ -31,4 +31,7 @@ Nothing.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader left 90 writes at a paused node of three real ones, over TLS, and deleted their point through another. They had from 50 bytes to 2 MiB, plain or chunked, with three sizes of packet, on connections that had carried nothing, a small write or a large one.
+With the fix each got 503, and the next write on its connection got 204. With the new check taken out, four got 204, and the deleted point was back.
+
+The node offers no HTTP/2. The package builds for macOS, where no write has a date. Pipelined requests and connections that are half closed or reset they only read: the date is dropped between requests, and a failed call gives none.

@@ -1363,7 +1363,9 @@ A second reader agrees. The first case has the old steps, and all keep the old d
 ## A disk without a mark
 
 `TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark` demanded that a disk without a mark be discarded, though its log ends where no run did. A restored process of such a build leaves the same disk with acknowledged writes on it, which promise O5 says are kept ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md)).
-`TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` takes its place, with the opposite demand. The end of `requireRestoredProcessKeepsWrites` became `requireDiskKept`, with the same steps. No second reader has checked this yet.
+`TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` takes its place, with the opposite demand. The end of `requireRestoredProcessKeepsWrites` became `requireDiskKept`, with the same steps.
+
+A second reader agrees that the new test is right, and that both cannot pass. But the old one was not wrong, since promise G18 demands what it did. So it is back with its steps and its demand, marked for L97. It first reads the node's verdict in its log, so that it fails at once.
 
 ## A copy and the records of deletions
 

@@ -43,6 +43,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L19](bug-l19-volume-saved-as-a-node-left.md) | A machine that was rolled back, and a power cut | A sync outside the volume for each write. One hung folder stopped all writes |
 | [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) | The same with one replica, and a restart | Waiting for a member. A node that had only restarted no longer served |
 | [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start. A process that is restored with an old folder for state, and the one that was saved | |
+| [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) | A copy of a running disk without a mark, and the disk of a restored process that took writes | Trusting such a disk. That discarded acknowledged writes |
 | [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
 | [L11](bug-l11-recover-brings-back-deletions.md) | A deletion that no survivor knows of, and none | |
@@ -96,6 +97,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
 | [C6](bug-c6-starved-start.md) | Two ways to keep the rush from the logs. Neither helped | A cheaper start, or opening first the partitions that are awaited |
 | [C34](bug-c34-a-stop-on-slow-disks.md) | A longer wait for the handover. It did not help on the slowest disks | Timeouts that follow the time of a sync |
+| [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | Deletions that wait longer once a write has been refused. The retry gets through, but two tries can take over 10 s | Deletions that always wait for 9 s, which every tenant would pay for |
 | [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | One entry for all of a request's exemplars. On a thin link it stopped other tenants' writes | Sending entries of a MiB at once, which loses their order |
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |

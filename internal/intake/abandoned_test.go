@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
@@ -197,6 +198,33 @@ func TestAStreamOfDeletionsShutsOutNoPointOfTheirOwnSeriesThatTakesSeconds(t *te
 			time.Sleep(5 * time.Second)
 		}
 	})
+}
+
+// Promise G16 gives it 10 s, and the first try is refused.
+func TestAWriteThatTakesSecondsIsTakenInTimeDuringDeletionsOfItsSeries(t *testing.T) {
+	if knownbug.Open(t, "Z34", "the write was taken too late") {
+		return
+	}
+	writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+		c.keepExemplars()
+		c.exemplars.takes = 7 * time.Second
+		began := time.Now()
+		c.postUntilTaken(t, traced("load"))
+		require.Less(t, time.Since(began), 10*time.Second, "the write was taken too late")
+	})
+}
+
+// Telegraf and the OpenTelemetry Collector wait for that long, whatever Retry-After says.
+func TestAStreamOfDeletionsShutsOutNoFarSenderThatRetriesSeldom(t *testing.T) {
+	for _, pause := range []time.Duration{30 * time.Second, time.Minute} {
+		writeDuringDeletions(t, "load", func(t *testing.T, c *cluster) {
+			point := hosts("load", 0, 1, time.Now(), 1)
+			for tries := 1; c.post("team", point).Code != 204; tries++ {
+				require.Less(t, tries, 3, "every try was refused")
+				time.Sleep(pause)
+			}
+		})
+	}
 }
 
 func (c *cluster) postUntilTaken(t *testing.T, series []prompb.TimeSeries) {

@@ -58,7 +58,7 @@ func (r *Replica) followUnlessOvertaken(ctx context.Context, e *exemplarspb.Entr
 		if named, err := r.WouldDelete(ctx, overtakers, series); err != nil {
 			return err
 		} else if named {
-			r.NoteOvertaken(string(e.Tenant), time.Since(reachedAfter))
+			r.NoteOvertaken(string(e.Tenant), minT, time.Since(reachedAfter))
 			return errOvertaken
 		}
 		reachedAfter = overtakers.CalledBy()

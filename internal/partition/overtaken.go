@@ -61,6 +61,14 @@ type datedDeletions struct {
 type yield struct {
 	grace time.Duration
 	until time.Time
+	// refused has the last writes that were overtaken.
+	refused []refusedWrite
+}
+
+// A refusedWrite is known by the time of its oldest point, which its retry has too.
+type refusedWrite struct {
+	minT int64
+	at   time.Time
 }
 
 func (y yield) graceNow() time.Duration {
@@ -137,18 +145,29 @@ func (ds *datedDeletions) grace(tenant string) time.Duration {
 	return ds.yields[tenant].graceNow()
 }
 
-// NoteOvertaken is told how long a write that is refused for a deletion has been under way. If that is too long for it to get
-// ahead of the tenant's next deletions, those wait longer.
-func (r *Replica) NoteOvertaken(tenant string, age time.Duration) {
+// NoteOvertaken is told the oldest point's time of a write that is refused for a deletion, and how long that write has been
+// under way. If that is too long for it to get ahead of the tenant's next deletions, those wait longer.
+func (r *Replica) NoteOvertaken(tenant string, minT int64, age time.Duration) {
 	// The age lacks the write's last way here, and the retry may be slower, or come after a pause.
 	const margin = 3
+	const remembered, longestPause = 64, 10 * time.Minute
 	ds := &r.datedDeletions
 	ds.mu.Lock()
 	defer ds.mu.Unlock()
-	if _, deletes := ds.tenants[tenant]; deletes && age > deletionGrace {
-		grace := min(max(margin*age, longGrace, ds.yields[tenant].graceNow()), LongestGrace)
-		ds.yields[tenant] = yield{grace: grace, until: time.Now().Add(margin * grace)}
+	if _, deletes := ds.tenants[tenant]; !deletes || age <= deletionGrace {
+		return
 	}
+	y := ds.yields[tenant]
+	y.grace = min(max(margin*age, longGrace, y.graceNow()), LongestGrace)
+	// A write that is refused again shows for how long its sender pauses.
+	pause := y.grace
+	if i := slices.IndexFunc(y.refused, func(w refusedWrite) bool { return w.minT == minT }); i >= 0 {
+		pause = min(max(pause, time.Since(y.refused[i].at)), longestPause)
+		y.refused = slices.Delete(y.refused, i, i+1)
+	}
+	y.refused = append(y.refused[max(0, len(y.refused)+1-remembered):], refusedWrite{minT, time.Now()})
+	y.until = time.Now().Add(max(margin*pause, time.Until(y.until)))
+	ds.yields[tenant] = y
 }
 
 func (r *Replica) snapshotDeleters() (names [][]byte) {

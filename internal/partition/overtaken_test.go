@@ -108,10 +108,10 @@ func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T
 			return time.Since(called)
 		}
 		require.Equal(t, deletionGrace, takes(1))
-		s.NoteOvertaken("team", deletionGrace)
-		s.NoteOvertaken("neighbour", time.Second)
+		s.NoteOvertaken("team", 1, deletionGrace)
+		s.NoteOvertaken("neighbour", 1, time.Second)
 		require.Equal(t, deletionGrace, takes(2))
-		s.NoteOvertaken("team", time.Second)
+		s.NoteOvertaken("team", 1, time.Second)
 		require.Equal(t, longGrace, takes(3))
 		time.Sleep(recentFor - longGrace)
 		require.Equal(t, deletionGrace, takes(4))
@@ -130,13 +130,32 @@ func TestDeletionsWaitLongerForASlowerWriteButNotForEver(t *testing.T) {
 			return time.Since(called)
 		}
 		takes(1)
-		s.NoteOvertaken("team", 2*time.Second)
-		s.NoteOvertaken("team", time.Second)
+		s.NoteOvertaken("team", 1, 2*time.Second)
+		s.NoteOvertaken("team", 1, time.Second)
 		require.Equal(t, 6*time.Second, takes(2), "a quicker write has cut short the wait for a slower one")
-		time.AfterFunc(time.Second, func() { s.NoteOvertaken("team", time.Hour) })
+		time.AfterFunc(time.Second, func() { s.NoteOvertaken("team", 1, time.Hour) })
 		require.Equal(t, LongestGrace, takes(3), "one that was already waiting")
 		time.Sleep(3 * LongestGrace)
 		require.Equal(t, deletionGrace, takes(4))
+	})
+}
+
+func TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		s.deleteMetric(t, 1, "load")
+		graceAMinuteAfterRefusing := func(minT int64) time.Duration {
+			s.NoteOvertaken("team", minT, time.Second)
+			time.Sleep(time.Minute)
+			return s.datedDeletions.grace("team")
+		}
+		require.Equal(t, deletionGrace, graceAMinuteAfterRefusing(1))
+		require.Equal(t, deletionGrace, graceAMinuteAfterRefusing(2), "another write")
+		require.Equal(t, longGrace, graceAMinuteAfterRefusing(1), "the first one's retry")
+		require.Equal(t, longGrace, graceAMinuteAfterRefusing(3), "another write has cut short the wait for that retry")
+		time.Sleep(4 * time.Minute)
+		require.Equal(t, deletionGrace, s.datedDeletions.grace("team"))
 	})
 }
 
@@ -145,7 +164,7 @@ func TestLongDeletionsThatHaveWaitedLongestAreStillToldApart(t *testing.T) {
 		s := empty(t)
 		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "load")
-		s.NoteOvertaken("team", time.Hour)
+		s.NoteOvertaken("team", 1, time.Hour)
 		before := time.Now().Add(-1)
 		s.deleteMetric(t, 2, strings.Repeat("x", maxDatedBytes))
 		require.False(t, s.refuses(t, "heat", 1, before))
@@ -158,7 +177,7 @@ func TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCall
 		s := empty(t)
 		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "other")
-		s.NoteOvertaken("team", time.Second)
+		s.NoteOvertaken("team", 1, time.Second)
 		time.Sleep(recentFor - time.Second)
 
 		beforeSlow := time.Now().Add(-1)

@@ -138,6 +138,20 @@ func TestOnlyAPeersFileWithAForgottenMemberVouchesForAMark(t *testing.T) {
 	require.False(t, n.wroteInSightOfState(cfg), "a process that is restored at the old address finds its mark, and no member")
 }
 
+// The node died as it grew at another address. A process that is restored at the old one finds its mark, and no member.
+func TestAMarkThatIsStillInItsOwnFileVouchesForNoDisk(t *testing.T) {
+	n := writingAlone(t)
+	files, err := filepath.Glob(filepath.Join(os.Getenv("XDG_STATE_HOME"), "tidemark", "mark-*"))
+	require.NoError(t, err)
+	mark, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
+	require.NoError(t, os.WriteFile(files[0], mark, 0o600))
+
+	require.EqualValues(t, knownNote, noteAtAWrite(t, n))
+	require.False(t, n.wroteInSightOfState(bootstrap.Config{Saved: new(n.catalog.Snapshot())}), "the disk would be discarded with that write")
+}
+
 // Machines that share a home may all have their data at one path.
 func TestANodeLeavesAMarkThatItsDiskDoesNotHave(t *testing.T) {
 	n := writingAlone(t)

@@ -301,8 +301,27 @@ func TestAFirstNodeRejoinsFromARunningCopyThoughItHasMovedSinceItGrew(t *testing
 	requireRejoinFromRunningCopy(t, c)
 }
 
+// TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites demands the opposite of such a disk.
+func TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "L97", "the node waits for the operator") {
+		return
+	}
+	c := growFromOne(t)
+	require.NoError(t, os.Remove(filepath.Join(c.oldDisk, "node/state-mark")))
+	formerID := c.first.ID()
+	startFromRunningCopy(t, c)
+	require.NotContains(t, awaitVerdict(t, c.first), "has stopped serving", "the node waits for the operator")
+	c.awaitRejoin(t, formerID)
+}
+
 func requireRejoinFromRunningCopy(t *testing.T, c grownCluster) {
 	formerID := c.first.ID()
+	startFromRunningCopy(t, c)
+	c.awaitRejoin(t, formerID)
+}
+
+func startFromRunningCopy(t *testing.T, c grownCluster) {
 	c.first.Kill()
 	require.NoError(t, c.first.RestoreDisk(c.oldDisk))
 	segments, err := filepath.Glob(filepath.Join(c.first.Data, "node/log/wal/*.wal"))
@@ -312,7 +331,6 @@ func requireRejoinFromRunningCopy(t *testing.T, c grownCluster) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(last, append(whole, 1), 0o600))
 	require.NoError(t, c.first.Start())
-	c.awaitRejoin(t, formerID)
 }
 
 // requireStrayWritesKept has the first node take a write on its old disk, and restart before its cluster reaches it. noted returns
@@ -449,15 +467,22 @@ func requireRestoredProcessKeepsWrites(t *testing.T, c grownCluster, end func(n 
 	requireDiskKept(t, c)
 }
 
+// awaitVerdict returns a node's log once that says what becomes of its old disk.
+func awaitVerdict(t *testing.T, n *localcluster.Node) string {
+	var log []byte
+	eventually(t, func(t *assert.CollectT) {
+		log, _ = os.ReadFile(n.Log())
+		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
+	})
+	return string(log)
+}
+
 // requireDiskKept starts all nodes, and requires that the first waits for the operator.
 func requireDiskKept(t *testing.T, c grownCluster) {
 	for _, n := range c.Nodes {
 		require.NoError(t, n.Start())
 	}
-	eventually(t, func(t *assert.CollectT) {
-		log, _ := os.ReadFile(c.first.Log())
-		require.Regexp(t, "has stopped serving|rejoining as a new node", string(log))
-	})
+	awaitVerdict(t, c.first)
 	kept, err := datadir.Dir{FS: vfs.OS(c.first.Data)}.Displaced()
 	require.NoError(t, err)
 	require.Equal(t, c.first.Peer, kept.Address, "the disk has been discarded with its writes")

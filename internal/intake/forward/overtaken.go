@@ -50,7 +50,7 @@ func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *parti
 		h.propose(ctx, replica, [][]byte{t.data}, []admittedBatch{t}, r)
 		return
 	default:
-		replica.NoteOvertaken(t.holder.Tenant, t.age+time.Since(began))
+		replica.NoteOvertaken(t.holder.Tenant, t.minT, t.age+time.Since(began))
 	}
 	h.release([]admittedBatch{t})
 	r.complete([]admittedBatch{t}, ack, nil)

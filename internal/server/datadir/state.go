@@ -135,12 +135,15 @@ func (s State) savedMark(read Peers) (mark uint64) {
 }
 
 // PeersWithMark returns the peers files that a mark has moved into, at any address that the node has had.
+// A crash can leave it in its own file too, where a process at another address would find it, so then it has not moved.
 func (s State) PeersWithMark(mark uint64) (found []Peers) {
+	if mark == 0 || mark == s.savedMark(Peers{}) {
+		return nil
+	}
 	names, _ := s.dir().FS.List(".")
 	for _, name := range names {
 		var p Peers
-		if strings.HasPrefix(name, peersKind) && !strings.HasSuffix(name, ".tmp") && s.dir().load(name, &p) == nil &&
-			mark != 0 && p.Mark == mark {
+		if strings.HasPrefix(name, peersKind) && !strings.HasSuffix(name, ".tmp") && s.dir().load(name, &p) == nil && p.Mark == mark {
 			found = append(found, p)
 		}
 	}

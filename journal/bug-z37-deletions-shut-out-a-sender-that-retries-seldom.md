@@ -1,0 +1,35 @@
+# Z37: a stream of deletions shut out a far sender that retries seldom
+
+This is [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) by another road, and no release had it. Nothing was lost, but the sender was stuck for as long as the deletions went on.
+
+## How it showed
+
+On a fake clock, writes took 600 ms to reach their leader while their tenant deleted the same metric again and again. A sender that paused for 30 s after each answer got 503 five times of five. With pauses of up to 15 s, each retry got through.
+The OpenTelemetry Collector's pauses grow to 30 s and Telegraf's to a minute, whatever `Retry-After` says.
+
+## The cause
+
+After a refusal, the tenant's deletions waited longer for only 9 to 27 s. Each retry came after that, and met the short wait again.
+
+## The fix
+
+A leader remembers the last 64 writes of a tenant that it has refused so, each by the timestamp of its oldest point. If it refuses one again, the time between is its sender's pause. The longer wait then lasts for three such pauses, and at most half an hour.
+To take two writes for one only makes deletions slower. The rule for refusing is as it was.
+
+We did not simply make each longer wait last for minutes. One write at a paused node would then slow its tenant's deletions for all that time.
+
+## The tests
+
+`TestAStreamOfDeletionsShutsOutNoFarSenderThatRetriesSeldom` in `internal/intake` fails without the fix. `TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused` in `internal/partition` guards that different writes lengthen nothing, and that the wait ends.
+
+## What it cost
+
+Such a sender gets through at its third try. Its tenant's deletions take from 3 to 9 s for three of its pauses. A leader keeps a few KiB for each tenant that has had such refusals.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+No second reader has attacked it.
