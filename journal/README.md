@@ -579,6 +579,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
 - [C5](bug-c5-slow-replicas-taken-for-a-cut.md) **(open)**: answers were marked incomplete when all nodes were slow.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
+- [C53](bug-c53-dashboards-as-a-node-catches-up.md) **(open)**: dashboards are slow for some seconds while a node on the same cores catches up.
 - [C7](bug-c7-kept-back-after-a-long-wait.md): a refusal was kept back from a sender that had already waited in the kernel.
 - [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.
 - [N1](bug-n1-rocket-chat-templates.md): a Rocket.Chat receiver's templates ran in the node.
@@ -675,6 +676,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check at version 5](promise-check-at-version-5.md): the same once more, with the stand-in at its full size, pairs through outages and an upgrade under faults.
 - [The promise check at version 6](promise-check-at-version-6.md): every story on one commit, the broad ones again after the last fixes, and the marks of a recovery.
 - [The promise check at version 7](promise-check-at-version-7.md): every story after the last fix, and the early runs before the first.
+- [The promise check at version 8](promise-check-at-version-8.md): what the last check had left out, and fixes that had not run on real nodes.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.

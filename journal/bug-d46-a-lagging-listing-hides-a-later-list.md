@@ -25,7 +25,7 @@ These are in `internal/shard`. Each found the later block among the garbage with
 - `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerFailsAsItSeals` fails the read for one step of the leader.
 - `TestALogThatHasGoneBackKeepsTheLaterBlockThoughThePointerIsRefusedAsItSeals` answers it with 403. It was the marked test, and passes unchanged.
 
-`TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` and `TestJunkInThePointerStopsNothingAndIsReplaced` check that the fix stops nothing. None of this was played with real processes.
+`TestSealingAndSavingGoOnThoughTheBucketRefusesWhatIsMissing` and `TestJunkInThePointerStopsNothingAndIsReplaced` check that the fix stops nothing.
 
 ## What it cost
 
@@ -44,6 +44,9 @@ We weighed two other ways, and built neither. To read a name that cannot exist t
 A second reader found that a real leader overwrites `latest` before it reads it, which was [D55](bug-d55-a-saved-list-hid-the-later-one.md). They also put junk there: nothing, a path, a block's name, a list that does not exist, and bytes without a checksum. None stopped sealing, changed the ID or made garbage, and the next save replaced each.
 
 A second reader of the second fix read each caller of the listing, and none goes on after its error as if the list were absent. They broke that fix with a `latest` whose read fails for good, which was P63. [Its page](bug-p63-an-unreadable-pointer-stops-sealing.md#how-it-was-attacked) has the attack on the third.
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) played it on three real nodes of 755861b2, behind a proxy of S3 whose listings lagged. Two nodes sealed a block and were lost, and the third was recovered. Minutes later the listing showed the block, and then its list.
+The block stayed, and a restore from the bucket had its point. So it was when `latest` got 403 for the first 30 s, and for the first 200 s, during which nothing was sealed. With the second fix and 30 s of 403, the block was deleted.
 
 ## What is left
 

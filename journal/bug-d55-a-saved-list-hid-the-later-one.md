@@ -35,3 +35,5 @@ The first fix overwrote `latest` after any failed read. The second did so only a
 ## How it was attacked
 
 No second reader attacked the first fix. One saw the test of the second fail with every error taken for absence again, and found [P63](bug-p63-an-unreadable-pointer-stops-sealing.md).
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) played [D46's case](bug-d46-a-lagging-listing-hides-a-later-list.md#how-it-was-attacked) on real nodes. `latest` still named the later list when the recovered leader first sealed, also after 30 s of 403. With the second fix, those 403s let the leader overwrite it, and the later block was deleted.

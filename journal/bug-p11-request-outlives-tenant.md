@@ -38,6 +38,8 @@ We ran it without tokens, where nothing is revoked and only the generation can t
 
 A second reader began the same requests at one of three real nodes, and paused it while the tenant was deleted and made again through another. All were refused, and none reached the later tenant.
 
+The story `upgrade` from 0.1.0 was [played again](promise-check-at-version-8.md#other-runs) with the intake's look at its catalog. One write reached a later tenant, and a node of 0.1.0 had taken it.
+
 ## What is left
 
 Before cluster version 3, a batch still reaches the later tenant if it has left the intake before the deletion and arrives after the name is used again, or if its intake has not heard of the deletion.

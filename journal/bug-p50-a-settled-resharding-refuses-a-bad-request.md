@@ -38,3 +38,5 @@ Nothing.
 ## How it was attacked
 
 We read the other uses of the revision. The cache of answers has the shard size in its own key, and a batch's stamp and the binding of a retention need only a version that had the settings. A second reader read the same uses, and found nothing.
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) aimed at the moment. On three real nodes, 141,708 requests with a bad point came while 18 reshardings settled, and all got 400. At 5b0c127d the same story met the needless 503 again and again.

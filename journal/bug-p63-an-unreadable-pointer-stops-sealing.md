@@ -47,6 +47,8 @@ They also ran `tidemark-lab verify --bucket --block-duration 5s --delete` twice 
 
 By reading, a leader that is behind proposes the logged list unchanged but for its ID, and one that is stale is refused by the log. In a bucket that answers 403 for what is missing, a leader that did not choose the ID takes a new one if no list has been saved yet, and then goes on.
 
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) restarted three real nodes of 755861b2 under load, and answered each read of `latest` with 500 until it was written again. Sealing went on after 77 s, `latest` was sound after 103 s, and a deleted label had left the bucket after 166 s. At 5b0c127d nothing was sealed in 12 minutes, and the label was still there after 20.
+
 ## What is left
 
 The same reader gave each of the three remainders a marked test: [D59](bug-d59-a-block-in-doubt.md), [D60](bug-d60-no-salvage-after-a-new-id.md) and [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md). The first has since been narrowed, and the others fixed.

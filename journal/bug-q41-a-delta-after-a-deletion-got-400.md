@@ -33,3 +33,5 @@ The first fix took the ID only after reading back, so it remembered a delta that
 A second reader found that a replica which is opened anew forgot the deletion, which was [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md). They also found, by reading, the deletion that comes before the reading back.
 
 Another reader weighed the fix for that, by reading. It lengthens the time in which a deletion lets two equal deltas count once, from the gap between their requests to the requests themselves. That loses an acknowledged delta, but is the case that [Y9](bug-y9-deltas-of-one-series.md) has open, and its known issue now says so. Deltas of different values are refused as before.
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) had twelve tenants race a delta with the deletion of its series on three real nodes, through ten faults, and then send another for that millisecond. In the 718 turns in which the first was gone, the second got 200 and counted. In the 70 in which it had stayed, the second got 400. Another 156 met a fault, and were not judged. We cannot tell whether a deletion ever fell between the applying and the reading back.

@@ -36,3 +36,5 @@ We ran deletions from six clients against three real nodes, one of them behind a
 A second reader ran eight near callers against three far ones with the first fix, on a fake clock. With 50 to 450 ms for each read of their shared link, all were admitted within 6 s. With 900 ms, which makes their round trips longer than a second, none was in 10 s.
 
 Another reader read the second fix. A change waits only for the questions that are open as it comes, and those run side by side, so it waits 5 s at most. A link that is cut brings no new calls, so it holds changes up once. They found nothing, and played no such link.
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) played such a link on three real nodes. Three near clients edited silences without pause, while a node with up to 1.2 s of delay made others, and was then cut off. Its slowest change took 5.7 s. No near change failed, and the slowest took 1.2 s. At 5b0c127d, which has the first fix, the far node's slowest took 14 s.

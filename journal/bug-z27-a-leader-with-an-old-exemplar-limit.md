@@ -28,4 +28,6 @@ The first fix left out the new leader, which could evict by the old limit for on
 
 ## How it was attacked
 
-A second reader read the first fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test. Another read the wait of a new leader, found nothing, and saw both tests pass. That wait has not been played with real processes.
+A second reader read the first fix, and found nothing more. A change of the default is bound to every tenant's partitions. They did not run the test. Another read the wait of a new leader, found nothing, and saw both tests pass.
+
+[The early check at version 8](promise-check-at-version-8.md#fixes-that-had-not-run-on-real-nodes) played that wait on three real nodes. A follower missed the larger limit, stayed split from the catalog, and had the longer log when the leader was killed, while 16 senders sent it exemplars. No acknowledged exemplar was lost in twelve turns. In six of them we saw it lead with the old limit still in its catalog. At 5b0c127d the same story lost 16 in each of six turns, which we did not trace.

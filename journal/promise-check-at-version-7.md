@@ -22,7 +22,7 @@ Since last time, G3, D9 and R13 have lost their last known issue, and G16 no lon
 | [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
 | [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In the story of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name, and 11 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
-| None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed) as a paused node woke | A [known limit](../docs/benchmarks.md), and not traced |
+| None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed) as a paused node woke | A [known limit](../docs/benchmarks.md), and not traced then. It is now [C53](bug-c53-dashboards-as-a-node-catches-up.md) |
 
 That upgrade's finalization was asked for 191.0 s into the run. The story then kills a node at once, so it was first seen to have ended at 197.8 s. The last request at fault was sent at 191.5 s.
 In the same story at ac976856, those times were 147.8, 155.9 and 149.3 s, and 5 deltas were acknowledged. Every upgrade from 5b0c127d, at cluster version 6, held throughout.

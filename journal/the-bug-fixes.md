@@ -27,7 +27,7 @@ They cost [a little speed](cost-of-the-fixes.md), and more patience: after some 
 [The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
 
 At cluster version 6 we tried two things by hand, once each. Three nodes of 18c2b0d took 62,000 points of two tenants, a deletion, a rule and a dashboard, and were killed. The new program gave the same points from their folders,
-before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written. Neither has been repeated at version 7.
+before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written. Both were [repeated at version 8](promise-check-at-version-8.md#by-hand-at-de519d15), before its fixes.
 
 ## What is open
 
@@ -113,6 +113,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
+| [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 
 ### Remainders that no test shows
