@@ -449,11 +449,13 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
 - [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
 - [W90](bug-w90-rules-wait-for-a-revived-catalog.md): rules waited for a revived catalog that failed again before a partition was back.
-- [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats the pages of its last minutes.
+- [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats old pages.
 - [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) **(open)**: a merged gap holds the readers of each of its metrics for the holes of all, and they miss a breach.
 - [W93](bug-w93-a-gap-that-no-survivor-has.md) **(open)**: an alert pages for a hole whose gap no survivor of a recovery has.
 - [W94](bug-w94-two-deletions-even-out.md): a total beside a lost block paged when two deletions evened out.
 - [W95](bug-w95-a-late-write-hides-a-deletion.md): a total beside a lost block paged for a deletion that a late write undid. The early totals were taken out for it.
+- [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
+- [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 
 ### Storage, backups and imports
 

@@ -28,7 +28,7 @@ So the group is taken for finished only if the partition removes that many other
 Before the upgrade is finalized the catalog keeps nothing, but the group's leader still has the old definition in memory. It now finishes the old windows by that, for up to four edits before the newest has taken over.
 No other node knows of it. So it does so only for a group that records nothing and is in no circle of groups, and only if the edit has changed neither what the group reads nor which alerts it has. A new threshold is such an edit.
 
-That memory is lost with the leader, so until then a node of this release also refuses to edit a group that is held, has no leader or is catching up. It answers 503, and says to wait or to finalize.
+That memory is lost with the leader, so until then a node of this release also refuses to edit a group that is held, has no leader or is catching up. It answers 503, and says to wait, to finalize, or to delete the group and send it again.
 A group that waits for its own query, its writes or another group can still be edited, since that may be the cure.
 
 ## What is left
@@ -39,6 +39,11 @@ The group's partition is led by such a node too. It now has the same catalog, ru
 A deletion is not refused, since a rule that does harm may be the very cause of the hold, and an upgrade cannot be finalized while a node is down.
 While all nodes are new, they could keep the revisions in a file that 0.1.0 ignores. We did not build that: the operator can then finalize, which ends the fault.
 `TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKeptAndTheLeaderRestarts`, in `internal/ruler`, is marked as expected to fail. Its edit goes straight to the catalog, as one through a node of 0.1.0 does.
+`TestADeletionDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` is marked too.
+
+At any version, a deleted group that never ran still loses its windows if the catalog is revived and its partition has forgotten one of the removals since. That takes over 4,096 of them, or a snapshot from before cluster version 8.
+No fix is possible in bounded room, or in the old snapshot. In one history the forgotten removal was this group's, whose pages must not be repeated. In the other it was another's, and the pages are owed. The catalog and the rule state are the same in both.
+`TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval` is marked for both cases.
 
 ## The tests
 
@@ -58,7 +63,7 @@ A new field in the catalog's entries, at cluster version 4. A tenant near its sh
 Deleted groups that have windows left stay in their leaders' memory, however large they are, though other tenants may already use the room that they had.
 Until an upgrade from 0.1.0 is finalized, an edit asks the catalog and the group's replicas first, and gets 503 while the group is over five seconds late, as it can be in a rolling restart. `tidemark rules apply` then stops.
 Before the upgrade is finalized, a new threshold now waits for the old windows, as it does afterwards. The readers of that group's `ALERTS` wait with it, which is for one lateness if nothing is held.
-A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page. It is [W91](bug-w91-a-reset-partition-repeats-old-pages.md), whose fix leaves only the pages of the last minutes.
+A partition that a recovery starts again empty has removed nothing either. It repeats the pages of a deleted group whose first revision the revived catalog still has. It already did so for every group that exists. We prefer that to a lost page. It is [W91](bug-w91-a-reset-partition-repeats-old-pages.md).
 
 ## What failed first
 
@@ -75,3 +80,6 @@ Another attacked the last two fixes, in the simulated world only. They saw the t
 They read the leader's memory against a recovery, a deletion and a finalization between two edits, and found no other fault. The two histories are sound, but show nothing for a cluster whose nodes are all new, so the bug is listed as not built.
 
 A third saw both tests for a group that never ran fail without its fix. They wrote a test for the pages that a reset partition repeats, which is now [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and agree that the fix should stay.
+
+A fourth read the list of removals and the refusal, and marked the tests of a deletion and of a forgotten removal. The refusal stops no write, query or alert, which is what an upgrade promises, and an edit could already get 503.
+But a group that is too slow ever to catch up counts as catching up, so the edit that would cure it is refused until the upgrade is finalized. It can still be deleted and sent again, and the refusal now says so. They ran no node of 0.1.0.

@@ -1437,6 +1437,10 @@ The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, i
 A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
 
 `TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
+A second reader agrees with that, but undid the fix, so the test has its mark again. The tests of the notes went with them, as did the marked test of the last minutes, which this one covers. Those that demand an owed page are now in `reset_test.go`, without their demand that no old page is repeated.
+
+With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), the nodes of the ruler's simulated world restart from a snapshot that lists the removed groups. A second reader agrees: that world plays the newest cluster version, whose real nodes write that snapshot, and no test's times or demands changed.
+The old format is left to `TestNoRemovedGroupPassesForOneThatNeverRan`, and to a marked test of W25.
 
 ## A late page whose routes are asked for ahead
 

@@ -61,7 +61,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | Which of its metrics had a hole at which time, once a tenant has more gaps than the catalog has room for | Forgetting the oldest, as before version 7. That paged falsely |
 | [W93](bug-w93-a-gap-that-no-survivor-has.md) | A recorder's hole of which no survivor of a recovery knows, and points that a sender really missed | |
-| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | A page that was sent just before its partition was lost, and one that was not | |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
 | [K19](bug-k19-wrong-date-that-nobody-contradicts.md) | A date that leaps for everybody, and a long stop | |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A client that has stepped and means the present, and one that plans a silence for that time | |
@@ -88,6 +87,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
+| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Noting in the catalog up to what time the pages have been delivered. That lost pages after a wrong date. For the pages of the last moments no fix is possible | A digest of the delivered pages, which the replay must match before it keeps quiet |
 | [D15](bug-d15-lost-block-stops-a-group.md) | Evaluating totals early, by what their recorders remembered, and then by comparing what is stored. Each paged falsely after a deletion | Windows that commit without the rule that waits. Its page has a design |
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays before version 8, or in a bucket that refuses what is missing, no fix is possible: an upload that the log never accepted looks like a lost log's block | |
@@ -114,7 +114,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 |---|---|---|
 | [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
-| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate | Keeping revisions in a file: once all nodes are new, finalizing does the same |
+| [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: a deletion in a hold, and an edit that is not refused. No fix is possible for those that nodes of 0.1.0 take and evaluate, nor for a group that never ran and whose partition has forgotten a removal | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 
 ### Remainders that no test shows
 

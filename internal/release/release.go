@@ -106,8 +106,6 @@ const (
 	PagerHandover Version = 3
 	// AlertNames has the rule state know the names of alerting rules, so that one can take over the windows of another.
 	AlertNames Version = 3
-	// NotedPages has the catalog know how far each partition has paged, so that one which is reset does not repeat those pages.
-	NotedPages Version = 8
 	// ListedRemovals has a partition's snapshot say which rule groups it has removed, for a revived catalog that still has them.
 	ListedRemovals Version = 8
 	// StampedPages has each page keep the external labels with which it was first sent.

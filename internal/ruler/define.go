@@ -20,9 +20,6 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	if s.cfg.allows(release.AlertNames) {
 		op.Names = g.Names()
 	}
-	if until := s.pagedUntil(s.owner.ID(), s.id); state == nil && until > op.Next {
-		op.PagedUntil = until
-	}
 	if state != nil {
 		op.Expect = state.Next
 		if finishing := s.rulesInForce(); finishing != g {

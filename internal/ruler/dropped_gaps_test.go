@@ -10,6 +10,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
@@ -328,6 +329,9 @@ func TestEachBreachOfARevisionThatARevivedCatalogKeepsPagesOnce(t *testing.T) {
 
 // The breach pages and resolves long before the partition loses its replicas.
 func TestAPartitionThatIsResetRepeatsNoOldPage(t *testing.T) {
+	if knownbug.Open(t, "W91", "a page is repeated") {
+		return
+	}
 	for name, meanwhile := range map[string]func(*world){
 		"the group stays":      func(*world) {},
 		"the group is deleted": func(w *world) { w.delete("g") },

@@ -1,13 +1,57 @@
 package ruler
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
+
+const highGroup = `{name: g, interval: 10s, rules: [{alert: High, expr: load > 5}]}`
+
+// resetPartition starts partition 0 again without its rule state, and gives it a leader.
+func (w *world) resetPartition() {
+	for i, n := range w.nodes {
+		n.stop()
+		w.mu.Lock()
+		n.replicas[0] = &fakeReplica{w: w, node: i, state: rulestate.New()}
+		w.mu.Unlock()
+		w.start(i)
+	}
+	w.elect(0, 0, false)
+}
+
+// Host a breaches early and is paged for. Host b breaches from 400 s to 460 s, and its page is held up until the partition is lost.
+func TestAPartitionThatIsResetSendsThePagesThatItOwed(t *testing.T) {
+	for name, holdUp := range map[string]func(*world, bool){
+		"by its Alertmanager":  func(w *world, on bool) { w.fail("a", on) },
+		"by late data":         func(w *world, on bool) { w.fail("sender", on) },
+		"by its queries":       func(w *world, on bool) { w.fail("queries", on) },
+		"by the lack of a log": func(w *world, on bool) { w.fail("log", on) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a", "http://b")
+				w.send(`load{host="a"} 0-50=1 50-80=9 80-1500=1` + "\n" + `load{host="b",late="yes"} 0-400=1 400-460=9 460-1500=1`)
+				w.load(highGroup, 0)
+				require.Contains(t, w.runTo(350), "resolved")
+				holdUp(w, true)
+				require.NotContains(t, w.runTo(1000), "a: High")
+				w.resetPartition()
+				holdUp(w, false)
+				pages := w.runTo(1400)
+				assert.Regexp(t, `a: High{host="b".* fires from 400s\na: High{host="b".* resolved at 460s`, pages, "a missed page")
+			})
+		})
+	}
+}
 
 // The date is ten minutes ahead for a while. The breach comes after it has been set right, and after the partition is lost.
 func TestAPartitionThatIsResetPagesForTheMinutesThatAWrongDateHadPassed(t *testing.T) {
@@ -61,5 +105,42 @@ func TestAPartitionThatIsResetSendsAnOwedPageOfWhosePointsSomeAreLost(t *testing
 				assert.Contains(t, w.runTo(1400), `a: High{host="a"} fires from 400s`, "a missed page")
 			})
 		})
+	}
+}
+
+// The partition is lost amid random faults. Every page and resolution that would have come without them still does, and no other.
+func TestAResetAmidFaultsLosesNoPage(t *testing.T) {
+	t.Parallel()
+	history := func(t *testing.T, seed uint64, faulty bool) (pages []string) {
+		bubble.Test(t, func(t *testing.T) {
+			r := rand.New(rand.NewPCG(seed, 0))
+			w := newWorld(t, "http://a")
+			for _, series := range []string{`load{host="a"}`, `load{host="b"}`, `load{host="c",late="yes"}`} {
+				for from, to := 0, 0; from < 1000; from = to {
+					to = min(1000, from+20+r.IntN(200))
+					series += fmt.Sprintf(" %d-%d=%d", from, to, 1+r.IntN(9))
+				}
+				w.send(series)
+			}
+			w.load(`{name: g, interval: 20s, rules: [{alert: High, expr: load > 5}, {alert: Long, expr: load > 3, for: 1m, keep_firing_for: 30s}]}`, 0)
+			w.load(`{name: slow, interval: 3m, rules: [{alert: Total, expr: sum(load) > 14}]}`, 0)
+			troubles := []string{"sender", "queries", "log", "a", "catalog"}
+			var heard string
+			for second := 50; faulty && second < 1300; second += 1 + r.IntN(100) {
+				heard += w.runTo(second)
+				if second > 600 && r.IntN(4) == 0 {
+					w.resetPartition()
+				}
+				w.fail(troubles[r.IntN(len(troubles))], r.IntN(3) == 0)
+			}
+			for _, what := range troubles {
+				w.fail(what, false)
+			}
+			pages = slices.Compact(slices.Sorted(strings.Lines(rulePages(heard + w.runTo(3000)))))
+		})
+		return pages
+	}
+	for seed := range *histories {
+		require.Equal(t, history(t, seed, false), history(t, seed, true), "seed %d", seed)
 	}
 }

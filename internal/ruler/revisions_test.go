@@ -342,6 +342,67 @@ func TestAGroupThatNeverRanPagesThoughItsPartitionFirstRemovesAnother(t *testing
 	}
 }
 
+// As before, but the partition no longer knows which groups it has removed.
+func TestAGroupThatNeverRanPagesThoughItsPartitionHasForgottenARemoval(t *testing.T) {
+	if knownbug.Open(t, "W25", "a missed page") {
+		return
+	}
+	for name, c := range map[string]struct {
+		removals uint64
+		snapshot func(*rulestate.State) []byte
+	}{
+		"among too many":           {4097, (*rulestate.State).SnapshotWithRemovals},
+		"before cluster version 8": {1, (*rulestate.State).Snapshot},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+				w.elect(0, 9, false)
+				w.load(highGroup, 0)
+				w.runTo(300)
+				w.delete("g")
+				w.reviveCatalog(w.copyOfCatalog())
+				state := rulestate.New()
+				for i := range c.removals {
+					state.Apply(rulestate.Entry(rulestate.Define{Group: 100 + i, Tenant: "other", Revision: 1, Next: 1}))
+				}
+				state.DeleteTenant("other", w.RulesVersion())
+				for i, n := range w.nodes {
+					restored, err := rulestate.Restore(c.snapshot(state))
+					require.NoError(t, err)
+					n.stop()
+					w.mu.Lock()
+					n.replicas[0] = &fakeReplica{w: w, node: i, state: restored}
+					w.mu.Unlock()
+					w.start(i)
+				}
+				w.elect(0, 0, false)
+				assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
+			})
+		})
+	}
+}
+
+func TestADeletionDuringAHoldLosesNoPageEvenIfNoRevisionIsKept(t *testing.T) {
+	if knownbug.Open(t, "W25", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.fail("revisions", true)
+		w.send(`load{host="b"} 0-100=1 100-160=9 160-500=1`)
+		w.load(highGroup, 0)
+		w.runTo(50)
+		w.fail("agents", true)
+		w.runTo(200)
+		w.delete("g")
+		w.runTo(210)
+		w.fail("agents", false)
+		assert.Contains(t, w.runTo(500), `High{host="b"} fires from 100s`, "a missed page")
+	})
+}
+
 // The first revision ends before it has had a window.
 func TestALaterRevisionOfAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

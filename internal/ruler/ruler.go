@@ -91,8 +91,6 @@ type Catalog interface {
 	DroppedGaps(tenant string) []catalog.DroppedGap
 	GapsAwaited() []model.Partition
 	RulesVersion() uint64
-	Paged(p model.Partition) catalog.Paged
-	NotePaged(ctx context.Context, notes map[model.Partition]catalog.Paged) error
 }
 
 // Watermarks finds tenants' watermarks across the cluster. One that is not known is 0.

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 	"github.com/harborlight/tidemark/internal/tenant"
-	"github.com/harborlight/tidemark/internal/wakeup"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
 
@@ -48,7 +47,6 @@ type Scheduler struct {
 
 	replicas       atomic.Pointer[map[model.Partition]Replica]
 	time           clusterTime
-	clockSetBack   wakeup.Signal
 	nodeQuota      nodeQuota
 	leaderStatuses sync.Map // group ID → *leaderStatus
 	dispatching    sync.Map // partition → *ownerPartition, for those in owned
@@ -61,7 +59,6 @@ func NewScheduler(cfg Config) *Scheduler {
 	s := &Scheduler{
 		cfg: cfg, metrics: newMetrics(cfg.Metrics), events: make(chan func(), maxRunning),
 		owned: map[model.Partition]*ownerPartition{}, tenants: map[string]*tenantQueue{}, time: clusterTime{clock: cfg.Clock},
-		clockSetBack: wakeup.New(),
 	}
 	s.replicas.Store(&map[model.Partition]Replica{})
 	rpc.HandleJSON(cfg.Network, methodProgress, s.serveProgress)
@@ -78,7 +75,6 @@ func (s *Scheduler) Run(ctx context.Context) error {
 	s.tasks.Go(func() { s.testifyWhileAbsent(ctx) })
 	s.tasks.Go(func() { s.watchSetAside(ctx) })
 	s.tasks.Go(func() { s.finishRevisions(ctx) })
-	s.tasks.Go(func() { s.notePaged(ctx) })
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
@@ -148,7 +144,6 @@ func (s *Scheduler) followClocks() {
 		return
 	}
 	s.clockResets++
-	s.clockSetBack.Send()
 	for _, l := range s.tenants {
 		l.outlook = watermark.Outlook{}
 		l.groups = nil

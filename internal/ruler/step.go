@@ -114,9 +114,7 @@ func (s *step) run(ctx context.Context) (due int64, err error) {
 	if err := s.load(); err != nil {
 		return 0, err
 	}
-	// The alerts of windows that are being evaluated again may have ended long ago.
-	current := state != nil && state.Revision == s.source.Revision && state.PagedUntil == 0
-	if current && s.source.Superseded() && s.work.withdrawn != s.listed.changed() {
+	if s.source.Superseded() && s.work.withdrawn != s.listed.changed() && state != nil && state.Revision == s.source.Revision {
 		return immediately, s.withdraw(ctx, state)
 	}
 	if err := s.awaitLostGaps(ctx); err != nil {

@@ -51,7 +51,6 @@ type world struct {
 	superseded []*catalog.RuleGroup
 	dropped    []catalog.DroppedGap
 	awaited    []model.Partition
-	paged      [partitions]catalog.Paged
 	version    uint64
 	// finishes are counted apart from the versions, so that the groups' IDs, and with them their phases, do not depend on timing.
 	finishes uint64
@@ -310,24 +309,6 @@ func (w *world) FinishRuleRevisions(_ context.Context, finish catalog.FinishRevi
 	w.awaited = slices.DeleteFunc(slices.Clone(w.awaited), func(p model.Partition) bool { return slices.Contains(finish.HandedBy, p) })
 	w.superseded = slices.DeleteFunc(w.superseded, func(g *catalog.RuleGroup) bool { return g.Revision <= finish.Through[g.Created] })
 	w.dropped = slices.Concat(w.dropped, finish.Gaps)
-	return nil
-}
-
-func (w *world) Paged(p model.Partition) catalog.Paged {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.paged[p]
-}
-
-func (w *world) NotePaged(_ context.Context, notes map[model.Partition]catalog.Paged) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.failing["catalog"] {
-		return catalog.ErrUnavailable
-	}
-	for p, note := range notes {
-		w.paged[p] = note
-	}
 	return nil
 }
 

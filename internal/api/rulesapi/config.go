@@ -204,7 +204,8 @@ func (a api) refuseInHold(r *http.Request, edit *catalog.RuleGroup) error {
 	for _, status := range a.reporter.Status(r.Context(), replaced) {
 		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
 			return fmt.Errorf("the group has windows that wait (%w), and until the cluster's upgrade is finalized an edit would apply to those too; "+
-				"try again once `tidemark rules list` shows it on time, or run `tidemark upgrade finalize`", wait)
+				"try again once `tidemark rules list` shows it on time, run `tidemark upgrade finalize`, "+
+				"or give up those windows by deleting the group and sending it again", wait)
 		}
 	}
 	return nil

@@ -151,8 +151,6 @@ type Change struct {
 	MarkSave *MarkSave `json:"mark_save,omitempty"`
 	// NoteLoneWrites adds to Snapshot.LoneWrites. It needs release.NotedLoneWrites.
 	NoteLoneWrites int64 `json:"note_lone_writes,omitempty"`
-	// NotePaged needs release.NotedPages.
-	NotePaged map[model.Partition]Paged `json:"note_paged,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -239,8 +237,6 @@ func (s *state) apply(c Change) (err error) {
 		s.deleteGroups(*c.DeleteGroups)
 	case c.FinishRevisions != nil:
 		s.finishRevisions(*c.FinishRevisions)
-	case c.NotePaged != nil:
-		s.notePaged(c.NotePaged)
 	case c.PutPager != nil:
 		err = s.putPager(*c.PutPager)
 	case c.DeletePager != "":

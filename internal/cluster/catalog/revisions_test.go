@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -129,19 +127,4 @@ func TestAFullTenantEditsOneGroupAtATimeAndItsDeletionsCostNoOtherTenantItsRoom(
 	require.Len(t, s.Superseded["a"], groups+1)
 	require.Greater(t, s.roomUsed, s.room())
 	require.NoError(t, s.proposeKeepingAll(group("b", 0, "x")))
-}
-
-func TestNotesOfPagesOutlastASnapshotAndARecovery(t *testing.T) {
-	s := roomyState(t, release.NotedPages, 1<<30)
-	for p, note := range []Paged{{Catalog: 7, Until: 100, Behind: map[uint64]int64{3: 50}}, {Catalog: 7, Until: 200}} {
-		entry, err := json.Marshal(attempt{Change: Change{NotePaged: map[model.Partition]Paged{model.Partition(p): note}}})
-		require.NoError(t, err)
-		require.NoError(t, s.applyEntry(entry))
-	}
-	var saved bytes.Buffer
-	require.NoError(t, s.Restarted(1).WriteJSON(&saved))
-	restored, err := decodeState(saved.Bytes())
-	require.NoError(t, err)
-	c := &Catalog{state: restored}
-	require.Equal(t, []int64{50, 100, 0, 200, 0}, []int64{c.Paged(0).Of(3), c.Paged(0).Of(7), c.Paged(0).Of(8), c.Paged(1).Of(3), c.Paged(2).Of(3)})
 }

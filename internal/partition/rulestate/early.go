@@ -77,9 +77,6 @@ func (s *State) recordEarly(g *Group, r *Rule, t Transition, at int64) {
 		a.page = 0
 		r.Alerts[key] = a
 	}
-	if t.page == 0 {
-		t.page = s.pageAfterReplay(g, r, t)
-	}
 	t.page = s.settlePage(g, r.Key, t.page, t.Alert, at)
 	r.Early[key] = t
 }
@@ -89,8 +86,6 @@ func (s *State) settlePage(g *Group, rule RuleKey, page uint64, a Alert, window 
 	switch {
 	case !a.Firing():
 		s.outbox.resolve(g.Tenant, page, window)
-		return 0
-	case page == 0 && window < g.PagedUntil:
 		return 0
 	case page == 0:
 		return s.outbox.open(g, rule, a)

@@ -37,12 +37,10 @@ type Define struct {
 	KeepGaps []RuleKey
 	// FormerGaps has the state remember the gaps that are not kept, and give back to KeepGaps those that it remembers.
 	FormerGaps bool
-	// PagedUntil is that of a new group.
-	PagedUntil int64
 }
 
 func (d Define) apply(s *State) bool {
-	g := Group{ID: d.Group, Tenant: d.Tenant, PagedUntil: d.PagedUntil}
+	g := Group{ID: d.Group, Tenant: d.Tenant}
 	if old := s.groups[d.Group]; old != nil {
 		g = *old
 	} else if d.Catalog < s.removedAt {
@@ -97,7 +95,6 @@ func (d Define) apply(s *State) bool {
 		s.takeBackGaps(&g, d.KeepGaps)
 		s.rememberGaps(&before, &g, d.Catalog)
 	}
-	s.endReplay(&g)
 	s.groups[g.ID] = &g
 	return true
 }
@@ -162,7 +159,6 @@ func (a Advance) apply(s *State) bool {
 		}
 		g.Rules = slices.DeleteFunc(g.Rules, Rule.spent)
 	}
-	s.endReplay(&g)
 	s.groups[g.ID] = &g
 	return true
 }
@@ -226,7 +222,6 @@ func (w Rewind) apply(s *State) bool {
 		g.Left, g.SetBack = g.Next, g.Last-w.At
 	}
 	g.Next = w.Next
-	g.PagedUntil = min(g.PagedUntil, w.At)
 	delete(s.ahead, g.ID)
 	g.Last = min(g.Last, w.At-1)
 	g.Rules = slices.Clone(g.Rules)

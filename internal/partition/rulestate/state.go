@@ -9,7 +9,6 @@
 //     Only a Rewind, after a wrong date, has windows evaluated again.
 //   - An alert that starts to fire opens a Page in the same change, and closes it
 //     when it stops. A page outlives its alert, rule and group until it is discarded.
-//     Only the windows that are evaluated again after a reset open none. See replay.go.
 //   - An alert may start or stop firing ahead of its group's windows, which then do not page for it again. See early.go.
 //   - A group that was removed is never brought back by a leader whose catalog is older.
 //   - Groups and pages are immutable once handed out; a change replaces them.
@@ -42,8 +41,6 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
-	// PagedUntil is 0 unless the group is evaluating windows again that have had their pages. See replay.go.
-	PagedUntil int64
 	// Rules are sorted by key.
 	Rules []Rule
 }

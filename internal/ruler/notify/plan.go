@@ -199,20 +199,3 @@ func (c *Client) Waiting(state *rulestate.State) (n int) {
 	}
 	return n
 }
-
-// Unresolved returns, for each group that has one, the earliest end of a page that some destination has yet to take as resolved.
-func (c *Client) Unresolved(state *rulestate.State) map[uint64]int64 {
-	ends := map[uint64]int64{}
-	for _, tenant := range state.Paging() {
-		pages := state.Pages(tenant)
-		for _, destination := range c.Destinations(tenant) {
-			to := c.destinationID(destination)
-			for _, page := range pages {
-				if delivery, _ := page.Delivery(to); page.EndsAt != 0 && !delivery.Resolved && !page.Settled {
-					ends[page.Rule.Group] = min(cmp.Or(ends[page.Rule.Group], page.EndsAt), page.EndsAt)
-				}
-			}
-		}
-	}
-	return ends
-}

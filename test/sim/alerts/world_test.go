@@ -270,8 +270,6 @@ func (l *life) RuleGroupsAt(p model.Partition) []*catalog.RuleGroup {
 func (l *life) RuleRevisions(id string) []*catalog.RuleGroup                       { return l.RuleGroups(id) }
 func (l *life) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup             { return l.RuleGroupsAt(p) }
 func (l *life) FinishRuleRevisions(context.Context, catalog.FinishRevisions) error { return nil }
-func (l *life) Paged(model.Partition) catalog.Paged                                { return catalog.Paged{} }
-func (l *life) NotePaged(context.Context, map[model.Partition]catalog.Paged) error { return nil }
 func (l *life) GapsAwaited() []model.Partition                                     { return nil }
 func (l *life) DroppedGaps(string) []catalog.DroppedGap                            { return nil }
 

@@ -310,9 +310,7 @@ type Define struct {
 	// From cluster version 5.
 	KeepGaps []uint64 `protobuf:"fixed64,11,rep,packed,name=keep_gaps,json=keepGaps,proto3" json:"keep_gaps,omitempty"`
 	// From cluster version 7.
-	FormerGaps bool `protobuf:"varint,12,opt,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
-	// From cluster version 8.
-	PagedUntil    int64 `protobuf:"varint,20,opt,name=paged_until,json=pagedUntil,proto3" json:"paged_until,omitempty"`
+	FormerGaps    bool `protobuf:"varint,12,opt,name=former_gaps,json=formerGaps,proto3" json:"former_gaps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,13 +427,6 @@ func (x *Define) GetFormerGaps() bool {
 		return x.FormerGaps
 	}
 	return false
-}
-
-func (x *Define) GetPagedUntil() int64 {
-	if x != nil {
-		return x.PagedUntil
-	}
-	return 0
 }
 
 // Advance records the outcome of a group's next window. It is by far the commonest operation, so it uses differences.
@@ -2009,10 +2000,8 @@ type Group struct {
 	Rules    []*Rule                `protobuf:"bytes,8,rep,name=rules,proto3" json:"rules,omitempty"`
 	Ahead    *Ahead                 `protobuf:"bytes,9,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// The next window before the last rewind that was to be remembered, and how far that set the group back.
-	Left    int64 `protobuf:"varint,15,opt,name=left,proto3" json:"left,omitempty"`
-	SetBack int64 `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
-	// From cluster version 8.
-	PagedUntil    int64 `protobuf:"varint,20,opt,name=paged_until,json=pagedUntil,proto3" json:"paged_until,omitempty"`
+	Left          int64 `protobuf:"varint,15,opt,name=left,proto3" json:"left,omitempty"`
+	SetBack       int64 `protobuf:"varint,16,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2120,13 +2109,6 @@ func (x *Group) GetLeft() int64 {
 func (x *Group) GetSetBack() int64 {
 	if x != nil {
 		return x.SetBack
-	}
-	return 0
-}
-
-func (x *Group) GetPagedUntil() int64 {
-	if x != nil {
-		return x.PagedUntil
 	}
 	return 0
 }
@@ -2477,7 +2459,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\bannounce\x18\n" +
 	" \x01(\v2\x1c.tidemark.rulestate.AnnounceH\x00R\bannounce\x121\n" +
 	"\x05asker\x18\f \x01(\v2\x19.tidemark.rulestate.AskerH\x00R\x05askerB\x04\n" +
-	"\x02op\"\xc9\x02\n" +
+	"\x02op\"\xa8\x02\n" +
 	"\x06Define\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x18\n" +
@@ -2492,9 +2474,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	" \x03(\x06R\x05names\x12\x1b\n" +
 	"\tkeep_gaps\x18\v \x03(\x06R\bkeepGaps\x12\x1f\n" +
 	"\vformer_gaps\x18\f \x01(\bR\n" +
-	"formerGaps\x12\x1f\n" +
-	"\vpaged_until\x18\x14 \x01(\x03R\n" +
-	"pagedUntil\"\xcc\x01\n" +
+	"formerGaps\"\xcc\x01\n" +
 	"\aAdvance\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12'\n" +
 	"\x0frevisions_since\x18\x02 \x01(\x04R\x0erevisionsSince\x12\x16\n" +
@@ -2617,7 +2597,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x04rule\x18\x02 \x01(\x06R\x04rule\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12)\n" +
 	"\x03gap\x18\x04 \x01(\v2\x17.tidemark.rulestate.GapR\x03gap\x12\x18\n" +
-	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xd0\x02\n" +
+	"\acatalog\x18\x05 \x01(\x04R\acatalog\"\xaf\x02\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1a\n" +
@@ -2629,9 +2609,7 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\x05rules\x18\b \x03(\v2\x18.tidemark.rulestate.RuleR\x05rules\x12/\n" +
 	"\x05ahead\x18\t \x01(\v2\x19.tidemark.rulestate.AheadR\x05ahead\x12\x12\n" +
 	"\x04left\x18\x0f \x01(\x03R\x04left\x12\x19\n" +
-	"\bset_back\x18\x10 \x01(\x03R\asetBack\x12\x1f\n" +
-	"\vpaged_until\x18\x14 \x01(\x03R\n" +
-	"pagedUntil\"\xed\x02\n" +
+	"\bset_back\x18\x10 \x01(\x03R\asetBack\"\xed\x02\n" +
 	"\x04Rule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
