@@ -27,6 +27,8 @@ The other replaced the note when the date was set back, which needs the catalog 
 A second reader lost a page in four ways, which are [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md) and [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md). W100 cannot be closed while a note is only a time.
 This bug repeats true pages, after a command of an operator who can silence them. A page that never comes is worse, so the notes were taken out.
 
+They killed a real node after a breach and reset its partition, with the notes and after they were taken out. Only the second repeated the old page. Both went on with an alert that still fired, and paged for a breach from while they were down.
+
 By the code, the notes also had every node write its whole catalog, with all rules, every five minutes, and the catalog's leader send it to the bucket. That was not measured.
 
 ## What is left
