@@ -702,6 +702,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) **(open)**: a pair shows a burst for longer than one server when a half takes over.
 - [Q50](bug-q50-a-fast-clock-showed-a-burst-twice.md): a pair with a clock that is ahead could show a burst for longer than its window.
 - [Q51](bug-q51-a-pair-shows-a-burst-lower.md) **(open)**: a pair can show a burst lower than one server when a half takes over.
+- [Q52](bug-q52-a-bound-on-rates-put-ratios-off.md): a fix of P32, since undone, put the ratio of two rates of a pair off.
 - [Q41](bug-q41-a-delta-after-a-deletion-got-400.md): a delta that took the place of a deleted one got 400, though it counted.
 - [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md): it still did if a snapshot had brought the deletion.
 - [C8](bug-c8-a-stall-that-missed-the-rules.md): the stall of `lagging-partition` sometimes missed every series that a rule reads.

@@ -63,49 +63,52 @@ From cluster version 7, such a window [goes by one half's own points](bug-q40-a-
 
 ### Wrong clocks
 
-A window whose first and last points are of different halves was still off by the difference between their clocks, such as by 3% over a minute for 1.5 s. A step from one scrape to the next of the same half has no such error. So a counter's slope over the window is now kept between the lowest and the highest of the halves' own steps, in the window and in the one and a half intervals before it. That is done only if those steps together cover the whole rise, by their values, since a part that neither half has seen by itself may be a burst. A reset, or having only one step of each half, rules it out too.
+A window whose first and last points are of different halves is still off by the difference between their clocks, such as by 3% over a minute for 1.5 s. A step from one scrape to the next of the same half has no such error. So we kept a counter's slope over the window between the lowest and the highest of the halves' own steps, if those covered its whole rise. That is in the commit "kernel: keep a pair's rate among its halves' own steps, so that wrong clocks do not put it off".
 
-An even counter so has one server's rate, and a counter with a single burst is left as it was. This applies wherever there are junctions, so from cluster version 7 and in ranges of up to 31 minutes, and not to `delta`.
+An even counter then had one server's rate. But each series was corrected by a factor of its own, so the clocks' error no longer cancelled in a ratio of two rates. That was [Q52](bug-q52-a-bound-on-rates-put-ratios-off.md), and we took the bound out again.
 
-We counted pages in 3,000 new random histories, much as [on Q40's page](bug-q40-a-pair-stretches-a-burst.md#is-version-7-better), with ranges of 30 s to 5 minutes and about 208,000 pages due. Rules were evaluated as the points came, which took up to 5 s. More thresholds were close to the usual rate, and more scrapes were missed by both halves, so the figures do not compare with those. Each cell has the false pages and the lost ones.
+For rules on a single rate, we had counted pages in 3,000 new random histories, much as [on Q40's page](bug-q40-a-pair-stretches-a-burst.md#is-version-7-better), with ranges of 30 s to 5 minutes and about 208,000 pages due. Rules were evaluated as the points came, which took up to 5 s. More thresholds were close to the usual rate, and more scrapes were missed by both halves, so the figures do not compare with those. Each cell has the false pages and the lost ones.
 
-| The clocks differ by up to | Version 6 | Version 7, before | Now |
+| The clocks differ by up to | Version 6 | Version 7 | With the bound |
 |---|---|---|---|
 | Nothing | 2,107 and 1,459 | 1,574 and 1,247 | 1,573 and 1,247 |
 | 1.5 s | 2,997 and 1,523 | 2,307 and 1,336 | 1,983 and 1,334 |
 | 7 s | 7,328 and 2,188 | 5,979 and 1,782 | 4,053 and 1,763 |
 
-No class of range and `for` has more false pages. With 7 s, three of the twelve lose more, by 5 in 198 at most. With true clocks, one page is lost that was not, and another no longer is. The count is `TestCountPages` in the commit "kernel: try four ways to take a pair's rate at a change of half, and count their pages".
+With the bound, no class of range and `for` had more false pages. With 7 s, three of the twelve lost more, by 5 in 198 at most. The count is `TestCountPages` in the commit "kernel: try four ways to take a pair's rate at a change of half, and count their pages".
 
 ## The tests
 
 `TestAPairsRateDoesNotDipWhenTheOtherHalfTakesOver` in `internal/query` is the first case. It was marked as failing with 0.756, and now passes. `TestAPairsRateIsEvenAcrossEachChangeOfHalf` has both changes, histograms, the engine and reshardings. `TestTheNodesAndTheEngineAgreeOnTheRatesOfPairs` requires the same bits from both, whatever the range, in random histories. Two more check a series that really ends, and cluster version 5. `TestAPairsRateOverTwoIntervalsDoesNotDip` was marked as failing until junctions came, and [Q40's page](bug-q40-a-pair-stretches-a-burst.md#the-tests) has their other tests.
 
-`TestAPairsRateIsEvenThoughItsClocksDiffer` was marked as failing with 1.03, and now passes. `TestAPairsRateIsEvenWhereverItsHalvesOverlap` has more offsets and clocks, histograms and the engine, and `TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock` is the other side. We once ran the test of ranges and reshardings with about twenty times its series, at intervals from 15 s to 15 minutes and over up to 28 of them, and it found no difference.
+A further attempt at wrong clocks must pass `TestAPairsBurstThatNeitherHalfHasSeenAloneIsNotTakenForAWrongClock` and `TestAPairsWrongClockCancelsInARatioOfRates`.
 
 ## What it cost
 
 In a window with a takeover, the result is not what Prometheus computes from the same points, so a remote reader still sees the dip. A series that has a takeover in a query's range loses the kernel's fastest loop, and each takeover adds about 9 bytes to its points. We did not time either. With clocks 7 s apart, slightly more moments are over a tenth off than before, 1,517 and not 1,478 of 11,208 over a minute, since the dip had cancelled some that are too high.
 
-The bound for wrong clocks goes once more through each half's points in a window with a junction, which we did not time. It has no new format and waits for no new cluster version, so during an upgrade nodes can differ in such a window by the error that it takes out.
-
 A burst in a window with a takeover was stretched further than before, and in one of over 31 minutes still is. That is [Q40](bug-q40-a-pair-stretches-a-burst.md).
 
 ## What is still open
 
-A window whose first and last points are of different halves is still off by the difference between their clocks, if their own steps do not show it. That is so where the halves do not overlap, from a half's return until the other's next scrape, in a range of over 31 minutes, and as far as the counter's own steps differ from one another. `TestAPairsRateIsEvenWhereItsHalvesOwnStepsDoNotShowAWrongClock` is marked as failing.
+A window whose first and last points are of different halves is off by the difference between their clocks. These tests are marked as failing:
+
+- `TestAPairsRateIsEvenThoughItsClocksDiffer` has halves that overlap, and 1.03 over a minute for 1.5 s.
+- `TestAPairsRateIsEvenWhereItsHalvesOwnStepsDoNotShowAWrongClock` has halves that do not overlap, one that begins, and a counter with uneven steps. The bound above mended none of those.
+- `TestAPairsRateOverAnHourIsEvenThoughItsClocksDiffer` has a range of over 31 minutes.
+- `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThoughItsClocksDiffer` is [below](#if-both-halves-miss-scrapes).
 
 Where the halves do not overlap, no fix is possible. Let one half's last scrape be at 300 s, and the other's first at 304. The same points come from a counter that rises evenly and a wrong clock, and from true clocks and a counter that rose faster between 300 and 304. The first demands that the difference be left out. The second demands that it be shown, since any one server would have seen it.
 
 The same holds at a half's return, since the other's next point may not have come when a rule is evaluated.
 
-For an uneven counter whose halves overlap, that proof does not hold. But going by one half in every such window loses pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s that is evaluated at 290, 305 and 320 has the rise until 285 at the first, and with one half's points only that from 304 on at the last. So at 305 it must be given all from 285 to 304, and neither half has that alone. An [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) lost bursts in a like way. We also built the higher of the two halves' own rates, which [made sums far too high](bug-q51-a-pair-shows-a-burst-lower.md#what-failed).
+Where the halves overlap, that proof does not hold. But going by one half in every such window loses pages. Let one half scrape at 285 and 300 s and stop, and the other at 289, 304 and 319. A rule of `increase` over 30 s that is evaluated at 290, 305 and 320 has the rise until 285 at the first, and with one half's points only that from 304 on at the last. So at 305 it must be given all from 285 to 304, and neither half has that alone. An [attempt at Q49](bug-q49-a-pair-shows-a-burst-for-longer.md#what-failed) lost bursts in a like way. We also built the higher of the two halves' own rates, which [made sums far too high](bug-q51-a-pair-shows-a-burst-lower.md#what-failed). What is left to try is to measure the clocks' difference over many series, and correct them all alike.
 
 At an interval of over ten minutes the merge lists no takeovers, so a range of over 31 minutes still dips there. That is part of what is open of [Q40](bug-q40-a-pair-stretches-a-burst.md#what-is-still-open).
 
 ## If both halves miss scrapes
 
-A rate can dip, or stretch a burst further, if both halves miss scrapes at about the same time. That is no fault of the pair. Nobody has then scraped for over an interval, and PromQL does the same for one server that has missed a scrape. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` requires no more than that, with clocks up to 7 s apart, and failed without the bound above. In 3,000 histories in which each half missed up to two scrapes, the pair's rate over a minute was never 3% below the lowest of the worse half alone, with clocks up to 3 s apart. With 7 s it was once, which is the error of the clocks.
+A rate can dip, or stretch a burst further, if both halves miss scrapes at about the same time. That is no fault of the pair. Nobody has then scraped for over an interval, and PromQL does the same for one server that has missed a scrape. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` requires no more than that with true clocks. Wrong ones add their error. With up to 7 s, the lowest rate in those histories is 0.60, where one server has 0.625.
 
 ## How it was attacked
 
@@ -116,3 +119,5 @@ A second reader took the takeovers out, and three tests failed. The story `pairs
 They also ran the rolling upgrade and `verify --pairs --items`, twice each. The first run of each broke promise 5 with `writes-stalled`, 60 and 9 times, and kept the others. Other work had saturated the machine's disk. In the upgrade, the median write took from 0.5 to 2.7 s around the stall and 0.03 s in a quiet spell, while reads took milliseconds. Writes were slow with the old release too, and so were those of a separate cluster at the same moments. With the nodes' folders in memory, both runs kept every promise.
 
 Another reader checked the proof that no fix is possible for what is left. It had halves that overlap, for which it was wrong. It now covers only those that do not.
+
+A third reader attacked the bound for wrong clocks, and found [Q52](bug-q52-a-bound-on-rates-put-ratios-off.md).

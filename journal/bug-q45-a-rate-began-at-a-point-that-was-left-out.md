@@ -29,3 +29,5 @@ Nothing that we could see. In 3,000 rolling restarts with wrong clocks, a rate o
 ## How it was attacked
 
 We ran the test of ranges and reshardings with twenty times its series, since the point before a junction can lie before the range. A second reader read the fix and found no fault. They made no histories with a counter for each half.
+
+Another made 2,000, with true and wrong clocks and missed scrapes, to check the section on two leaps. Over two, four and eight intervals, no rate had a leap that the merged points lack in its window and the 1.6 intervals before it. So that section holds. Such a leap is still a wrong answer for the two counters, but one that no rule for merging can tell from a burst.

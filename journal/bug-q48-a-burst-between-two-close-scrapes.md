@@ -29,3 +29,5 @@ If each half has a counter of its own, a long window that is led in can [hold on
 ## How it was attacked
 
 A second reader put 6,000 bursts near changes of half with true clocks, and none was shown more briefly than by one server, over two, three, four or twelve intervals.
+
+Another compared rates over an hour with and without the second part, in 12,000 random histories at intervals from 15 s to 10 minutes. They had true and wrong clocks, resets, bursts, `delta`, three halves, different intervals, staleness markers and outages of both halves. No series' highest or lowest value moved by over 0.5%, and no burst was shown for longer than the window. The exception was the cost above: with a counter for each half, 4 of 1,200 rose, by up to a third. A counter's NaN or infinity is shown for a little longer in a window that is led in, as a burst is. The nodes and the engine gave the same bits, and neither a resharding nor the query's range changed them.

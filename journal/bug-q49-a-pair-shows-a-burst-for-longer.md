@@ -45,3 +45,7 @@ For a clock that is behind, we let no window go by a half whose last point the m
 ## The tests
 
 `TestAPairShowsABurstNoLongerThanOneServerDoes` and `TestAPairShowsABurstNoLongerThanItsWindowThoughAClockIsBehind` in `internal/query` are marked as failing.
+
+## How it was attacked
+
+A second reader checked the proof, and it holds if a rate uses no point after its own time, as in PromQL. A rule that waited for the point at 319 s could avoid all three faults at 316 s. But it would show rises before they happened, and stretch them less than one server, which is [Q51](bug-q51-a-pair-shows-a-burst-lower.md). The proof covers neither marked test's own case. Those rest on the attempts that failed.

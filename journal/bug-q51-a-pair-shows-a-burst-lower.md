@@ -27,3 +27,7 @@ A counter that rises in those 26 s has the same points in a history in which a r
 ## The test
 
 `TestAPairShowsABurstAsHighAsOneServerDoes` in `internal/query` is marked as failing.
+
+## How it was attacked
+
+A second reader checked the proof and its figures, and found no fault. The marked test's rise is one of those that it covers.

@@ -1475,3 +1475,7 @@ With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no a
 - `TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` and `TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` handed such answers straight to the count. Their cases, on both sides, are now among those of `TestAMinorityWithAnEarlierBuildConfirmsNoList` and `TestAMajorityWithAnEarlierBuildConfirmsAList`, which ask over a network and do not choose the order of the answers.
 - The model in `list_model_test.go` still tries two orders. An earlier build now differs there only while it is starting, and both of its tests have lost their exceptions for one.
 - Four fake answers in `internal/api/rulesapi` have gained a membership in which all three holders vote. What their tests assert is the same.
+
+## A pair's wrong clocks
+
+The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own. These changes have yet to have a second reader.

@@ -103,7 +103,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time | Storing each tenant's longest interval |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
 | [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | For the dip of slow pairs, each half's points from further off, which a resharding divides. The stretch can only be traded for Q49 |
-| [P32](bug-p32-a-pairs-rate-dips.md) | For a counter with uneven steps: the higher of the halves' own rates, which made sums too high. Where the halves do not overlap, no fix is possible | Measuring the clocks' difference over many series |
+| [P32](bug-p32-a-pairs-rate-dips.md) | Keeping a rate among the halves' own steps, which made ratios of rates wrong ([Q52](bug-q52-a-bound-on-rates-put-ratios-off.md)). The higher of the halves' own rates, which made sums too high. Where the halves do not overlap, no fix is possible | Measuring the clocks' difference over many series |
 | [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | Going by a whole half that begins later, and deciding for each rise when it leaves the window. Some bursts were never shown. For a clock that is behind, refusing a half's last point, which lost pages. For most of it no fix is possible | |
 
 ### Nothing has been built for what is left

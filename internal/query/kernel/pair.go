@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sort"
 
@@ -21,9 +20,6 @@ import (
 // would be in fewer windows than one server has it in, and a rule could miss it.
 //
 // If no half will do, as in a rolling restart, the merged points are led in by the last one before the window.
-//
-// A rise from one half's point to the other's has the difference between their clocks in it. So a counter's rate from the merged
-// points is kept between the slowest and the fastest step from one scrape to the next that either half has seen by itself.
 
 // A Pair says where a series changes halves.
 type Pair struct {
@@ -71,7 +67,7 @@ func (p *Pair) Floats(w Window, end int64, merged []promql.FPoint) (_ float64, o
 	if !b.differs {
 		return 0, false
 	}
-	return extrapolateWindow(w, b.end, b.points, b.leastGap) * cmp.Or(b.scale, 1), true
+	return extrapolateWindow(w, b.end, b.points, b.leastGap), true
 }
 
 // A HistogramWindow is what Prometheus's function must be given in place of a pair's native histograms.
@@ -81,7 +77,6 @@ type HistogramWindow struct {
 
 	window   Window
 	leastGap int64
-	scale    float64
 }
 
 // Histograms is Floats for native histograms, whose arithmetic is left to Prometheus.
@@ -92,7 +87,7 @@ func (p *Pair) Histograms(w Window, end int64, merged []promql.HPoint) Histogram
 	for i := 0; b.isLedIn && i < len(b.points); i++ {
 		b.points[i] = p.storedHistogram(b.points[i])
 	}
-	return HistogramWindow{Points: b.points, End: b.end, window: w, leastGap: b.leastGap, scale: b.scale}
+	return HistogramWindow{Points: b.points, End: b.end, window: w, leastGap: b.leastGap}
 }
 
 // storedHistogram returns a merged point as its half has stored it, since the engine strips the buckets where it needs only
@@ -115,9 +110,6 @@ func (w HistogramWindow) Correct(result *histogram.FloatHistogram) {
 	if w.leastGap > 0 {
 		stretch(result, w.window, w.End, w.Points, w.leastGap)
 	}
-	if w.scale > 0 {
-		result.Mul(w.scale)
-	}
 }
 
 // A pointKind lets floats and histograms be treated alike.
@@ -130,8 +122,6 @@ type pointKind[P any] struct {
 type basis[P any] struct {
 	points        []P
 	end, leastGap int64
-	// scale, unless it is 0, is what the result must be multiplied by.
-	scale float64
 	// differs is false if Prometheus's function of the merged points is right.
 	differs, isLedIn bool
 }
@@ -144,19 +134,13 @@ func chooseBasis[P any](p *Pair, w Window, end int64, merged []P, halves [][]P, 
 		start: end - w.Range, end: end, first: kind.timeOf(merged[0]), last: kind.timeOf(merged[len(merged)-1]),
 		junction: p.firstJunction(w, end), goesOn: p.goesOnAfter(end), isCounter: w.Func != "delta", pointKind: kind,
 	}
-	interval := pairInterval(p.Takeovers, j.first, j.last)
-	plain := basis[P]{points: merged, end: end, leastGap: interval, differs: interval > 0}
 	switch {
 	case j.leastSpan() <= 0:
 		// The window has no junction, or is so short that one server does not always have a rate either.
 	case w.Range <= pair.Reach:
-		b, ok := j.basis(merged, halves)
-		if !ok {
-			b = plain
+		if b, ok := j.basis(merged, halves); ok {
+			return b
 		}
-		b.scale = j.clockCorrection(b.points, halves)
-		b.differs = b.differs || b.scale > 0
-		return b
 	case j.junction.T < j.first && j.first-j.junction.T <= pair.Reach:
 		// The halves' points reach only so far from a junction. That is enough to lead in a window that begins at one which the
 		// merge has left out. The rise there was shown late, and must stay for as long as one server has it.
@@ -164,7 +148,8 @@ func chooseBasis[P any](p *Pair, w Window, end int64, merged []P, halves [][]P, 
 			return b
 		}
 	}
-	return plain
+	interval := pairInterval(p.Takeovers, j.first, j.last)
+	return basis[P]{points: merged, end: end, leastGap: interval, differs: interval > 0}
 }
 
 // firstJunction is that of a window. Its interval is 0 if there is none.
@@ -327,61 +312,3 @@ func (j junctionWindow[P]) scrapeBefore(first P, halves [][]P) (before P, ok boo
 	}
 	return before, ok && earliest-j.timeOf(before) <= j.junction.Interval*3/2 && (j.goesOn || j.end-latest < j.junction.Interval*11/10)
 }
-
-// clockCorrection is the factor that brings a counter's slope over some points back among those of the halves' own steps, which
-// no clock's error changes. It is 0 if the slope is among them, or if they do not show that it is wrong.
-func (j junctionWindow[P]) clockCorrection(points []P, halves [][]P) float64 {
-	if !j.isCounter || len(points) < 2 || !slices.IsSortedFunc(points, j.compareValues) {
-		return 0
-	}
-	first, last := points[0], points[len(points)-1]
-	slope, lowest, highest, mostSteps := j.slope(first, last), math.Inf(1), 0.0, 0
-	for _, half := range halves {
-		own := j.nearWindow(half)
-		for i := 1; i < len(own); i++ {
-			step := j.slope(own[i-1], own[i])
-			lowest, highest, mostSteps = min(lowest, step), max(highest, step), max(mostSteps, i)
-		}
-	}
-	// With one step of each half, the same burst may be in them all. A step that falls is a reset.
-	if mostSteps >= 2 && lowest >= 0 && slope > 0 && (slope < lowest || slope > highest) && j.stepsCover(first, last, halves) {
-		return min(max(slope, lowest), highest) / slope
-	}
-	return 0
-}
-
-// stepsCover reports whether each part of a rise lies between two scrapes in a row of one half. A part that does not may
-// be a burst which neither half has seen by itself. It goes by values, since the times may be wrong.
-func (j junctionWindow[P]) stepsCover(first, last P, halves [][]P) bool {
-	type step struct{ from, to P }
-	var steps []step
-	for _, half := range halves {
-		own := j.nearWindow(half)
-		for i := 1; i < len(own); i++ {
-			if j.timeOf(own[i])-j.timeOf(own[i-1]) <= j.junction.Interval*3/2 {
-				steps = append(steps, step{own[i-1], own[i]})
-			}
-		}
-	}
-	slices.SortFunc(steps, func(a, b step) int { return j.compareValues(a.from, b.from) })
-	reached := j.valueOf(first)
-	for _, s := range steps {
-		if j.valueOf(s.from) <= reached {
-			reached = max(reached, j.valueOf(s.to))
-		}
-	}
-	return reached >= j.valueOf(last)
-}
-
-// nearWindow returns a half's points in the window and in the one and a half intervals before, which every read of it has.
-func (j junctionWindow[P]) nearWindow(half []P) []P {
-	j.start -= j.junction.Interval * 3 / 2
-	from, to := j.bounds(half)
-	return half[from:to]
-}
-
-func (k pointKind[P]) slope(from, to P) float64 {
-	return (k.valueOf(to) - k.valueOf(from)) / float64(k.timeOf(to)-k.timeOf(from))
-}
-
-func (k pointKind[P]) compareValues(a, b P) int { return cmp.Compare(k.valueOf(a), k.valueOf(b)) }
