@@ -53,6 +53,18 @@ We hold that the judge was wrong to ask for a second notification in [the run wi
 | `upgrade --seconds 150` from 0.1.0, to de519d15 with the new part of P11's fix | 800013 | **Failed before the finalization.** One write was left for a later tenant, and a node of 0.1.0 had taken it (P11). Six deltas that did not count were acknowledged (Y9) |
 | Three runs of `tidemark-lab bench --scale 0.5 --scenario pause` | 800100, 800101 twice | No wrong answer, and no false or missed page. The first did not measure the wake, since it waited for the paused node's profile. [C53](bug-c53-dashboards-as-a-node-catches-up.md) has the others |
 
+### Eight runs part of the way through the fixes
+
+These ran at e86b1468, which has the first fixes of cluster version 8, among them the [milestones](bug-d61-a-stale-leader-sets-the-pointer-back.md) by which a leader finds the latest list.
+
+| Story, or flags of `verify` | Seed | Result |
+|---|---|---|
+| The three stories of D46 and D55, and that of P63 | 800020 to 800023 | held |
+| `recover --seconds 120` | 800024 | held |
+| `upgrade --seconds 120`, from 755861b2 | 800025 | held |
+| The data of 18c2b0d, as above | 800026 | The same answers. **The judge failed it** for four deltas that 18c2b0d itself had acknowledged (Y9) |
+| `verify --faults kill,pause --items --speed 2 --duration 1m` | 800027 | held |
+
 ### Runs that failed by our own mistakes
 
 Several new stories failed at first, and were corrected and played again. We traced each failure to the story.
@@ -63,4 +75,4 @@ Several new stories failed at first, and were corrected and played again. We tra
 
 ### Left out of the early check
 
-The other stories and scenarios, B2 and G15, and the rest of what the last check left out.
+Most of the stories and scenarios, B2 and G15, and the rest of what the last check left out.
