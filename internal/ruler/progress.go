@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -251,6 +252,8 @@ func (p *poll) quality() scatter.Quality {
 	return scatter.QualityOf(len(p.answers)+len(p.vacant) > 0, p.led && p.best.confirmed)
 }
 
+func pollOrder(a, b *poll) int { return cmp.Compare(a.source.Created, b.source.Created) }
+
 // gather asks every replica of the groups' owner partitions, and keeps the furthest answer
 // for each group. A group that none answers for is left out, unless the rules are asked for: it then has NoReplica.
 func (s *Scheduler) gather(ctx context.Context, sources []*catalog.RuleGroup, withRules bool) map[uint64]progress {
@@ -296,7 +299,7 @@ func (s *Scheduler) gatherBy(
 		},
 		Quality: quality,
 		Timeout: leaderGrace,
-	}.Run(ctx, slices.Collect(maps.Values(polls)))
+	}.Run(ctx, slices.SortedFunc(maps.Values(polls), pollOrder)) // In a map's order, a simulation would not replay.
 	best := make(map[uint64]progress, len(sources))
 	for id, p := range polls {
 		p.best.NoReplica = len(p.answers) == 0

@@ -286,8 +286,6 @@ func TestATenantThatWritesIsNotHeldForThoseThatLeft(t *testing.T) {
 		settings := tenant.Defaults()
 		settings.Partitions = 1
 		w.addSmallTenants(settings)
-		// Only the first keeps its rules. With several tenants delayed, requests for progress come in a map's order, and a seed does not replay.
-		w.amend(func(v *view) { v.groups = v.groups[:len(w.teams[0].groups)] })
 		w.Pass(2 * time.Minute)
 		for _, t := range w.teams[1:] {
 			for _, a := range t.agents {

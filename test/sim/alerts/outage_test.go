@@ -95,8 +95,6 @@ func TestADirectWriterDoesNotHideAnOutageOfTheBalancer(t *testing.T) {
 				for _, a := range direct.agents {
 					a.direct = true
 				}
-				// With several tenants delayed, requests for progress come in a map's order, and a seed does not replay.
-				w.amend(func(v *view) { v.groups = v.groups[len(w.teams[0].groups):] })
 				w.Pass(time.Minute)
 				w.balancerDownUntil = w.Now + outage
 				for _, n := range w.nodes {
@@ -270,8 +268,6 @@ func startAllButAPausedWitness(w *world) {
 func TestSendersThatKeepToANodeBehindAFirewallAreAwaitedOnALateWitnessesWord(t *testing.T) {
 	t.Parallel()
 	playOutage(t, 5, 4, byProbe, false, likePrometheus, func(w *world) {
-		// Only one tenant keeps its rules, so that a seed replays.
-		w.amend(func(v *view) { v.groups = v.groups[:len(w.teams[0].groups)] })
 		startAllButAPausedWitness(w)
 		w.pinned, w.rejection, w.rejectedSince = true, errors.Join(rpc.ErrConnectionRefused, rpc.ErrMayBeRunning), w.Now
 		for _, other := range w.nodes[1:] {
