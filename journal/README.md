@@ -327,6 +327,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F33](bug-f33-a-gone-node-kept-an-earlier-loss-waiting.md): a node that stayed gone kept an earlier loss waiting for a dead host.
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
 - [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) **(open)**: a short-lived pod that met only one node is awaited as if it knew no other.
+- [F36](bug-f36-short-outages-held-every-tenant-for-good.md): short outages in a row, which a tenant can feign, held every tenant for good.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.

@@ -1,6 +1,6 @@
 # F14: a sender that meets a new failure at every try was given up
 
-**This bug is still open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process. No fix is possible for those.
+**This bug is still open** for a sender that has never been seen, and for one whose every try meets the end of the same node's process, or another short outage for over an hour. No fix is possible for those.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ Losses were forgotten after an hour, though a tenant may set a horizon of up to 
 Cluster version 8 ends four more ways in which a wait was cut short:
 
 - **Every other loss was still forgotten after an hour.** So a new sender got no more of a longer horizon, and nor did a known one after an outage of the load balancer. The leader now tells its partition the longest horizon of its tenants, and every loss is kept for that long beyond the hour.
-- **A short outage did not keep the losses that it extends.** With a horizon of 3,000 s, a restart, and an outage 1,000 s later, a sender was given up 500 s too soon. A chain of short outages ended an hour after its first, with any horizon. Now every outage keeps them, as a long one did.
+- **A short outage did not keep the losses that it extends.** With a horizon of 3,000 s, a restart, and an outage 1,000 s later, a sender was given up 500 s too soon. A chain of short outages ended an hour after its first, with any horizon. Now every outage keeps them, and such a chain lasts for ten horizons beyond the hour.
 - **A run could not begin with an outage, or go on across a long one.** We found that while fixing the rest. With the default horizon, a sender whose first try met an outage was given up 3 minutes and a horizon after it, though restarts went on. A loss now takes over the silent series of the outages that still hold a tenant, and of the losses that those extend, with their ceilings. For that, a tick that may record a loss names the horizon of every tenant.
 - **A partition keeps 1,024 losses, which is some 500 restarts in a row.** It dropped the oldest, which is the one that holds the first sender. Now, at 897, each old loss hands its ceiling on to a later one that holds the same tenant, and is then forgotten (`watermark/many_losses.go`).
 
@@ -33,6 +33,8 @@ Cluster version 8 ends four more ways in which a wait was cut short:
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
+
+A sender whose every try meets another short outage of the load balancer is given up after an hour and ten horizons. The log is the same if its host has died and a tenant feigns the outages. To wait without end kept every tenant's absences from paging, which was [F36](bug-f36-short-outages-held-every-tenant-for-good.md). `TestASenderIsAwaitedThroughHoursOfShortOutages` is marked as failing.
 
 Until an upgrade is finalized, the four limits above remain, since replicas of both releases must forget the same losses.
 
@@ -58,7 +60,8 @@ A tenant with a long horizon now pays that for failures as far apart as its hori
 One with a horizon of over an hour has its partitions keep such losses for up to a day, within the same bound of 1,024. Every tenant's watermark there walks past them.
 
 From version 8, a tick that may record a loss takes about 10 bytes and the name for each of the partition's tenants. A node that leads a partition with losses reads the list of tenants once a second. That was not timed.
-Outages that follow each other within a horizon now hold aggregates and absences for as long as they go on, where those were at most an hour late. That is so for a false sign too, as in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). A release ends it.
+With 5,000 tenants in one partition, such a tick had 94 kB. On an overloaded machine it took 53 ms to apply beside 3 losses, and 436 ms beside 60, of which a third were outages.
+Short outages that follow each other within a horizon now make aggregates and absences up to an hour and ten horizons late, where that was an hour. That is so for a false sign too, as in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). A release ends it.
 A pod that ends with an outage, or after it, is stranded by a node that is lost while the outage still holds. And in a run of over 450 restarts, a tenant keeps the ceiling of its first silent sender until those of the 200 or so restarts after that have got through too.
 
 ## What failed first
@@ -86,3 +89,6 @@ On three real nodes, with a horizon of 220 s, a series fell silent as one node w
 Another reader attacked the horizons of over an hour, on the watermark's state alone. They played 13 stories with horizons of 3,000 s, 5,000 s and a day. After a restart, a short or long absence, a clean stop, a process's end, a removal or a restart of all nodes, a silent series was awaited for one horizon, also once the ordinary loss was forgotten. No loss was left afterwards. A release ended the wait at once. The outages of the load balancer showed what is told above.
 In 60 random runs with a horizon of 6,000 s, the watermark never went back, nor did that of a neighbour with 90 s on the same rolls. A replica that was restored from a snapshot before each entry always agreed. It went back only for a reader with a horizon of 90 s while intakes still reported refusals with 6,000 s, and did so before this change too. The two changed tests fail without the change.
 By reading, a tenant with a horizon of a day is held for as long as different nodes restart less than a day apart and a stranded series stays silent. Its partitions keep those series meanwhile. That is what it has asked for, and a release ends it. What rules and queries cost after a hold of a day was not tried.
+
+A reader of version 8 found F36. They also played random histories of losses, outages, refusals and releases, for four tenants with horizons from 30 s to 4,000 s. In 90 at versions 3, 4 and 7, the code of 755861b2 and this one had the same snapshots and outlooks, and expected the same series. In 300 at version 8, no tenant's watermark went back, and a replica that was restored from a snapshot agreed.
+`tidemark-lab verify --scenario upgrade` from the program of 755861b2 kept every promise, in one run. They found no fault in the two arguments under "What is left". The run of over 896 losses, and horizons of over an hour, have still not been played on real processes.

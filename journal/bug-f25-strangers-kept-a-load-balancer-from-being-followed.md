@@ -55,3 +55,5 @@ The second step kept the list, and added one of 4,096 writers for each tenant wh
 A second reader of the first step had all tenants share the 256 places again, and the first test failed. With 5,120 routes of 20 tenants, ending one interval took 64 ms on an overloaded machine. It happens twice a second, under a lock that each write takes. That needs as many addresses that both check and write, and the routes have since been made cheaper.
 
 A reader of the second step looked for a way to make another tenant overflow its places. By reading, a place is charged only to the tenant whose write added it, so that takes checks from more of the victim's own addresses than it has places. That case, and the healthy tenant's, are [H30](bug-h30-a-tenant-with-many-routes-is-late.md). They kept the fix, since the old bug was a false page.
+
+A reader of the third step found no fault, by reading alone. A cell's run can only begin earlier and end later than an address's own, so no check is hidden. An address that only seems to have checked is credited with one check, and a sign needs 20 s of them. They also agree with H30's argument that no fix is possible.

@@ -22,7 +22,7 @@ A leader that had started just before it recorded the loss still went by the ref
 If one says that the node may be running, the leader remembers that until one has seen the process end, since that witness may restart too.
 
 If the only node with a lifeline did not answer within 2.5 s, the leader went by the refusal, and did not ask again. To wait for that node would lose pages whenever it is down too. So from version 8 the tick says that the end is only presumed, and the leader asks each silent witness again once that is heard from.
-If one knows better, a tick takes the end back. So does a later leader that has a lifeline or a witness. That opens the rolls again of the tenants whose last horizon still runs, and no others, so no watermark goes back. An end that the leader saw for itself is never taken back.
+If one knows better, a tick takes the end back. So does a later leader that has a lifeline or a witness. That opens the rolls again of the tenants whose last horizon still runs, and no others, so no tenant's watermark goes back. An end that the leader saw for itself is never taken back.
 
 We did not build what this page first suggested, which was to ask the node over its port for clients. The story's firewall rejects that port too.
 
@@ -91,3 +91,7 @@ On three real nodes with twelve tenants, they killed one node, put a firewall th
 A reader of that change counted its calls, on a made-up network of 200 members of which 66 refused connections. At cluster version 6 a leader asked nobody. At 7 it made 13,068 calls once if no witness knew better, and a member that did not know the call changed nothing. But if one did know better, the leader made those 13,068 calls in every round.
 It now asks only that witness for as long as it says the same, which cannot change the verdict. `TestTheOtherMembersAreLeftAloneWhileOneSaysThatAnIntakeMayBeRunning` counts the calls. That reader ran no real processes, and found no new way for a witness to keep a dead host from paging, by reading alone.
 A further reader saw that test fail without the change, and otherwise only read it. The verdict is the same, since one witness that says an intake may be running already outweighed all others. If that witness hangs, one round of calls takes 2.5 s longer, and then all are asked as before.
+
+A reader of the late witnesses played 300 random histories with four tenants of different horizons, in which ends were presumed and taken back, and no tenant's watermark went back. They read the changes of leader, and the argument for a witness that stays silent, and found no fault.
+By reading, an end is taken back for the whole loss. So if one tenant's horizon still runs, another's series that roam are awaited again after theirs has ended, provided that series which know no other node have kept its roll open. They then wait as they would have with a witness in time, which breaks no promise.
+The story of the late witness had kept only one tenant's rules, because with four its first seed did not replay, in 6 of about 13 runs. The leader that asks for all tenants' progress named the groups in a map's order, and the simulation sorts requests by their bytes. They are now named in order. With all four tenants, 36 runs of 36 replayed.

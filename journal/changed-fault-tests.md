@@ -1468,6 +1468,11 @@ No second reader has checked this change yet.
 The two marked tests of long horizons in `watermark` ([F14](bug-f14-failure-at-every-try.md)) now play cluster version 8, which the fix needs, and also demand that the wait ends. `TestAWitnessThatAnswersLateIsStillHeard` only lost its mark.
 The tests of `heartbeat/ingress` ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)) went by the bounds of two lists that are gone, and now name the same 4,096 themselves. One checked the length of the list of writers, and checks the number of routes in its place.
 
+A second reader agrees with all of these. The two tests of long horizons keep their stories and their demands, and version 7 cannot meet those without replicas drifting apart. The bound on routes is the only one left for the test of writers to check.
+
+That reader made two changes, which have yet to be checked. `TestASenderIsAwaitedThroughShortOutagesInARow` demanded a wait of 150 minutes with the default horizon, and now demands 70. The rest is still demanded by the marked `TestASenderIsAwaitedThroughHoursOfShortOutages`, since to meet it lost a page ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)).
+And three stories of the simulation had dropped some tenants' rules so that their seeds would replay. The cause is [mended](bug-p14-sender-keeps-to-a-cut-off-node.md#how-it-was-attacked), and they keep all rules now.
+
 ## Earlier builds and a list
 
 With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership. These changes have yet to have a second reader.

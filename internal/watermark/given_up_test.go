@@ -107,19 +107,68 @@ func TestAKnownSenderIsAwaitedForAllOfALongHorizonAfterAnOutage(t *testing.T) {
 
 // Each try meets another short outage of the load balancer, for longer than losses are remembered.
 func TestASenderIsAwaitedThroughShortOutagesInARow(t *testing.T) {
-	for horizon, apart := range map[int]int{90: 60, 3000: 2900} {
-		s := newScenarioAt(t, release.RememberedLosses)
-		s.hurried = true
-		s.playAll(fmt.Sprint("horizon ", horizon), "roam 1 1 20")
-		for s.now < zero+150*minute {
-			s.playAll("unreachable 1", "wait 10", "reachable 1", fmt.Sprint("wait ", apart))
+	for _, c := range []struct{ horizon, apart, minutes int64 }{{90, 60, 70}, {3000, 2900, 150}} {
+		s := newHurriedScenario(t)
+		s.playAll(fmt.Sprint("horizon ", c.horizon), "roam 1 1 20")
+		for s.now < zero+c.minutes*minute {
+			s.playAll("unreachable 1", "wait 10", "reachable 1", fmt.Sprint("wait ", c.apart))
 			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %.0f s", relative(s.now))
 		}
 		s.playAll("wait 110")
-		require.Greater(t, markOfASilentRoamer(s), 9000.0, "a dead host is awaited for over a horizon after the last")
-		s.playAll(fmt.Sprint("wait ", 3800+horizon))
+		require.Greater(t, markOfASilentRoamer(s), float64(c.minutes*60), "a dead host is awaited for over a horizon after the last")
+		s.playAll(fmt.Sprint("wait ", 3800+c.horizon))
 		require.False(t, s.state.HasLosses(), "the outages are never forgotten")
 	}
+}
+
+// The same for hours. The log is that of the next test, which demands the opposite.
+func TestASenderIsAwaitedThroughHoursOfShortOutages(t *testing.T) {
+	if knownbug.Open(t, "F14", "given up though every try failed") {
+		return
+	}
+	s := newHurriedScenario(t)
+	s.playAll("roam 1 1 20")
+	for s.now < zero+150*minute {
+		s.playAll("unreachable 1", "wait 10", "reachable 1", "wait 60")
+	}
+	assert.Less(t, markOfASilentRoamer(s), 15.0, "given up though every try failed")
+}
+
+// A host dies, and somebody keeps feigning outages. With the longer horizon, there are so many that old ones are handed on.
+func TestShortOutagesInARowKeepNoDeadHostFromPagingForGood(t *testing.T) {
+	for _, c := range []struct{ horizon, apart, minutes int64 }{{90, 60, 100}, {1200, 15, 300}} {
+		s := newHurriedScenario(t)
+		s.playAll(fmt.Sprint("horizon ", c.horizon), "roam 1 1 20")
+		for s.now < zero+c.minutes*minute {
+			s.playAll("unreachable 1", "wait 1", "reachable 1", fmt.Sprint("wait ", c.apart), "roam 1 2 20")
+		}
+		assert.Greater(t, markOfASilentRoamer(s), 600.0, "the host has not paged")
+	}
+}
+
+// A series that the shard has not forgotten counts towards its tenant's limit.
+func TestShortOutagesInARowKeepNoSeriesForGood(t *testing.T) {
+	s := newHurriedScenario(t)
+	s.playAll("roam 1 1 20")
+	for s.now < zero+200*minute {
+		s.playAll("unreachable 1", "wait 1", "reachable 1", "wait 60", "roam 1 2 20")
+		if markOfASilentRoamer(s) < 15 {
+			require.True(t, s.state.Expected()("acme", 1, zero), "the shard may forget a series that is awaited")
+		}
+	}
+	assert.False(t, s.state.Expected()("acme", 1, zero))
+}
+
+// No try can get through in the long outage, which follows the first failure after a few short ones.
+func TestALongOutageKeepsTheShortOnesBeforeItHolding(t *testing.T) {
+	s := newHurriedScenario(t)
+	s.playAll("roam 1 1 20")
+	for range 8 {
+		s.playAll("unreachable 1", "wait 10", "reachable 1", "wait 60", "roam 1 2 20")
+	}
+	s.playAll("unreachable 1", "wait 7200", "reachable 1", "wait 60")
+	assert.Less(t, markOfASilentRoamer(s), 15.0)
+	assert.True(t, s.state.Expected()("acme", 1, zero), "the shard may forget the series")
 }
 
 // The first try meets an outage of the load balancer, and each later one the restart of another node.

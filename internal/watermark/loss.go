@@ -139,11 +139,13 @@ func (s *State) lossesHolding(t Terms) iter.Seq2[*loss, sequel] {
 		released := s.releases[t.Tenant]
 		// A later loss that no longer awaits the series that roam keeps no earlier one waiting for them.
 		later, laterForRoamers := noSuccessors(), noSuccessors()
+		outages := chain{asOf: clock, clock: clock}
 		for _, l := range slices.Backward(s.losses) {
 			all := later.standing(l, t, clock)
-			if l.at <= released || !all.holds {
+			if l.at <= released || !all.holds || (s.remembers() && outages.hasEnded(l, t.Horizon)) {
 				continue
 			}
+			outages = outages.with(l)
 			roamers := laterForRoamers.standingForRoamers(l, t, clock)
 			if !yield(l, sequel{extends: all.extended || !all.byItself, awaitsRoamers: l.patient && roamers.holds}) {
 				return

@@ -57,6 +57,8 @@ func (s *State) handOn(t Terms, old map[*loss]bool) (heirless []*loss) {
 		switch {
 		case old[l] && l.hasOpenRoll(t.Tenant) && (l.goneAt == 0 || !later.awaitsRoamers): // It stays, and owes nothing to later ones.
 			continue
+		case old[l] && heir != nil && heir.kind == unreachable && l.isShortOutage(s.Clock()): // Or their chain would never end.
+			continue
 		case old[l] && heir != nil:
 			heir.inherited[t.Tenant] = heir.ceiling(t.Tenant).lower(l.ceiling(t.Tenant))
 			continue

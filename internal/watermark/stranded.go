@@ -253,7 +253,7 @@ func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	// Time stands still for the losses that an outage extends, since a loss after that may take over their series.
-	now, pauses := s.now, s.remembers()
+	now, clock, pauses := s.now, s.Clock(), s.remembers()
 	var losses []*loss // newest first
 	asOf := now
 	for _, l := range slices.Backward(s.losses) {
@@ -268,9 +268,14 @@ func (s *State) Expected() func(tenant string, address uint32, at int64) bool {
 		return nil
 	}
 	return func(tenant string, address uint32, at int64) bool {
-		asOf := now
+		asOf, outages := now, chain{asOf: clock, clock: clock}
 		for _, l := range losses {
-			reached := asOf - max(reachBack, l.longHorizons[tenant].horizon)
+			reach := max(reachBack, l.longHorizons[tenant].horizon)
+			if pauses && outages.hasEnded(l, reach) {
+				continue
+			}
+			outages = outages.with(l)
+			reached := asOf - reach
 			if l.expects(tenant, address, at, reached) {
 				return true
 			}

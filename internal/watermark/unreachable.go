@@ -35,6 +35,31 @@ func (l *loss) ongoing(clock int64) bool {
 // suspected reports whether an outage is only suspected, because probes of the load balancer have never succeeded.
 func (l *loss) suspected() bool { return l.narrowed && l.deadline == l.at }
 
+// longestChainFor bounds how long short outages in a row keep the first of them holding. None of them lasts long
+// enough to be narrowed, and a tenant can feign them, so they would otherwise hold every tenant for good.
+func longestChainFor(horizon int64) int64 { return retention + 10*horizon }
+
+// isShortOutage reports whether a loss is an outage that has ended, and was no longer than a false sign may be.
+func (l *loss) isShortOutage(clock int64) bool {
+	return l.kind == unreachable && !l.total && !l.ongoing(clock) && l.last <= l.clock+reachBack
+}
+
+// A chain is the time by which outages age. Unlike that by which they hold, it runs on through short outages.
+type chain struct{ asOf, clock int64 }
+
+// hasEnded reports whether a loss is an outage that later ones may no longer extend.
+func (c chain) hasEnded(l *loss, horizon int64) bool {
+	return l.kind == unreachable && l.last+longestChainFor(horizon) < c.asOf
+}
+
+// with returns the chain for the losses before one that holds.
+func (c chain) with(l *loss) chain {
+	if l.total || (l.kind == unreachable && !l.isShortOutage(c.clock)) {
+		c.asOf = min(c.asOf, l.clock)
+	}
+	return c
+}
+
 // Unreachable reports whether an outage of the load balancer is going on.
 func (s *State) Unreachable() bool {
 	s.mu.RLock()
@@ -114,7 +139,24 @@ func (s *State) recordUnreachable(freeze int64, shard Shard) {
 			l.since = min(l.since, earlier.since)
 		}
 	}
+	if s.remembers() {
+		l.since = max(l.since, s.chainBegan()-lookBack) // Or the shard would never forget a series.
+	}
 	s.prolongOutage(l, shard)
+}
+
+// chainBegan returns the clock of the earliest outage, of the load balancer or of all intakes, that may still hold some tenant.
+func (s *State) chainBegan() int64 {
+	began, outages := s.Clock(), chain{asOf: s.Clock(), clock: s.Clock()}
+	for _, l := range slices.Backward(s.losses) {
+		if !outages.hasEnded(l, max(s.longestHorizon, reachBack)) {
+			outages = outages.with(l)
+			if l.total || l.kind == unreachable {
+				began = min(began, l.clock)
+			}
+		}
+	}
+	return began
 }
 
 func (s *State) prolongOutage(l *loss, shard Shard) {
