@@ -449,6 +449,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W87](bug-w87-an-early-total-reads-an-older-view.md): a total beside a lost block could read less than was checked for it.
 - [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md): pages that waited for a namesake kept each other waiting.
 - [W89](bug-w89-a-question-uses-up-a-posts-time.md): a question for an Alertmanager's routes used up the time of the post that followed.
+- [W106](bug-w106-a-long-interval-hides-a-late-page.md): a late page of a group with a long interval still outlasted its silence.
+- [W107](bug-w107-questions-ahead-cut-a-late-page-short.md): the questions that are asked ahead for the routes could cut a late page short.
+- [W108](bug-w108-a-resolution-outlasts-its-revision.md): the catalog forgot a deleted group while its resolution was on its way.
+- [W109](bug-w109-a-wrong-clock-forgets-the-askers.md): a leader whose clock was ahead forgot who had asked for namesakes.
 - [W90](bug-w90-rules-wait-for-a-revived-catalog.md): rules waited for a revived catalog that failed again before a partition was back.
 - [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats old pages.
 - [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) **(open)**: a merged gap holds the readers of each of its metrics for the holes of all, and they miss a breach.
@@ -723,6 +727,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P69](bug-p69-a-starting-replica-confirms-a-list.md): a replica that had not caught up since its start could confirm a list of alerts.
 - [P71](bug-p71-a-starting-newcomer-is-not-counted-as-silent.md): during an upgrade and a move, a starting replica that had forgotten its promotion let a minority confirm a list.
 - [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md): during an upgrade, a replica of an earlier build still let a minority confirm a list.
+- [P73](bug-p73-a-busy-earlier-build-marks-a-list.md): during an upgrade, a busy replica of an earlier build had a list marked needlessly.
 - [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md): a request with a bad point got one needless 503 as a resharding settled.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md): a quota owner that took over again within a minute granted series beyond `max_series`.

@@ -39,3 +39,4 @@ The first fix went only by the silence of another holder, and needed a replica t
 ## How it was attacked
 
 A second reader read the wait beside a silent holder. It only ends a wait and confirms nothing, and it is not cut short unless a holder has been silent for four seconds. In [rolling restarts](bug-p69-a-starting-replica-confirms-a-list.md#how-it-was-attacked) of real nodes, no list was marked or took over 2 s.
+Another started two of three real nodes again with empty folders, under their old addresses. Six seconds later, each of six lists at the third was marked in 0.9 s. They did not bring about the case in which all holders reply on real nodes.

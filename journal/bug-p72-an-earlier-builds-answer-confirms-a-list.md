@@ -17,7 +17,7 @@ An earlier build's answer to a list says neither which voters its replica knows,
 ## The fix
 
 Every release has told both to queries. So when an answer lacks its membership, the asker sends that node a query's probe, and then asks it for the list again (`internal/ruler/earlier_builds.go`).
-A replica counts as starting if it gives no position, or does not apply within about 300 ms what it first knew to be committed. A node that leaves the probe unanswered counts as silent.
+A replica counts as starting if it gives no position, or does not apply within about 1.5 s what it first knew to be committed. A node that leaves the probe unanswered counts as silent.
 
 All answers are then counted alike, so the rules for an earlier build's leader, from [P64](bug-p64-an-earlier-leader-vouches-for-a-former-voter.md) and [P65](bug-p65-former-voters-outnumber-the-silent.md), are gone.
 
@@ -30,9 +30,14 @@ Once, by hand, a real node of this build listed 12 groups beside two of 0.1.0. N
 
 ## What it cost
 
-Two more round trips to each node of an earlier build for every list, and its alerts are sent twice. One of its replicas that is behind holds up that node's answer for up to 300 ms.
+Two more round trips to each node of an earlier build for every list, and its alerts are sent twice. One of its replicas that is behind holds up that node's answer for up to 1.5 s.
 Beside a dead node, lists are now marked while a second one of an earlier build restarts. A node that itself runs an earlier build still answers lists as that build did.
 
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader found that the first limit, of 300 ms, marked lists needlessly, which is [P73](bug-p73-a-busy-earlier-build-marks-a-list.md). The fault test of an upgrade could not have failed for that, since it accepts a marked list until its audit.
+They listed 12 groups on three real nodes while those were upgraded from cluster version 7, whose build names its voters. None of 190 lists was marked with all up or with one killed, and no unmarked one lacked an alert.

@@ -19,7 +19,7 @@ From cluster version 7, a leader that posts through another node reads the statu
 
 That minute made an alert outlast its silence. A breach of an hour, whose first page was half an hour late, was left firing after its end until the questions were given up, though it had long had its turn.
 So the routes are now also asked for as soon as a late page that still fires has been shown for a whole turn, and once a minute after that until there is an answer. When it ends, it is asked about once more, but waits for no answer that does not come.
-From cluster version 8 the rule state marks such a page as `checked`, so that a new leader does not wait either.
+From cluster version 8 the rule state marks such a page as `checked`, so that a new leader does not wait either. An answer that shows a longer turn takes the mark back.
 
 ## The tests
 
@@ -52,6 +52,8 @@ A second reader saw the first test fail when the routes are ignored. They broke 
 and with an Alertmanager that restarts, which is [W35](bug-w35-a-late-page-is-not-repeated.md). They did not run a real Alertmanager either.
 A question that hung then took its time from the next post, which is [W89](bug-w89-a-question-uses-up-a-posts-time.md). That reader agrees with the argument below.
 Another showed that the further questions can make an alert outlast its silence, which led to asking ahead.
+A third found that this missed groups with a long interval, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md), and that it could cut a page short, which is [W107](bug-w107-questions-ahead-cut-a-late-page-short.md).
+They agree with both arguments below. The second shows that a choice must be made, and not that a minute is the best one.
 
 ## What is left
 

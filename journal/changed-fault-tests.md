@@ -1445,7 +1445,10 @@ The old format is left to `TestNoRemovedGroupPassesForOneThatNeverRan`, and to a
 ## A late page whose routes are asked for ahead
 
 `TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` lost its mark with the fix of [W23](bug-w23-a-long-group-interval-outside.md). Its group used to evaluate one window at the start of the breach and the next at its end, an hour later.
-It now evaluates one every ten seconds, as a group that has caught up does, because the dispatcher tells a late page by its group's last window. The silence now ends after 10 s, where it was 30 s, and there are two more cases. It has yet to have a second reader.
+It now evaluates one every ten seconds, as a group that has caught up does, because the dispatcher tells a late page by its group's last window. The silence now ends after 10 s, where it was 30 s, and there are two more cases.
+
+A second reader does not agree that the old test was wrong. Its history is that of a group with an interval of an hour, and it still failed with the fix, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md).
+The new test is stricter for short intervals, but did not cover that. So the old one is back beside it, unchanged but for its name, as `TestALatePageOfAGroupWithALongIntervalDoesNotOutlastItsSilence`.
 
 ## A page with a later start
 
@@ -1475,11 +1478,14 @@ And three stories of the simulation had dropped some tenants' rules so that thei
 
 ## Earlier builds and a list
 
-With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership. These changes have yet to have a second reader.
+With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership.
 
 - `TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` and `TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` handed such answers straight to the count. Their cases, on both sides, are now among those of `TestAMinorityWithAnEarlierBuildConfirmsNoList` and `TestAMajorityWithAnEarlierBuildConfirmsAList`, which ask over a network and do not choose the order of the answers.
 - The model in `list_model_test.go` still tries two orders. An earlier build now differs there only while it is starting, and both of its tests have lost their exceptions for one.
 - Four fake answers in `internal/api/rulesapi` have gained a membership in which all three holders vote. What their tests assert is the same.
+
+A second reader agrees with all three. The two tests that are gone fed the count answers which can no longer reach it, and each of their cases is among the new ones, with the same verdict.
+The model demands more than it did, and the four answers are now those that a node of this build gives.
 
 ## A pair's wrong clocks
 

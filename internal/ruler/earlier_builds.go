@@ -18,7 +18,8 @@ import (
 
 const (
 	// A replica has applyProbes probes, applyPause apart, in which to apply what it knew to be committed at the first.
-	applyProbes = 12
+	// Together they must take less than progressTimeout.
+	applyProbes = 60
 	applyPause  = 25 * time.Millisecond
 )
 
@@ -63,7 +64,7 @@ func (s *Scheduler) probeMemberships(ctx context.Context, node rpc.NodeID, parti
 				committed[p.Group] = p.Commit
 			}
 			behind := p.Applied < committed[p.Group]
-			memberships[model.Partition(p.Group)] = &membership{Index: p.Config, Voters: p.Voters, Starting: behind}
+			memberships[model.Partition(p.Group)] = &membership{Index: p.Config, Voters: p.Voters, Starting: behind, applying: behind}
 			if behind {
 				groups = append(groups, p.Group)
 			}

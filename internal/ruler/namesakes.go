@@ -153,7 +153,7 @@ func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
 func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request namesakesRequest) ([]notify.Namesake, error) {
 	var ops []rulestate.Op
 	if request.From != nil && s.cfg.allows(release.LoggedAskers) {
-		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.Now()})
+		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.present()})
 	}
 	r, err := s.confirmedLeader(ctx, request.Partition, ops...)
 	if err != nil {
@@ -218,26 +218,53 @@ func (a *recentAskers) addPlaces(places map[model.Partition][]model.Labels, p mo
 	}
 }
 
-// otherDestinationsWait is how long after one destination has taken a page's resolution it keeps a revision for the sake of the
+// otherDestinationsWait is until what age a page that one destination has taken as resolved keeps a revision for the sake of the
 // others, and of the repeats. Without a bound, one dead Alertmanager would use up its tenants' room for edits.
 const otherDestinationsWait = 10 * time.Minute
 
 // revisionMargin is how long before that a resolution stops relying on the revision. It is more than a request takes.
 const revisionMargin = time.Minute
 
-// resolvedFor reports whether a destination has had a page's resolution for some time. A time far ahead is from a wrong date.
+// resolvedFor reports whether a destination that first took a page some time ago has its resolution, however lately. A time far ahead is from a wrong date.
 func resolvedFor(page *rulestate.Page, now int64, least time.Duration) bool {
 	return slices.ContainsFunc(page.Deliveries, func(d rulestate.Delivery) bool {
 		return d.Resolved && max(now-d.At, d.At-now) >= least.Milliseconds()
 	})
 }
 
+// A releaseTimer knows since when this leader has seen that a page's resolutions no longer rely on its revision. One that
+// was begun just before that still does, so the revision is kept until it has arrived.
+type releaseTimer struct {
+	// since is filled in each round, from before.
+	since, before map[partitionPage]time.Duration
+}
+
+type partitionPage struct {
+	partition model.Partition
+	id        uint64
+}
+
+func (t *releaseTimer) beginRound() { t.before, t.since = t.since, map[partitionPage]time.Duration{} }
+
+func (t *releaseTimer) isOver(page partitionPage, mono time.Duration) bool {
+	since, ok := t.before[page]
+	if !ok {
+		since = mono
+	}
+	t.since[page] = since
+	return mono-since >= notify.LongestOnItsWay
+}
+
 // stillShown returns the groups that have lost a rule, and of whose last pages some may yet be resolved. The catalog must
 // keep their superseded revisions, since it is by those that other groups know where to ask. A page that needs nothing more is discarded.
-func stillShown(state *rulestate.State, tenant string, now int64) map[uint64]bool {
+func (s *Scheduler) stillShown(r Replica, tenant string, timer *releaseTimer) map[uint64]bool {
 	groups := map[uint64]bool{}
-	for _, page := range state.Pages(tenant) {
-		if !resolvedFor(page, now, otherDestinationsWait) && !hasRule(state, page.Rule) {
+	now, mono := s.Now(), s.cfg.Clock.Mono()
+	for _, page := range r.Rules().Pages(tenant) {
+		if hasRule(r.Rules(), page.Rule) {
+			continue
+		}
+		if !resolvedFor(page, now, otherDestinationsWait) || !timer.isOver(partitionPage{r.ID(), page.ID}, mono) {
 			groups[page.Rule.Group] = true
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/model"
 )
 
 const highLoad = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
@@ -319,5 +321,72 @@ func TestAnAlertmanagerThatComesBackLateGetsTheResolutionOfAGroupThatTheCatalogH
 		w.runTo(800)
 		w.fail("b", false)
 		assert.Contains(t, w.runTo(810), `b: High{host="a"} resolved`)
+	})
+}
+
+// The resolution is slow to arrive at the second Alertmanager. The catalog could forget the old group meanwhile, and then the successor is made.
+func TestASuccessorsPageDoesNotOvertakeAResolutionThatOutlastsItsRevision(t *testing.T) {
+	t.Parallel()
+	for name, until700 := range map[string]func(*world){
+		"the alert has long fired": func(w *world) {
+			w.runTo(700)
+			w.delete("old")
+		},
+		"both Alertmanagers were down": func(w *world) {
+			w.fail("a", true)
+			w.fail("b", true)
+			w.delete("old")
+			w.runTo(700)
+		},
+		"the group was deleted in a hold": func(w *world) {
+			w.fail("agents", true)
+			w.fail("b", true)
+			w.runTo(130)
+			w.delete("old")
+			w.runTo(700)
+			w.fail("b", false)
+			w.runTo(702)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for made := 703; made < 707; made++ {
+				bubble.Test(t, func(t *testing.T) {
+					w := newWorld(t, "http://a", "http://b")
+					w.tenant.Settings.LatenessSeconds = 1
+					w.send(`load{host="a"} 0-900=9`)
+					w.load(`{name: old, `+highLoad, 0)
+					w.runTo(60)
+					w.fail("resolutions to b", true)
+					until700(w)
+					for _, part := range []string{"agents", "a", "b"} {
+						w.fail(part, false)
+					}
+					pages := w.runTo(made)
+					w.load(`{name: new, interval: 1s, rules: [{alert: High, expr: load > 5}]}`, 1)
+					pages += w.runTo(740)
+					assert.Regexp(t, `b: High{host="a"} fires[^\n]*\n$`, pages, "made at %d s: the successor's page is ended", made)
+				})
+			}
+		})
+	}
+}
+
+// The successor's new leader has a clock that is ahead, and is asked about another tenant before it sends the page.
+func TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="a"} 0-400=9`)
+		w.load(`{name: g, `+highLoad, 0)
+		w.runTo(100)
+		ask := func(node int, tenant string) {
+			_, err := w.nodes[node].scheduler.serveNamesakes(t.Context(), 0, namesakesRequest{Partition: 1, Tenant: tenant, From: new(model.Partition(0))})
+			require.NoError(t, err)
+		}
+		ask(1, "acme")
+		w.nodes[2].clock.step.Store(int64(time.Hour))
+		w.elect(1, 2, false)
+		w.runTo(102)
+		ask(2, "other")
+		assert.NotEmpty(t, w.nodes[2].replicas[1].Rules().Askers("acme", time.Now().UnixMilli()))
 	})
 }

@@ -70,6 +70,9 @@ type membership struct {
 	Starting bool `json:"starting,omitempty"`
 	// Unannounced says that some have only just become voters.
 	Unannounced bool `json:"unannounced,omitempty"`
+
+	// applying says that an earlier build's replica is taken to be starting, but may only be busy.
+	applying bool
 }
 
 type ruleProgress struct {
@@ -86,6 +89,8 @@ type wireAlert struct {
 }
 
 func (p progress) starting() bool { return p.Membership != nil && p.Membership.Starting }
+
+func (p progress) applying() bool { return p.Membership != nil && p.Membership.applying }
 
 func (p progress) after(other progress) bool {
 	if p.Revision != other.Revision {

@@ -182,7 +182,9 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 
 // finishRevisions has the catalog forget the superseded revisions that this node's groups have finished, until ctx ends.
 func (s *Scheduler) finishRevisions(ctx context.Context) {
+	var timer releaseTimer
 	for clock.Sleep(ctx, finishEvery) {
+		timer.beginRound()
 		finished := map[string][]*catalog.RuleGroup{}
 		gaps := map[uint64]map[rulestate.RuleKey]rulestate.Gap{}
 		s.handOverLostGaps(ctx)
@@ -198,7 +200,7 @@ func (s *Scheduler) finishRevisions(ctx context.Context) {
 				}
 				gaps[state.ID], _ = s.gapsOf(r.Rules(), state.ID, state)
 				if shown[source.Tenant] == nil {
-					shown[source.Tenant] = stillShown(r.Rules(), source.Tenant, s.Now())
+					shown[source.Tenant] = s.stillShown(r, source.Tenant, &timer)
 				}
 				if !shown[source.Tenant][source.Created] {
 					finished[source.Tenant] = append(finished[source.Tenant], source)

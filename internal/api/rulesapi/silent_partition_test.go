@@ -19,7 +19,9 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/heartbeat"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft/quorum"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/ruler"
@@ -314,6 +316,36 @@ func TestAHolderWithoutAReplicaIsWaitedForUnlessAnotherHasLongBeenSilent(t *test
 				asNode4(networks[3])
 				assert.Contains(t, listsBy(networks[0])("/api/v1/alerts"), `"complete":true`)
 			})
+		})
+	}
+}
+
+// This is promise Q1. Node 4 has long been dead. Node 3 runs an earlier build, and is busy.
+func TestAnEarlierBuildThatIsSlowToApplyMarksNoList(t *testing.T) {
+	for name, applied := range map[string]func(commit uint64) uint64{
+		"it is always a second behind": func(commit uint64) uint64 { return commit - 1000 },
+		"it stalls for three seconds": func(commit uint64) uint64 {
+			if commit < 63_000 {
+				return 59_000
+			}
+			return commit
+		},
+	} {
+		bubble.Test(t, func(t *testing.T) {
+			networks, began := rpctest.New(t, 4), time.Now()
+			answerWithVoters(networks[1], began, 1, 2, 3, 4)
+			rpc.HandleJSON(networks[2], "alert.progress", func(context.Context, rpc.NodeID, struct{}) ([]map[string]any, error) {
+				return []map[string]any{{"id": 1, "next": time.Now().UnixMilli()}}, nil
+			})
+			probe.New(probe.Config{Clock: clock.System(), Network: networks[2], Positions: func([]uint32) []quorum.Position {
+				commit := uint64(time.Since(began).Milliseconds())
+				return []quorum.Position{{Commit: commit, Applied: applied(commit), Config: 1, Voters: []rpc.NodeID{2, 3, 4}}}
+			}})
+			networks[3].Close()
+			list := listsBy(networks[0])
+			list("/api/v1/alerts")
+			time.Sleep(time.Minute - time.Since(began))
+			assert.Contains(t, list("/api/v1/alerts"), `"complete":true`, name)
 		})
 	}
 }

@@ -131,8 +131,8 @@ type Deliver struct {
 	To               uint64
 	At               int64
 	Firing, Resolved []uint64
-	// Checked needs release.CheckedTurns.
-	Checked []uint64
+	// Checked sets Delivery.Checked, and Unchecked takes it back. Both need release.CheckedTurns.
+	Checked, Unchecked []uint64
 }
 
 func (d Deliver) apply(s *State) bool {
@@ -151,15 +151,22 @@ func (d Deliver) apply(s *State) bool {
 			}
 		})
 	}
-	for _, id := range d.Checked {
+	d.setChecked(s, d.Checked, true)
+	d.setChecked(s, d.Unchecked, false)
+	return true
+}
+
+func (d Deliver) setChecked(s *State, pages []uint64, checked bool) {
+	for _, id := range pages {
 		s.outbox.edit(d.Tenant, id, func(p *Page) {
 			p.Deliveries = slices.Clone(p.Deliveries)
 			for i, r := range p.Deliveries {
-				p.Deliveries[i].Checked = r.Checked || r.To == d.To
+				if r.To == d.To {
+					p.Deliveries[i].Checked = checked
+				}
 			}
 		})
 	}
-	return true
 }
 
 // Discard forgets some pages, and marks others as settled. One that still fires is left as it is.

@@ -45,6 +45,8 @@ type plan struct {
 	// unchecked still fire, and should have had their turn by now, though no answer about the routes has shown that.
 	// newlyChecked still fire and need wait for no answer, but the rule state does not yet say so.
 	unchecked, newlyChecked []*rulestate.Page
+	// wronglyChecked are checked in the rule state, but an answer has since shown that their turn is yet to come.
+	wronglyChecked []uint64
 	// wait is the time until a delayed resolution is due, or 0 if there is none.
 	wait time.Duration
 }
@@ -60,6 +62,8 @@ type shownTimer struct {
 	// is cut short only if it had already had its turn at the last answer.
 	unanswered   int
 	unknownUntil time.Duration
+	// checkAt is when the pages that still fire are next asked about, once the questions have been given up.
+	checkAt time.Duration
 	// answeredAt is when that answer came, if answered.
 	answeredAt time.Duration
 	answered   bool
@@ -115,6 +119,9 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 		wholeTurn := h.afterRestart(turn, shown, mono)
 		hadTurn := shown >= wholeTurn
 		checked := h.answered && shown-(mono-h.answeredAt) >= wholeTurn
+		if delivery.Checked && h.answered && !hadTurn {
+			p.wronglyChecked = append(p.wronglyChecked, page.ID)
+		}
 		switch left := leastShown(page, h.afterRestart(bound, shown, mono)) - shown; {
 		case page.EndsAt == 0:
 			p.repeats = append(p.repeats, page)

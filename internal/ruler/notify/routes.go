@@ -173,24 +173,33 @@ func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState
 }
 
 // checkAhead returns the task, if one is due, that spares the late pages which still fire a wait for the routes when they end.
-// It asks for the routes, or records for later leaders that this has been done. Pages that came on time need neither.
+// It asks for the routes, or records for later leaders what has come of that. Pages that came on time need neither.
 func (d *Dispatcher) checkAhead(ctx context.Context, r route, state *routeState, p plan) func() error {
+	to := d.Client.destinationID(r.destination)
 	late := func(page *rulestate.Page) bool {
 		g := d.State.Group(page.Rule.Group)
-		return g != nil && d.cutShort(r, page, g.Last)
+		if g == nil {
+			return false
+		}
+		// With a long interval, no window may come to show it before the one that ends the page.
+		delivery, _ := page.Delivery(to)
+		return d.cutShort(r, page, g.Last) || (g.Next-g.Last > repeatEvery.Milliseconds() && delivery.At-page.StartsAt-g.Delay > turnSlack.Milliseconds())
 	}
-	op := rulestate.Deliver{Tenant: r.tenant, To: d.Client.destinationID(r.destination)}
+	op := rulestate.Deliver{Tenant: r.tenant, To: to, Unchecked: p.wronglyChecked}
 	for _, page := range p.newlyChecked {
 		if d.Client.Allows(release.CheckedTurns) && late(page) {
 			op.Checked = append(op.Checked, page.ID)
 		}
 	}
 	switch {
-	case len(op.Checked) > 0:
+	case len(op.Checked)+len(op.Unchecked) > 0:
 		return func() error { return d.Log.Commit(ctx, op) }
-	case d.mayAsk(r, state) && slices.ContainsFunc(p.unchecked, late):
+	case d.mayAsk(r, state) && d.Clock.Mono() >= state.checkAt && slices.ContainsFunc(p.unchecked, late):
 		return func() error {
 			d.askForRoutes(ctx, r, state)
+			if state.unanswered >= statusTries {
+				state.checkAt, state.learnAt = state.learnAt, 0 // A page that ends before then is still asked about.
+			}
 			return nil
 		}
 	}

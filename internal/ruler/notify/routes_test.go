@@ -404,27 +404,33 @@ func TestTheRoutesAreAskedForOnlyTwiceForALatePageAndNeverForOneOnTime(t *testin
 	}
 }
 
+// openLatePage opens a page for a breach that began half an hour ago.
+func openLatePage(t *testing.T, r *recorder) {
+	start := r.began.Add(-30 * time.Minute).UnixMilli()
+	alert := rulestate.Alert{Labels: model.FromStrings("alertname", "A"), FiredAt: start}
+	_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
+		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: start + 1, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}}})
+}
+
+func lead(ctx context.Context, r *recorder, a http.RoundTripper) {
+	NewDispatcher(DispatcherConfig{
+		Client: clientOf(a), State: r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+		Now: func() int64 { return time.Now().UnixMilli() }, Expr: func(rulestate.RuleID) string { return "" },
+	}).Run(ctx)
+}
+
 // The leader changes just before the breach ends.
 func TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileANewLeaderAsksForItsRoutes(t *testing.T) {
 	for _, answeredUntil := range []time.Duration{0, 20 * time.Minute} {
 		bubble.Test(t, func(t *testing.T) {
 			r := &recorder{state: rulestate.New(), began: time.Now()}
 			a := &questioned{configured: configured{r, "route: {group_interval: 15m}"}, from: answeredUntil, until: time.Hour}
-			start := r.began.Add(-30 * time.Minute).UnixMilli()
-			alert := rulestate.Alert{Labels: model.FromStrings("alertname", "A"), FiredAt: start}
-			_ = r.Commit(t.Context(), rulestate.Define{Group: 1, Tenant: "t", Revision: 1, At: start, Next: start, Rules: []rulestate.RuleKey{1}},
-				rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: start + 1, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}}})
-			lead := func(ctx context.Context) {
-				NewDispatcher(DispatcherConfig{
-					Client: clientOf(a), State: r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
-					Now: func() int64 { return time.Now().UnixMilli() }, Expr: func(rulestate.RuleID) string { return "" },
-				}).Run(ctx)
-			}
+			openLatePage(t, r)
 			go func() {
 				first, cancel := context.WithTimeout(t.Context(), 30*time.Minute-5*time.Second)
 				defer cancel()
-				lead(first)
-				lead(t.Context())
+				lead(first, r, a)
+				lead(t.Context(), r, a)
 			}()
 			evaluateUntil(t, r, r.began.Add(30*time.Minute))
 			time.Sleep(10 * time.Second)
@@ -443,4 +449,50 @@ func TestAPageThatBeganLateDoesNotOutlastASilenceThatEndsJustAfterItsTurn(t *tes
 	}
 	after := resolvedAfter(t, 30*time.Minute, maxShown+10*time.Second, &questioned{until: time.Hour})
 	require.Less(t, after, 10*time.Second, "it still fires when its silence ends")
+}
+
+// The same breach and silence, in a group that is evaluated once an hour.
+func TestALatePageOfAGroupWithALongIntervalDoesNotOutlastItsSilence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		end := sendPage(t, r, clientOf(overloaded{configured{recorder: r}, time.Hour, 0}), r.began.Add(-30*time.Minute), r.began.Add(30*time.Minute))
+		time.Sleep(30 * time.Minute)
+		end()
+		time.Sleep(30 * time.Second)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved, "it still fires when its silence ends")
+	})
+}
+
+// The status is back just before the breach ends, at each moment between two of the questions that are asked ahead.
+func TestALatePageIsAskedAboutWhenItEndsThoughAQuestionAheadHasJustFailed(t *testing.T) {
+	for lasts := 10 * time.Minute; lasts < 11*time.Minute; lasts += 10 * time.Second {
+		a := &questioned{configured: configured{config: "route: {group_interval: 15m}"}, until: lasts - 5*time.Second}
+		assert.GreaterOrEqual(t, lasts+resolvedAfter(t, 30*time.Minute, lasts, a), 15*time.Minute, "after %v it is resolved before its group's turn", lasts)
+	}
+}
+
+// The questions ahead are given up, and a later answer shows a long turn. The leader changes while the page is left firing,
+// and the new one's first question fails.
+func TestALatePageGetsALongTurnFromANewLeaderThoughItsQuestionsWereOnceGivenUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		a := configured{r, "route: {group_interval: 45m}"}
+		openLatePage(t, r)
+		go func() {
+			first, cancel := context.WithTimeout(t.Context(), 35*time.Minute)
+			defer cancel()
+			lead(first, r, overloaded{a, 10 * time.Minute, 0})
+			lead(t.Context(), r, overloaded{a, 35*time.Minute + 2*time.Second, 0})
+		}()
+		evaluateUntil(t, r, r.began.Add(30*time.Minute))
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Greater(t, r.resolved[0], 45*time.Minute, "it is resolved before its group's turn")
+	})
 }

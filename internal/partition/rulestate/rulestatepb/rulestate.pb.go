@@ -1310,6 +1310,7 @@ type Deliver struct {
 	Resolved []uint64               `protobuf:"varint,5,rep,packed,name=resolved,proto3" json:"resolved,omitempty"`
 	// From cluster version 8.
 	Checked       []uint64 `protobuf:"varint,6,rep,packed,name=checked,proto3" json:"checked,omitempty"`
+	Unchecked     []uint64 `protobuf:"varint,7,rep,packed,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1383,13 @@ func (x *Deliver) GetResolved() []uint64 {
 func (x *Deliver) GetChecked() []uint64 {
 	if x != nil {
 		return x.Checked
+	}
+	return nil
+}
+
+func (x *Deliver) GetUnchecked() []uint64 {
+	if x != nil {
+		return x.Unchecked
 	}
 	return nil
 }
@@ -2545,14 +2553,15 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\acatalog\x18\x02 \x01(\x04R\acatalog\x12\x16\n" +
 	"\x06expect\x18\x03 \x01(\x03R\x06expect\x12\x1f\n" +
 	"\vformer_gaps\x18\x04 \x01(\bR\n" +
-	"formerGaps\"\x8f\x01\n" +
+	"formerGaps\"\xad\x01\n" +
 	"\aDeliver\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x0e\n" +
 	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x16\n" +
 	"\x06firing\x18\x04 \x03(\x04R\x06firing\x12\x1a\n" +
 	"\bresolved\x18\x05 \x03(\x04R\bresolved\x12\x18\n" +
-	"\achecked\x18\x06 \x03(\x04R\achecked\";\n" +
+	"\achecked\x18\x06 \x03(\x04R\achecked\x12\x1c\n" +
+	"\tunchecked\x18\a \x03(\x04R\tunchecked\";\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\bexternal\x18\x02 \x01(\fR\bexternal\"C\n" +
