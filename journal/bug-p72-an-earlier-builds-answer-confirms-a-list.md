@@ -40,4 +40,4 @@ Nothing.
 ## How it was attacked
 
 A second reader found that the first limit, of 300 ms, marked lists needlessly, which is [P73](bug-p73-a-busy-earlier-build-marks-a-list.md). The fault test of an upgrade could not have failed for that, since it accepts a marked list until its audit.
-They listed 12 groups on three real nodes while those were upgraded from cluster version 7, whose build names its voters. None of 190 lists was marked with all up or with one killed, and no unmarked one lacked an alert.
+They listed 12 groups on three real nodes while those were upgraded, once from cluster version 7 and, with that fix, once from 0.1.0. None of 384 lists was marked with all up or with one killed, and no unmarked one lacked an alert. Those runs had no load and no move.
