@@ -518,6 +518,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D63](bug-d63-no-salvage-of-blocks-that-are-still-listed.md): a recovered partition did not salvage blocks that a lagging listing still showed.
 - [D64](bug-d64-a-block-of-a-former-id.md): a log that had gone back deleted a block which only a list of another ID named.
 - [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md) **(open)**: a rescue of points from before cluster version 7 can keep the later of two values.
+- [D66](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md): a log that had gone back and sealed again deleted the next block.
+- [D67](bug-d67-sealing-again-after-a-recovery-salvages-nothing.md): it also did not salvage blocks that a lagging listing still showed.
+- [D68](bug-d68-milestones-that-end-too-soon.md): as an upgrade was finalized, an ID's milestones could end before its last list.
+- [D69](bug-d69-an-unread-milestone-counts-as-absent.md): a milestone that could not be read counted as absent.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

@@ -35,7 +35,7 @@ The block that was never accepted now stays before cluster version 7 too, for as
 The doubt was first written into the list at every cluster version, in a form that older releases could read. A second reader showed that the last release would then no longer collect deleted points. That is [D62](bug-d62-a-doubt-that-an-older-release-misread.md), and the form is gone.
 So before version 7 no other leader knows of the doubt. `TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUpgradeIsFinalized` is marked as expected to fail. Finalizing the upgrade ends that for later doubts.
 
-## What is left without milestones, and why it cannot be fixed
+## What is left without milestones, and how far it can be fixed
 
 Two variants of `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead` are marked as expected to fail. In one the ID's lists were saved before cluster version 8, and so have no milestones. In the other the bucket refuses a read of a missing object, as it would one of an object that is there and may not be read.
 Take two histories, in which the log is at version 5, neither `latest` nor a later milestone can be read, and the listing shows a block for version 6 and no later list.
@@ -45,3 +45,6 @@ Take two histories, in which the log is at version 5, neither `latest` nor a lat
 
 Not every version is saved, so that list can have any number, and no reads by name rule it out. Nor does waiting, since no bucket promises a bound on its listing's lag. The log cannot say either, since it goes back with a restored disk as well as in a recovery.
 A block that was left in doubt before version 8 also stays afterwards, since the old ID's lists had no milestones.
+
+A second reader found a gap in this argument. The two histories look the same only by their names. A leader could read the block, and in the first history it has no point that this log lacks, so that nothing would be lost with it. That would settle the two marked tests, if it were done before the deletion is purged. It was not built: the two logs may give the same numbers to different series and tenants, and a mistake in the comparison would delete the only copy of some points.
+The argument holds in full if the listing first shows the block after its points have been deleted and purged. The log then has neither the points nor the deletion, and a block of deleted points looks like one of points that it never had.

@@ -53,3 +53,6 @@ The three steps above, which could not reach a list that had skipped versions. A
 
 A second reader asked whether step 3 can keep garbage for good in ordinary use. By reading, it cannot: only a list that the log has accepted is saved, so a leader that sees a later one is about to apply it, and lists its garbage again at that version.
 The second checker's story `purge`, with seed 6301, held. That was before there were milestones.
+
+Another second reader attacked the milestones. The numbering held, and so did a stale leader's deletions and the rule that a leader need not look twice. They found [D66](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md), in which a leader that has seen a later list deletes the next block all the same, and two faults of this fix, [D68](bug-d68-milestones-that-end-too-soon.md) and [D69](bug-d69-an-unread-milestone-counts-as-absent.md).
+The two tests of the order of a save's writes fail if the milestones wait for `latest`, and if they begin regardless of it. "Empty" objects have the four bytes of a checksum, so no bucket is asked to store a length of zero.

@@ -20,3 +20,7 @@ A leader that has found a later list reads the last byte of each of its blocks b
 ## What it cost
 
 One small read for each block, when a leader finds a later list of its own ID. That follows a recovery, and happens to a leader that has lost its place and does not know it yet.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and found the same bug where the replica had yet to adopt its last list. That is [D67](bug-d67-sealing-again-after-a-recovery-salvages-nothing.md).

@@ -22,3 +22,7 @@ A list keeps the milestones of each predecessor for as long as it has any of tha
 ## What it cost
 
 Some 25 empty objects for each such predecessor, which each new leader writes once more.
+
+## How it was attacked
+
+A second reader saw the test fail without the predecessors' milestones, and checked by reading that they never make a list's own log seem overtaken. The story was not played on real nodes.

@@ -25,3 +25,7 @@ The commit "shard: try putting a follower's own files before another's old block
 ## What was not built
 
 The leader could compare the points. A block that has a point which the other follower's files lack must begin before those files, and so goes first. That needs a pass over both answers, and still cannot tell a write from its exact repetition in a later period.
+
+## How it was checked
+
+A second reader applied the attempt again. The first story held, and the second failed, as this page says.

@@ -316,12 +316,12 @@ func (r *bucketRestore) listsAfter(ctx context.Context, folder, list string) ([]
 	has := func(name string) (bool, error) {
 		_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
 		switch {
-		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrRefused): // Some buckets refuse what is missing.
+		case errors.Is(err, fs.ErrNotExist) || bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder):
 			return false, nil
 		case isOutage(err):
 			return false, err
 		}
-		return err == nil || errors.Is(err, bucket.ErrDamaged), nil
+		return true, nil // One that is damaged, or on a bad sector, is there too.
 	}
 	_, later, err := block.FollowMilestones(list, has)
 	if err != nil || later == "" {
@@ -331,6 +331,12 @@ func (r *bucketRestore) listsAfter(ctx context.Context, folder, list string) ([]
 		return nil, err
 	}
 	return []string{later}, nil
+}
+
+// refusesMissing reports whether the bucket refuses to read a name that no object has.
+func (r *bucketRestore) refusesMissing(ctx context.Context, folder string) bool {
+	_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, new(block.List).NewName()))
+	return bucket.MayHideAbsence(err)
 }
 
 // readLists returns the last list of each of a partition's lives, the newest first.

@@ -1,10 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
 	"path"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -16,14 +25,64 @@ type emptyListing struct{ bucket.Bucket }
 
 func (emptyListing) List(context.Context, string) ([]string, error) { return nil, nil }
 
-func TestARestoreFindsTheLatestListThoughThePointerWasSetBackAndTheListingLags(t *testing.T) {
+// A failingReads fails the reads for which a function, given the name and the bucket's own error, returns one.
+type failingReads struct {
+	bucket.Bucket
+	failure func(name string, err error) error
+}
+
+func (b failingReads) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := b.Bucket.Get(ctx, name, offset, length)
+	return body, cmp.Or(b.failure(name, err), err)
+}
+
+// lookBehindAStalePointer has a restore look for lists while the listing shows none. It also returns the latest one's name.
+func lookBehindAStalePointer(t *testing.T, failure func(name string, err error) error) (found []string, want string, _ error) {
 	b := bucket.InFolder(vfstest.NewMemory())
 	stale, latest := &block.List{ID: 7, Version: 2}, &block.List{ID: 7, Version: 11}
 	for _, name := range append(latest.Milestones(), stale.ObjectName(), latest.ObjectName()) {
 		require.NoError(t, bucket.WriteRecord(t.Context(), b, path.Join("p", name), nil))
 	}
 	require.NoError(t, bucket.WriteRecord(t.Context(), b, path.Join("p", block.LatestListPointer), []byte(stale.ObjectName())))
-	objects, err := (&bucketRestore{from: watchedBucket{emptyListing{b}}}).objectsIn(t.Context(), "p")
-	require.NoError(t, err)
-	require.Equal(t, []string{latest.ObjectName()}, block.LatestLists(objects))
+	objects, err := (&bucketRestore{from: watchedBucket{emptyListing{failingReads{b, failure}}}}).objectsIn(t.Context(), "p")
+	return block.LatestLists(objects), latest.ObjectName(), err
+}
+
+func refusal(status int) error {
+	return fmt.Errorf("%w: %w", bucket.ErrRefused, minio.ErrorResponse{StatusCode: status})
+}
+
+func TestARestoreFindsTheLatestListThoughThePointerWasSetBackAndTheListingLags(t *testing.T) {
+	for _, missing := range []error{fs.ErrNotExist, refusal(http.StatusForbidden)} {
+		found, latest, err := lookBehindAStalePointer(t, func(_ string, err error) error {
+			if err != nil {
+				return missing
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, []string{latest}, found)
+	}
+}
+
+func TestARestoreDoesNotTakeWhatItCannotReadForAbsent(t *testing.T) {
+	badSector := &fs.PathError{Op: "read", Err: syscall.EIO}
+	for _, suffix := range []string{"0000000008-reached", "0000000011-saved.list"} {
+		for _, failure := range []error{badSector, refusal(http.StatusForbidden), refusal(http.StatusTooManyRequests)} {
+			found, latest, err := lookBehindAStalePointer(t, func(name string, _ error) error {
+				if strings.HasSuffix(name, suffix) {
+					return failure
+				}
+				return nil
+			})
+			require.True(t, isOutage(err) || slices.Contains(found, latest), "%s: %v", suffix, failure)
+		}
+	}
+	_, _, err := lookBehindAStalePointer(t, func(name string, _ error) error {
+		if path.Base(name) != block.LatestListPointer {
+			return refusal(http.StatusTooManyRequests)
+		}
+		return nil
+	})
+	require.True(t, isOutage(err), "the bucket is busy, and does not refuse what is missing")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -97,6 +98,13 @@ func (b s3) List(ctx context.Context, folder string) ([]string, error) {
 
 func (b s3) Delete(ctx context.Context, name string) error {
 	return b.explain(name, b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}))
+}
+
+// MayHideAbsence reports whether an error is a refusal such as some buckets give for an object that is missing. One that only says that the bucket is busy is not.
+func MayHideAbsence(err error) bool {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	busy := response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusRequestTimeout
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, ErrRefused) && !busy
 }
 
 func (b s3) explain(name string, err error) error {

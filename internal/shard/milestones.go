@@ -8,18 +8,20 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
 // writeMilestones writes those of a list's milestones that this replica has not written for the last list that it saved.
 //
-// An ID's first milestone says that none of its later lists is without any. So they begin only with a list that is known to be
-// the last, and then go on even if this node has yet to hear of the cluster's version.
-func (sh *Shard) writeMilestones(ctx context.Context, list *block.List, isLast bool) error {
-	if !isLast || sh.store.cfg.ClusterVersion() < release.Milestones {
-		if _, err := sh.blocks.ReadRecord(ctx, list.FirstMilestone()); err != nil {
+// An ID's first milestone says that none of its later lists is without any. So they begin only with a list that the pointer is
+// to name, and then go on even if this node has yet to hear of the cluster's version.
+func (sh *Shard) writeMilestones(ctx context.Context, list *block.List, mayBegin bool) error {
+	if !mayBegin {
+		switch _, err := sh.blocks.ReadRecord(ctx, list.FirstMilestone()); {
+		case errors.Is(err, fs.ErrNotExist) || bucket.MayHideAbsence(err):
 			return nil
+		case err != nil && !errors.Is(err, bucket.ErrDamaged):
+			return err
 		}
 	}
 	names, written := list.Milestones(), sh.milestones.Load()
@@ -44,14 +46,14 @@ func (sh *Shard) followMilestones(ctx context.Context, logged *block.List, liste
 	refusesMissing := false
 	has := func(name string) (bool, error) {
 		_, err := sh.blocks.ReadRecord(ctx, name)
-		if isRefusal(err) && !refusesMissing {
+		if bucket.MayHideAbsence(err) && !refusesMissing {
 			_, missing := sh.blocks.ReadRecord(ctx, logged.NewName())
-			refusesMissing = isRefusal(missing)
+			refusesMissing = bucket.MayHideAbsence(missing)
 		}
 		switch {
 		case err == nil || errors.Is(err, bucket.ErrDamaged):
 			return true, nil
-		case errors.Is(err, fs.ErrNotExist) || refusesMissing && isRefusal(err):
+		case errors.Is(err, fs.ErrNotExist) || refusesMissing && bucket.MayHideAbsence(err):
 			return false, nil
 		}
 		return false, err
@@ -77,8 +79,4 @@ func (sh *Shard) followMilestones(ctx context.Context, logged *block.List, liste
 		return []string{milestone}, !refusesMissing, nil
 	}
 	return []string{milestone, list}, !refusesMissing, nil
-}
-
-func isRefusal(err error) bool {
-	return errors.Is(err, bucket.ErrRefused) || errors.Is(err, fs.ErrPermission)
 }

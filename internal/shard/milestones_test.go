@@ -1,7 +1,10 @@
 package shard
 
 import (
+	"context"
+	"io"
 	"net/http"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -132,4 +135,121 @@ func TestALogThatHasGoneBackKeepsABlockThatOnlyAListOfAnotherIDNames(t *testing.
 	garbage, err = old.Garbage(t.Context())
 	require.NoError(t, err)
 	require.NotContains(t, garbage, original.served.Blocks[1].Name, "the only copy of the later points")
+}
+
+// The old replica has logged the second list, but has not adopted it. The lost replicas have since replaced that list's new block.
+func TestALogThatHasGoneBackAndSealsAgainKeepsTheNextBlockThoughTheListingLags(t *testing.T) {
+	lagging := &laggingBucket{Bucket: emptyBucket()}
+	r := replicasOn(t, lagging, lagging)
+	original, old := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	sealPeriod(t, 2, r...)
+	sealPeriod(t, 3, original)
+	later := original.served.Blocks[2].Name
+	lagging.freeze(t)
+	replaceAndDelete(t, original, 1)
+
+	requireKept(t, old, later)
+}
+
+// replaceAndDelete has a leader merge the blocks at some positions, save its list, and delete them.
+func replaceAndDelete(t *testing.T, leader bucketUser, positions ...int) {
+	blocks := leader.served.blocks
+	mergeAt(t, []bucketUser{leader}, positions...)
+	require.NoError(t, leader.SaveList(t.Context(), nil))
+	for _, i := range positions {
+		require.NoError(t, leader.blocks.DeleteObject(t.Context(), blocks[i].Name))
+	}
+}
+
+func TestALogThatHasGoneBackAndSealsAgainSalvagesBlocksThatTheListingStillShows(t *testing.T) {
+	lagging := &laggingBucket{Bucket: emptyBucket()}
+	r := replicasOn(t, lagging, lagging)
+	original, old := r[0], r[1]
+	for i := range int64(2) {
+		endPeriod(uint64(i+1), longAgo+i, r...)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+		if i == 0 {
+			require.NoError(t, old.Adopt(t.Context()))
+		}
+	}
+	lagging.freeze(t)
+	replaceAndDelete(t, original, 0, 1)
+	old.served.blocks[0].bytes.DropLocal()
+
+	endPeriod(3, start, old)
+	keepTrying(t, old)
+	requireEveryBlock(t, old)
+}
+
+// The first leader chose the ID. The second has saved a later list just before the upgrade was finalized, and so without milestones.
+func TestAStaleLeaderDoesNotBeginMilestonesBehindALaterList(t *testing.T) {
+	b := &badSector{Bucket: emptyBucket()}
+	lagging := &laggingBucket{Bucket: b}
+	r := replicasOn(t, lagging, lagging, lagging)
+	runAt(release.Milestones-1, r...)
+	stale, leader, old := r[0], r[1], r[2]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, old.Adopt(t.Context()))
+	require.NoError(t, leader.Adopt(t.Context()))
+	sealPeriod(t, 2, leader)
+	lagging.freeze(t)
+	sealPeriod(t, 3, leader)
+	require.NoError(t, leader.SaveList(t.Context(), nil))
+	runAt(release.Milestones, r...)
+	require.NoError(t, stale.SaveList(t.Context(), nil))
+	b.bad.Store(true)
+	tryToSave(t, stale)
+
+	endPeriod(2, start+10, old)
+	requireKept(t, old, leader.served.Blocks[1].Name)
+}
+
+// requireKept lets a log that has gone back seal its second period, after which a block of the lost replicas must be no garbage.
+func requireKept(t *testing.T, old bucketUser, later string) {
+	keepTrying(t, old)
+	require.EqualValues(t, 2, old.served.Sealed)
+	garbage, err := old.Garbage(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, garbage, later, "the only copy of the later points")
+}
+
+func TestALeaderThatHasYetToHearOfTheClusterVersionDoesNotTakeAFailedReadForAnIDWithoutMilestones(t *testing.T) {
+	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: "0000000001-reached", err: syscall.EIO}
+	goBackBehindAStalePointer(t, flaky, func(original bucketUser) {
+		runAt(release.Milestones-1, original)
+		flaky.failing.Store(true)
+		err := original.SaveList(t.Context(), nil)
+		flaky.failing.Store(false)
+		if err != nil {
+			require.NoError(t, original.SaveList(t.Context(), nil))
+		}
+	})
+}
+
+// A busyBucket asks for fewer requests when it is asked for a milestone or for anything that is missing.
+type busyBucket struct {
+	bucket.Bucket
+	busy bool
+}
+
+func (b *busyBucket) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := b.Bucket.Get(ctx, name, offset, length)
+	if b.busy && (err != nil || strings.HasSuffix(name, "reached")) {
+		return nil, refusal(http.StatusTooManyRequests)
+	}
+	return body, err
+}
+
+func TestABusyBucketIsNotTakenForOneThatRefusesWhatIsMissing(t *testing.T) {
+	b := &busyBucket{Bucket: emptyBucket()}
+	r := replicasOn(t, b, b)
+	sealPeriod(t, 1, r...)
+	require.NoError(t, r[0].SaveList(t.Context(), nil))
+	require.NoError(t, r[1].Adopt(t.Context()))
+	b.busy = true
+	_, err := r[1].Garbage(t.Context())
+	require.ErrorIs(t, err, errPointerUnreadable)
 }

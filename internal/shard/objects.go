@@ -86,7 +86,7 @@ func (sh *Shard) unlistedSuccessor(ctx context.Context, listed []string) []strin
 // mayReplacePointer reports whether a leader may write a pointer that it has failed to read. One that got no answer may be cut off,
 // and have lost its place meanwhile, so it first tries again for as long as any other leader would.
 func (sh *Shard) mayReplacePointer(list *block.List, failure error) bool {
-	answered := isRefusal(failure) || errors.Is(failure, bucket.ErrDamaged)
+	answered := errors.Is(failure, bucket.ErrRefused) || errors.Is(failure, fs.ErrPermission) || errors.Is(failure, bucket.ErrDamaged)
 	return sh.ownsID(list) && (answered || sh.pointerFailures.Load() >= maxPointerFailures)
 }
 

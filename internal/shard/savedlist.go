@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
@@ -56,13 +57,16 @@ func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]u
 	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
 		return err
 	}
+	// This comes first, so that the pointer shows what other leaders have saved before the upgrade was finalized.
+	hasMilestones := sh.store.cfg.ClusterVersion() >= release.Milestones
 	// While the listing lags, the pointer tells a log that has gone back that it must take a new ID.
 	latest, err := sh.unlistedList(ctx, nil)
 	_, later := served.LatestSuccessor(latest)
-	if err := sh.writeMilestones(ctx, served.List, (err == nil && !later) || sh.ownsID(served.List)); err != nil {
+	isLast := !later && (err == nil || sh.mayReplacePointer(served.List, err))
+	if err := sh.writeMilestones(ctx, served.List, isLast && hasMilestones); err != nil {
 		return err
 	}
-	if later || (err != nil && !sh.mayReplacePointer(served.List, err)) {
+	if !isLast {
 		return err
 	}
 	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))

@@ -247,13 +247,13 @@ func (c *compaction) sealAgain(logged *block.List) error {
 	if err := c.checkBucket(); err != nil && !errors.Is(err, errWrongBucket) {
 		return err
 	}
-	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
-		// A list that is later than the logged one shows that the log itself has gone back.
-		if _, wentBack := logged.LatestSuccessor(c.objects); wentBack {
-			if published, err := c.salvage(nil); published || err != nil {
-				return err
-			}
+	// A list that is later than the logged one shows that the log itself has gone back.
+	if _, wentBack := logged.LatestSuccessor(c.objects); wentBack {
+		if published, err := c.salvage(nil); published || err != nil {
+			return err
 		}
+	}
+	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
 		return c.rescue(logged)
 	}
 	return c.publish(nil)
@@ -313,6 +313,10 @@ func (c *compaction) publish(built *history) error {
 	}
 	if c.next.ID != c.loggedID {
 		c.ownID.Store(c.next.ID)
+		// If the log has gone back, the old ID's objects must stay. Under the new one, only the listing could show that again.
+		if (&block.List{ID: c.loggedID, Version: c.next.Version}).IsOvertaken(c.objects) {
+			c.next.Predecessors = nil
+		}
 	}
 	// If the outcome is unknown the entry may still be applied, and the other replicas will ask for these blocks.
 	proposed := c.acquire(c.next)

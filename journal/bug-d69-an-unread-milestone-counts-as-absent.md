@@ -1,0 +1,24 @@
+# D69: a milestone that could not be read counted as absent
+
+It was left by the fix of [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md).
+
+## How it showed
+
+The listing lags, and `latest` has been set back, so that only the milestones lead to the last list. One of them, or that list, is on a bad sector, or the bucket refuses the read or answers 429. A restore then took the older list, and did not say that it had left anything out.
+A leader took a bucket that answered 429 twice in a row for one that refuses what is missing, and went on as if there were no later milestone. A second reader played both in one process.
+
+## The cause
+
+Some buckets answer 403 for an object that is missing. To allow for them, a restore took every refusal for absence, and every error of a disk too. Any status from 400 to 499 is a refusal.
+
+## The fix
+
+The statuses 408 and 429 never stand for absence. A restore takes another refusal for absence only if the bucket also refuses a name that no object has, as a leader does. Otherwise it stops, as it does in any outage. An object on a bad sector is there, so a list that cannot be read is reported as left out.
+
+## The tests
+
+`TestARestoreDoesNotTakeWhatItCannotReadForAbsent` in `internal/backup` and `TestABusyBucketIsNotTakenForOneThatRefusesWhatIsMissing` in `internal/shard` fail without the fix. `TestARestoreFindsTheLatestListThoughThePointerWasSetBackAndTheListingLags` now also has a bucket that refuses what is missing.
+
+## What it cost
+
+A restore from such a bucket makes one more read for each that is refused.
