@@ -141,15 +141,14 @@ func TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized(t *testing.T) {
 		method, body string
 		status       int
 	}{
-		"in a hold":          {fake{unfinalized: true, waitsFor: held}, "POST", edited, 503},
-		"without a leader":   {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitLog}}, "POST", edited, 503},
-		"while catching up":  {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitTurn}}, "POST", edited, 503},
-		"by its own fault":   {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitQuery}}, "POST", edited, 202},
-		"on time":            {fake{unfinalized: true}, "POST", edited, 202},
-		"after finalizing":   {fake{}, "POST", edited, 202},
-		"the same text":      {fake{unfinalized: true, waitsFor: held}, "POST", oneAlert, 202},
-		"another group":      {fake{unfinalized: true, waitsFor: held}, "POST", "{name: h, rules: [{alert: High, expr: up}]}", 202},
-		"deleting the group": {fake{unfinalized: true, waitsFor: held}, "DELETE", "", 202},
+		"in a hold":         {fake{unfinalized: true, waitsFor: held}, "POST", edited, 503},
+		"without a leader":  {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitLog}}, "POST", edited, 503},
+		"while catching up": {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitTurn}}, "POST", edited, 503},
+		"by its own fault":  {fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: ruler.WaitQuery}}, "POST", edited, 202},
+		"on time":           {fake{unfinalized: true}, "POST", edited, 202},
+		"after finalizing":  {fake{}, "POST", edited, 202},
+		"the same text":     {fake{unfinalized: true, waitsFor: held}, "POST", oneAlert, 202},
+		"another group":     {fake{unfinalized: true, waitsFor: held}, "POST", "{name: h, rules: [{alert: High, expr: up}]}", 202},
 	} {
 		require.Equal(t, http.StatusAccepted, serve(&c.fake, "POST", path, oneAlert).Code, name)
 		w := serve(&c.fake, c.method, path, c.body)
@@ -157,6 +156,36 @@ func TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized(t *testing.T) {
 		if c.status != http.StatusAccepted {
 			require.Contains(t, w.Body.String(), "upgrade finalize", name)
 			require.Len(t, c.fake.groups, 1, name)
+		}
+	}
+}
+
+func TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized(t *testing.T) {
+	const path = "/prometheus/config/v1/rules/ns"
+	waiting := func(reason string) fake { return fake{unfinalized: true, waitsFor: &ruler.Wait{Reason: reason}} }
+	for name, c := range map[string]struct {
+		fake    fake
+		refused bool
+	}{
+		"in a hold":         {waiting(ruler.WaitWatermark), true},
+		"without a leader":  {waiting(ruler.WaitLog), true},
+		"while catching up": {waiting(ruler.WaitTurn), true},
+		"by its own fault":  {waiting(ruler.WaitQuery), false},
+		"on time":           {fake{unfinalized: true}, false},
+		"after finalizing":  {fake{}, false},
+	} {
+		for _, target := range []string{path, path + "/g"} {
+			f := c.fake
+			require.Equal(t, http.StatusAccepted, serve(&f, "POST", path, oneAlert).Code, name)
+			w := serve(&f, "DELETE", target, "")
+			if c.refused {
+				require.Equal(t, http.StatusServiceUnavailable, w.Code, name)
+				require.Contains(t, w.Body.String(), "DELETE "+path+"/g?force=true", name)
+				require.Len(t, f.groups, 1, name)
+				w = serve(&f, "DELETE", target+"?force=true", "")
+			}
+			require.Equal(t, http.StatusAccepted, w.Code, name)
+			require.Empty(t, f.groups, name)
 		}
 	}
 }

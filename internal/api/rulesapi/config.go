@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -175,7 +176,7 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 		return
 	}
 	rest.Describe(r, "group", group.Name, "rules", group.Rules)
-	if err := a.refuseInHold(r, &group); err != nil {
+	if err := a.checkEdit(r, &group); err != nil {
 		fail(w, err)
 		return
 	}
@@ -188,9 +189,8 @@ func (a api) put(w http.ResponseWriter, r *http.Request, tenant string) {
 	accepted(w, a.bind(r, append(edited, a.unfinished(tenant, namespace, group.Name)...)))
 }
 
-// refuseInHold fails for an edit of a group that is held, while the catalog would not keep the definition that its waiting windows need.
-// A group that waits by its own fault, as for a query that it cannot finish, can be edited, since that may be the cure.
-func (a api) refuseInHold(r *http.Request, edit *catalog.RuleGroup) error {
+// checkEdit is refuseInHold for the group that an edit would replace.
+func (a api) checkEdit(r *http.Request, edit *catalog.RuleGroup) error {
 	if a.catalog.Versions().Current >= release.SupersededRevisions {
 		return nil
 	}
@@ -198,14 +198,21 @@ func (a api) refuseInHold(r *http.Request, edit *catalog.RuleGroup) error {
 		return err
 	}
 	replaced := slices.DeleteFunc(a.named(r, edit.Tenant), func(g *catalog.RuleGroup) bool { return g.Name != edit.Name || bytes.Equal(g.YAML, edit.YAML) })
-	if len(replaced) == 0 {
+	return a.refuseInHold(r.Context(), replaced)
+}
+
+// refuseInHold fails if one of some groups is held, while the catalog would not keep the definition that its waiting windows need.
+// A group that waits by its own fault, as for a query that it cannot finish, can be changed, since that may be the cure.
+func (a api) refuseInHold(ctx context.Context, groups []*catalog.RuleGroup) error {
+	if len(groups) == 0 || a.catalog.Versions().Current >= release.SupersededRevisions {
 		return nil
 	}
-	for _, status := range a.reporter.Status(r.Context(), replaced) {
+	for _, status := range a.reporter.Status(ctx, groups) {
 		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
-			return fmt.Errorf("the group has windows that wait (%w), and until the cluster's upgrade is finalized an edit would apply to those too; "+
+			return fmt.Errorf("group %q has windows that wait (%w), and until the cluster's upgrade is finalized a change would apply to those too; "+
 				"try again once `tidemark rules list` shows it on time, run `tidemark upgrade finalize`, "+
-				"or give up those windows by deleting the group and sending it again", wait)
+				"or give up those windows with DELETE /prometheus/config/v1/rules/%s/%s?force=true",
+				status.Source.Name, wait, url.PathEscape(status.Source.Namespace), url.PathEscape(status.Source.Name))
 		}
 	}
 	return nil
@@ -266,6 +273,13 @@ func (a api) delete(w http.ResponseWriter, r *http.Request, tenant string) {
 			rest.Fail(w, http.StatusNotFound, "no rule groups found")
 		}
 		return
+	}
+	// A rule that does harm may be the very cause of a hold, so there is always a way to stop it.
+	if r.URL.Query().Get("force") != "true" {
+		if err := a.refuseInHold(r.Context(), groups); err != nil {
+			fail(w, err)
+			return
+		}
 	}
 	if err := a.catalog.DeleteRuleGroups(r.Context(), tenant, r.PathValue("namespace"), r.PathValue("group"), a.reporter.Now()); err != nil {
 		fail(w, err)
