@@ -20,7 +20,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/harborlight/tidemark/internal/api/rest"
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/release"
@@ -208,24 +207,7 @@ func (a api) refuseInHold(ctx context.Context, groups []*catalog.RuleGroup) erro
 	if len(groups) == 0 || a.catalog.Versions().Current >= release.SupersededRevisions {
 		return nil
 	}
-	// A change that waits until the windows before its call are done reaches back into none, whatever they wait for.
-	called := a.reporter.Now()
-	for {
-		statuses := a.reporter.Status(ctx, groups)
-		if err := firstHeld(statuses); err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(statuses, func(s ruler.GroupStatus) bool { return s.Next < called }) {
-			return nil
-		}
-		if !clock.Sleep(ctx, 200*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-}
-
-func firstHeld(statuses []ruler.GroupStatus) error {
-	for _, status := range statuses {
+	for _, status := range a.reporter.Status(ctx, groups) {
 		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
 			return fmt.Errorf("group %q has windows that wait (%w), and until the cluster's upgrade is finalized a change would apply to those too; "+
 				"try again once `tidemark rules list` shows it on time, run `tidemark upgrade finalize`, "+
