@@ -15,6 +15,7 @@ package partition
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -50,6 +51,9 @@ type Config struct {
 
 // Set holds the replicas that are open on one node.
 type Set struct {
+	// BeforeDeletion, if set before any deletion, waits for the writes of a tenant that are under way.
+	BeforeDeletion func(ctx context.Context, tenant string)
+
 	store          *shard.Store
 	logger         *slog.Logger
 	clusterVersion func() release.Version
