@@ -147,7 +147,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.scheduler = scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size)
 	n.service = intake.New(intake.Config{
 		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
-		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock, Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} },
+		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
 		Replicas: heartbeat.Local(n.set), Intakes: func() []rpc.NodeID { return []rpc.NodeID{1} }, Network: n, Clock: clock.System(),

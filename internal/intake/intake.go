@@ -81,7 +81,6 @@ type MetadataStore interface {
 // An Intake accepts agents' write requests. It is safe for concurrent use.
 type Intake struct {
 	writer     *Writer
-	open       *openWrites
 	limiter    *limits.Limiter
 	scheduler  *scheduler.Scheduler
 	memory     *budget.Budget
@@ -118,7 +117,6 @@ const leastSocketBytes = 16 << 10
 //   - A *limits.Refusal that is not Final means that the whole request must be sent again.
 //   - Any other error means that the request, or the part of it that Written does not count, will never be accepted.
 func (in *Intake) Accept(ctx context.Context, r Request) (Written, error) {
-	defer in.open.begin(r.Tenant)()
 	began := in.clock.Mono()
 	reached := began
 	// Once the body is being read, the rest of a large one arrives, and the kernel forgets how long its beginning had lain there.

@@ -24,7 +24,6 @@ package intake
 
 import (
 	"context"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -52,7 +51,6 @@ const (
 type Network interface {
 	forward.Network
 	rpc.Caller
-	SilentFor(rpc.NodeID) time.Duration
 }
 
 // Config configures a Service.
@@ -62,8 +60,6 @@ type Config struct {
 	Catalog Catalog
 	// Inherited, if set, is catalog.Catalog.Inherited. A partition takes no writes until it holds.
 	Inherited func(model.Partition, multiraft.Status) bool
-	// Intakes lists the intakes that are worth waiting for.
-	Intakes   func() []rpc.NodeID
 	Leaders   forward.Leaders
 	Network   Network
 	Replicas  *partition.Set
@@ -79,14 +75,11 @@ type Service struct {
 	cfg     Config
 	writer  *Writer
 	limiter *limits.Limiter
-	open    openWrites
 }
 
 // New returns a Service. It answers other nodes from now on, but forwards batches only while Run runs.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, open: openWrites{tenants: map[string]map[chan struct{}]bool{}}}
-	cfg.Network.Handle(methodAwaitWrites, s.open.await)
-	cfg.Replicas.BeforeDeletion = s.awaitWrites
+	s := &Service{cfg: cfg}
 	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
@@ -110,7 +103,7 @@ func (s *Service) Writer() *Writer { return s.writer }
 func (s *Service) NewIntake(heartbeats *heartbeat.Sender, metadata MetadataStore, exemplars ExemplarStore) *Intake {
 	return &Intake{
 		writer: s.writer, limiter: s.limiter, scheduler: s.cfg.Scheduler, memory: s.cfg.Memory, heartbeats: heartbeats, metadata: metadata,
-		open: &s.open, exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
+		exemplars: exemplars, clock: s.cfg.Clock, metrics: newMetrics(s.cfg.Metrics, s.cfg.Scheduler.Writes()),
 	}
 }
 

@@ -193,15 +193,8 @@ func (r *Replica) announceDeletion(ctx context.Context, d shard.Deletion) error 
 		return nil
 	}
 	var waited time.Duration
-	if r.set.BeforeDeletion != nil {
-		began := time.Now()
-		waiting, cancel := context.WithTimeout(ctx, LongestGrace)
-		r.set.BeforeDeletion(waiting, d.Tenant)
-		cancel()
-		waited = time.Since(began)
-	}
 	// The grace may grow meanwhile.
-	for grace := r.datedDeletions.grace(d.Tenant); waited < grace; grace = r.datedDeletions.grace(d.Tenant) {
+	for grace := deletionGrace; waited < grace; grace = r.datedDeletions.grace(d.Tenant) {
 		if !clock.Sleep(ctx, grace-waited) {
 			return ctx.Err()
 		}

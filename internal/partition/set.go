@@ -15,7 +15,6 @@ package partition
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -51,9 +50,6 @@ type Config struct {
 
 // Set holds the replicas that are open on one node.
 type Set struct {
-	// BeforeDeletion, if set before any deletion, waits for the writes of a tenant that are under way.
-	BeforeDeletion func(ctx context.Context, tenant string)
-
 	store          *shard.Store
 	logger         *slog.Logger
 	clusterVersion func() release.Version

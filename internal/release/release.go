@@ -173,8 +173,6 @@ const (
 	LongHorizons Version = 7
 	// LifelineWitnesses has a leader that never reached a lost node ask others whether its process has ended.
 	LifelineWitnesses Version = 7
-	// AwaitedWrites has a deletion of series wait for the writes that intakes have under way.
-	AwaitedWrites Version = 8
 	// LateWitnesses lets a tick take back a node's end that was only presumed, when a witness knows better.
 	LateWitnesses Version = 8
 	// RememberedLosses has a partition keep each loss for as long as it may hold any tenant, and hand on the oldest when it has too many.
