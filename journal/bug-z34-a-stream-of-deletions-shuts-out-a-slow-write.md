@@ -30,7 +30,7 @@ Now no two were refused in a row, and the deletions that we printed, which were 
 
 ## What is left
 
-The first try is still refused, and so is one whenever the longer wait has ended, or at a new leader. If each try takes seconds, the two take over the 10 s of promise G16. Only deletions that always wait for 9 s would prevent that, and we did not build those.
+The first try is still refused, and so is one whenever the longer wait has ended, or at a new leader. If each try takes seconds, the two take over the 10 s of promise G16. Deletions that wait for the writes under way [were tried, and taken back](#what-failed-first). Those that always wait for 9 s would have the same cost, for every tenant at all times.
 
 A write that overlaps a deletion may be ordered before it, so a leader could leave out the named points and acknowledge the rest. We did not build that. It would help a write that waited at its intake, but not one on a link whose round trip is longer than a deletion lasts. Take a deletion at the leader, and a round trip of 4 s:
 
@@ -54,6 +54,18 @@ A deletion of series whose partition has no majority gets its 503 after 19 s. A 
 ## What failed first
 
 A fixed wait of 3 s, for 9 s. A write that took longer with its round trips was still refused at every try.
+
+For what is left, a leader asked every intake to answer once the tenant's open writes had ended, and waited for that for up to 9 s, but not for a silent intake. The commit is "intake: try having a deletion wait for the writes that intakes have under way", and the next takes it back.
+The marked test passed. But on three real nodes, one client that had stopped halfway through a write of another metric then held up every deletion of its tenant. Each figure is of three deletions in one run.
+
+| | A deletion takes | With the attempt |
+|---|---|---|
+| No fault | 0.3 s | 0.3 s |
+| One node has been paused for 4 s | 0.3 s | 0.3 s |
+| One upload has stalled | 0.3 s | 9.05 s |
+
+A node works on two of a tenant's deletions at a time, and lets others wait for only 10 s, so a tenant with one slow sender would get 503 for those that queue. An intake could leave out the writes that it has decoded and that have no such series. It cannot do so for one whose body is still to come, which may or may not have one: the deletion must wait for both, or overtake both.
+A write at a silent intake was not waited for either, so the promise would still not have been kept for all. The attempt also cost every write a lock that all of a node's writes share, and each deletion a call from each of its partitions to each intake. Four tests in `internal/intake` that have a deletion pass a write failed, and would have had to be rewritten.
 
 ## How it was attacked
 

@@ -1493,3 +1493,7 @@ The model demands more than it did, and the four answers are now those that a no
 ## A pair's wrong clocks
 
 The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own. These changes have yet to have a second reader.
+
+## Deleting a held group before an upgrade is finalized
+
+With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable. This has yet to have a second reader.

@@ -180,7 +180,7 @@ func TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized(t *testing.T) 
 			w := serve(&f, "DELETE", target, "")
 			if c.refused {
 				require.Equal(t, http.StatusServiceUnavailable, w.Code, name)
-				require.Contains(t, w.Body.String(), "DELETE "+path+"/g?force=true", name)
+				require.Contains(t, w.Body.String(), "?force=true", name)
 				require.Len(t, f.groups, 1, name)
 				w = serve(&f, "DELETE", target+"?force=true", "")
 			}

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"time"
 	"unicode/utf8"
@@ -211,8 +210,7 @@ func (a api) refuseInHold(ctx context.Context, groups []*catalog.RuleGroup) erro
 		if wait := status.Wait; wait != nil && slices.Contains([]string{ruler.WaitWatermark, ruler.WaitLog, ruler.WaitTurn}, wait.Reason) {
 			return fmt.Errorf("group %q has windows that wait (%w), and until the cluster's upgrade is finalized a change would apply to those too; "+
 				"try again once `tidemark rules list` shows it on time, run `tidemark upgrade finalize`, "+
-				"or give up those windows with DELETE /prometheus/config/v1/rules/%s/%s?force=true",
-				status.Source.Name, wait, url.PathEscape(status.Source.Namespace), url.PathEscape(status.Source.Name))
+				"or give up those windows with DELETE /prometheus/config/v1/rules/NAMESPACE/GROUP?force=true", status.Source.Name, wait)
 		}
 	}
 	return nil
