@@ -5,7 +5,7 @@ It was left by the fix of [D55](bug-d55-a-saved-list-hid-the-later-one.md), and 
 ## How it showed
 
 A leader that has lost its place saves its list after the next leader has saved a later one, and `latest` then names the older list until the next save. Suppose that the partition now goes on from an old replica, while the listing still lacks the later list.
-As in [D46](bug-d46-a-lagging-listing-hides-a-later-list.md), its leader kept the ID and took the later block for garbage, though a restore could have brought its points back. A restore from such a bucket took the older list. This was played in one process, and has not been seen on real nodes.
+As in [D46](bug-d46-a-lagging-listing-hides-a-later-list.md), its leader kept the ID and took the later block for garbage, though a restore could have brought its points back. A restore from such a bucket took the older list. This was played in one process, and later on real nodes.
 
 ## The cause
 
@@ -36,7 +36,9 @@ In `block`, `TestMilestonesLeadFromEveryVersionToTheLastThatWasSaved` and `TestA
 
 The earlier steps have `TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone`, `TestALateWriteOfThePointerDoesNotHideTheNextList` and `TestALogThatHasGoneBackCollectsNothingOnceTheListingShowsALaterList`, which run at versions 7 and 8.
 
-The story itself was not played on real nodes. With milestones, `tidemark-lab verify --bucket --block-duration 2s --delete` kept every promise with seed 6810, and the fault test of an upgrade passed.
+A second reader played the story on three real nodes and versitygw, once for each case. A proxy gave an old `latest`, and hid from the listing all that came later but the next block. A restore brought back all 90 points, and the recovered node took a new ID and deleted nothing of the old one in 100 s. So it was when the proxy answered 403 for missing milestones. When it hid the milestones too, the restore brought back 10 points, and the node deleted the next block. A restore after the recovery was not checked.
+
+With milestones, `tidemark-lab verify --bucket --block-duration 2s --delete` kept every promise with seed 6810, and the fault test of an upgrade passed.
 The scenario `upgrade` from a build of version 7, with those flags, `--speed 1` and seed 6811, broke promise 5: six pages were up to 189 s late after a run of restarts. The commit before this fix did the same with that seed. Both runs were ended after five minutes, and their cause was not traced.
 
 ## What it cost
