@@ -459,6 +459,10 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W93](bug-w93-a-gap-that-no-survivor-has.md) **(open)**: an alert pages for a hole whose gap no survivor of a recovery has.
 - [W94](bug-w94-two-deletions-even-out.md): a total beside a lost block paged when two deletions evened out.
 - [W95](bug-w95-a-late-write-hides-a-deletion.md): a total beside a lost block paged for a deletion that a late write undid. The early totals were taken out for it.
+- [W96](bug-w96-a-slow-successor-is-misjudged.md): readers paged before a slow successor had had its window, if it was edited or had a neighbour without series.
+- [W97](bug-w97-a-recorder-that-has-gone-holds-a-reader.md): a recorder that had since gone held a reader that was behind, which missed a breach.
+- [W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md): a window that had waited asked for a group that was gone, and its rule failed.
+- [W99](bug-w99-results-stand-still-under-an-old-catalog.md): a rule's results stood still under a leader that had not learnt of the finalization, and a reader missed a breach.
 - [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
 - [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 

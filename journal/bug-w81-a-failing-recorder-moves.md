@@ -22,7 +22,7 @@ A rule that was made after the old one had left, by more than an interval and th
 
 The gap itself says in which window its rule last had a result. A reader then looks for points of just that time, and does not take those of a slower rule for them. If that window is after the gap, the rule has replaced its short points itself, and nothing is asked.
 
-A gap from before version 8, or a merged one, does not say that. It lasts as it did: also while the metric has no series, if some rule still records it. For a merged gap that is part of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md).
+A gap from before version 8, or a merged one, does not say that, so it lasts while any point of its time is the newest. Before that version it also lasts while the metric has no series, if some rule still records it. For a merged gap the old points are part of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md).
 
 Early evaluation does not ask, and leaves such windows to the usual one.
 
@@ -36,7 +36,7 @@ Until the upgrade is finalized, an alert can page up to five minutes too soon if
 `TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` pages with the first fix alone. So do the slow successor, the offset and the rule without any stored series of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced`.
 `TestNoReaderMissesTheSeriesOfAMovedRecorderThatStoredNoneOfASharedMetric` showed the case of a shared metric, and was marked as expected to fail until version 8. `TestAReaderWaitsForTheFirstResultOfAMovedRecordersSuccessor` has other successors, restarts, and a reader that is behind. `TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver` pages unless the slow rule is evaluated.
 `TestAReaderOfAMovedRecorderGoesOnUnlessASuccessorOwesAResult` and `TestTheOldPointsOfASlowerRecorderDoNotProlongAnInheritedGap` are the other side, and the second misses its page without the gap's `result`. `TestNoResultsAreKeptBeforeTheUpgradeIsFinalized` has version 7.
-No test has a merged gap, early evaluation or real processes in those five minutes.
+`TestTheReaderOfAMergedGapGoesOnOnlyIfTheSuccessorWorks` has a merged gap. No test has early evaluation or real processes in those five minutes.
 
 ## What it cost
 
@@ -55,3 +55,5 @@ The second fix took a metric without any series for the sign of a failing succes
 ## How it was attacked
 
 A second reader saw the first fix's test fail without it, found W84 and the slow successor, and wrote the second fix. A third saw the case without any stored series page falsely without the question whether the metric is absent, and found that this question can lose a page, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md). They only read the code for merged gaps, and found no fault.
+
+A fourth attacked the results of version 8. They found false pages for a slow successor ([W96](bug-w96-a-slow-successor-is-misjudged.md)), and lost pages for a recorder that has since gone ([W97](bug-w97-a-recorder-that-has-gone-holds-a-reader.md)), a window that waits ([W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md)) and a leader with an old catalog ([W99](bug-w99-results-stand-still-under-an-old-catalog.md)).

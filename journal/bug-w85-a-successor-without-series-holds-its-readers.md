@@ -12,7 +12,7 @@ If a rule had left its group and another recorded its metric, the gap lasted whi
 ## The fix
 
 From cluster version 8 the reader goes by whether the successor has had a result, and by whether the old rule had one after its gap. [W81's page](bug-w81-a-failing-recorder-moves.md#the-fix) has the design and its cost.
-A gap from before that version is treated as it was, and so is a merged one.
+That goes for an older gap and a merged one too. Before the upgrade is finalized, the reader waits as it did.
 
 ## The tests
 
@@ -22,3 +22,7 @@ A gap from before that version is treated as it was, and so is a merged one.
 ## What failed first
 
 We took out that clause of `seesLastPoints`, with nothing in its place. The breach then paged, but the case of `TestTheGapOfARecorderThatLeavesLastsUntilItsLastPointsAreReplaced` in which all series were left out paged falsely.
+
+## How it was attacked
+
+A second reader found that the old question was still asked of merged gaps, though their successors' results answer it, and took it out for those. `TestTheReaderOfAMergedGapGoesOnOnlyIfTheSuccessorWorks` misses its page with it. [W81's page](bug-w81-a-failing-recorder-moves.md#how-it-was-attacked) has the rest.

@@ -10,7 +10,7 @@ A total of the first metric breached during the second hole, when its own points
 ## The cause
 
 A tenant has room in the catalog for about 600 gaps of rules that have left their groups. Older ones are merged into at most eight, each of which knows its metrics and its whole span, but not which metric had a hole when.
-Nor does it know when each rule wrote its last points. So for five minutes after its end, the old points of a slower rule, or a successor that has no series, hold the readers too, as in [W81](bug-w81-a-failing-recorder-moves.md) and [W85](bug-w85-a-successor-without-series-holds-its-readers.md).
+Nor does it know when each rule wrote its last points. So for five minutes after its end, the old points of a slower rule hold the readers too, as in [W81](bug-w81-a-failing-recorder-moves.md).
 
 ## Why no fix is possible
 
@@ -19,6 +19,10 @@ The stored points can be the same in both, since a series that was left out leav
 
 To forget the oldest gaps, as before cluster version 7, chooses the false page. To refuse the edits that would add a gap would keep a tenant from ever mending its rules, since gaps do not expire. A higher bound only moves the limit.
 
-## The test
+## The tests
 
-`TestABreachPagesThoughAnOlderGapOfItsMetricIsMergedWithAnother`, in `internal/ruler`, is marked as expected to fail. It puts the merged gap into the simulated catalog by hand, and has the span but not the five minutes.
+`TestABreachPagesThoughAnOlderGapOfItsMetricIsMergedWithAnother`, in `internal/ruler`, is marked as expected to fail. So is `TestTheOldPointsOfASlowerRecorderDoNotProlongAMergedGap`, which has the five minutes. Both put the merged gap into the simulated catalog by hand.
+
+## How it was attacked
+
+A second reader agreed with the argument for the span, and for the time of the last points, which is also a fact about each gap. It did not cover a successor that works and has no series, since that rule's own results tell. That case is [fixed](bug-w85-a-successor-without-series-holds-its-readers.md).

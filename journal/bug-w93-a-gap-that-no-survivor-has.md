@@ -15,9 +15,14 @@ The gap was in two places, the catalog and the partition, and both have lost it.
 
 The survivors have just what they would if a sender had written the metric and really missed those points, for which the page is owed. A partition that has forgotten gaps knows that it has, but not of which tenants, metrics or times.
 
-It could keep more, but any bound only moves the limit, since gaps do not expire. Beyond the bound it could hold every reader of those times after each recovery. That would lose pages as [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) does, though the revived catalog nearly always has those gaps, and was not built.
+It could keep more, but any bound only moves the limit, since gaps do not expire. Beyond it, a false page can only be traded for lost ones. The partition knows the catalog version up to which it has forgotten, so it could tell when a revived copy is too old.
+But it would then have to hold the readers of every metric, also of those that senders write, and in all of its tenants, for one tenant's edits. A summary of the forgotten gaps for each tenant would lose fewer pages, as the merged gaps of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) do. That is a new format, and was not built.
 Two other ways to lose such a gap were mended, a long name and a large group that is removed before the handover. W57's page has them.
 
 ## The test
 
 `TestNoReaderPagesForAGapThatNoSurvivorOfARecoveryHas`, in `internal/ruler`, has both cases and is marked as expected to fail.
+
+## How it was attacked
+
+A second reader agreed that nothing can be done for a partition that has lost its state. For the bound of 2,048, the argument shows only that no fix is complete. The summary would rule out the false page there, so that half is unbuilt rather than impossible.

@@ -3,8 +3,10 @@ package ruler
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/ruler/rules"
@@ -40,12 +42,33 @@ func (s *step) recordingsOf(ctx context.Context, id uint64) (rules.Recordings, e
 }
 
 // recordersOf implements rules.Successors.Recorders.
-func (s *step) recordersOf(id uint64, metric string) []*rules.Rule {
-	g, err := parse(s.cfg.Processors, s.tenantGroups.entries[id].source)
-	if err != nil {
-		return nil // A revision that is not valid records nothing.
+func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rules.Rule) {
+	seen := map[rulestate.RuleKey]bool{}
+	isNew := func(key rulestate.RuleKey) bool { return !seen[key] }
+	listed := s.tenantGroups.entries[id].revisions
+	for i, source := range slices.Backward(listed) {
+		if (i > 0 && listed[i-1].EndedAt > at) || !slices.ContainsFunc(flowOf(s.cfg.Processors, source).RecordersOf(metric), isNew) {
+			continue
+		}
+		g, err := parse(s.cfg.Processors, source)
+		if err != nil {
+			continue // A revision that is not valid records nothing.
+		}
+		for _, r := range g.RecordersOf(metric) {
+			if isNew(r.Key) {
+				seen[r.Key], recorders = true, append(recorders, r)
+			}
+		}
 	}
-	return g.RecordersOf(metric)
+	return recorders
+}
+
+// successors returns what the step's window needs to know of the rules that may take over from others.
+func (s *step) successors() rules.Successors {
+	return rules.Successors{
+		Of: s.recordingsOf, Recorders: s.recordersOf, Graph: s.tenantGroups.graph(), Lateness: s.tenant.Settings.Lateness(),
+		EditedAt: func(id uint64) int64 { return s.tenantGroups.entries[id].source.UpdatedAt },
+	}
 }
 
 func (s *Scheduler) serveRecordings(_ context.Context, _ rpc.NodeID, request recordingsRequest) (rules.Recordings, error) {

@@ -2,12 +2,16 @@ package ruler
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 )
 
@@ -134,26 +138,70 @@ func TestAReaderWaitsForTheNextWindowOfASlowRecorderThatTakesOver(t *testing.T) 
 	}
 }
 
-// The rule that leaves has taken its gap over from its input. A slow rule of the same metric has its last point in that gap.
+// worldWithASlowerRecorder has just lost group g, which took its gap over from its input. A slow rule of the same metric has its last
+// point in that gap. The metric busy has a breach from 100 s to 140 s after the time that is returned.
+func worldWithASlowerRecorder(t *testing.T) (*world, int) {
+	w := newWorld(t, "http://a")
+	w.send(`costly{host="a"} 0-1500=1` + "\n" + `other{host="z"} 0-1500=1`)
+	w.load(`{name: input, interval: 20s, rules: [`+holedRecorder+`]}`, 0)
+	w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'count_over_time(holed[10m])'}]}`, 0)
+	w.load(`{name: slow, interval: 5m, rules: [`+recorderOfOther+`]}`, 0)
+	w.load(`{name: reader, interval: 20s, rules: [`+busyAlert+`]}`, 1)
+	w.runTo(300)
+	w.fail("bug-in-rule", true)
+	w.runTo(400)
+	w.fail("bug-in-rule", false)
+	w.runTo(500)
+	slow := int((w.nodes[0].replicas[0].state.Group(3).Next - w.epoch) / 1000)
+	w.send(fmt.Sprintf(`busy 0-%d=0 %[1]d-%d=1 %[2]d-1500=0`, slow+160, slow+200))
+	w.runTo(slow + 60)
+	w.delete("g")
+	return w, slow + 60
+}
+
 func TestTheOldPointsOfASlowerRecorderDoNotProlongAnInheritedGap(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		w := newWorld(t, "http://a")
-		w.send(`costly{host="a"} 0-1500=1` + "\n" + `other{host="z"} 0-1500=1`)
-		w.load(`{name: input, interval: 20s, rules: [`+holedRecorder+`]}`, 0)
-		w.load(`{name: g, interval: 20s, rules: [{record: each, expr: 'count_over_time(holed[10m])'}]}`, 0)
-		w.load(`{name: slow, interval: 5m, rules: [`+recorderOfOther+`]}`, 0)
-		w.load(`{name: reader, interval: 20s, rules: [`+busyAlert+`]}`, 1)
-		w.runTo(300)
-		w.fail("bug-in-rule", true)
-		w.runTo(400)
-		w.fail("bug-in-rule", false)
-		w.runTo(500)
-		slow := int((w.nodes[0].replicas[0].state.Group(3).Next - w.epoch) / 1000)
-		w.send(fmt.Sprintf(`busy 0-%d=0 %[1]d-%d=1 %[2]d-1500=0`, slow+160, slow+200))
-		w.runTo(slow + 60)
-		w.delete("g")
+		w, _ := worldWithASlowerRecorder(t)
 		assert.Contains(t, w.runTo(1400), "Busy", "a missed page")
 	})
+}
+
+// mergeDroppedGap leaves of the catalog's only gap what a merged one keeps.
+func (w *world) mergeDroppedGap() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	require.Len(w.t, w.dropped, 1)
+	gap := w.dropped[0]
+	gap.Metric, gap.Hashes, gap.Result = "", catalog.HashOfMetric(gap.Metric), 0
+	w.dropped = []catalog.DroppedGap{gap}
+}
+
+func TestTheOldPointsOfASlowerRecorderDoNotProlongAMergedGap(t *testing.T) {
+	if knownbug.Open(t, "W92", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w, now := worldWithASlowerRecorder(t)
+		w.runTo(now + 80)
+		w.elect(1, 9, false) // The reader is behind by the time that the catalog has the gap.
+		w.runTo(now + 500)
+		w.mergeDroppedGap()
+		w.elect(1, 1, false)
+		assert.Contains(t, w.runTo(1400), "Busy", "a missed page")
+	})
+}
+
+func TestTheReaderOfAMergedGapGoesOnOnlyIfTheSuccessorWorks(t *testing.T) {
+	for successor, works := range map[string]bool{recorderOfNone: true, failingRecorder: false} {
+		bubble.Test(t, func(t *testing.T) {
+			w := worldWithoutY(t, "50-150=1 150-900=0.5", wholeRecorder, busyAlert)
+			w.load(`{name: new, interval: 20s, rules: [`+successor+`]}`, 0)
+			w.delete("g")
+			w.runTo(300)
+			w.mergeDroppedGap()
+			assert.Equal(t, works, strings.Contains(w.runTo(600), "Busy"), "whether it pages after %s", successor)
+		})
+	}
 }
 
 func TestNoResultsAreKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
@@ -188,5 +236,136 @@ func TestAReaderAsksAnotherNodeForTheResultsThatItsOwnReplicaLacks(t *testing.T)
 		w.load(`{name: new, interval: 20s, rules: [`+recorderOfNone+`]}`, 0)
 		w.delete("g")
 		assert.Contains(t, w.runTo(450), "Busy", "a missed page")
+	})
+}
+
+// slowWorld is some time after a window of the group slow, which it returns. The only series of group g has been left out since that window, and still is.
+func slowWorld(t *testing.T, slow string) (w *world, window int) {
+	w = newWorld(t, "http://a")
+	w.send(`other{host="z"} 0-1200=1`)
+	w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+	w.load(`{name: slow, interval: 5m, rules: [`+slow+`]}`, 0)
+	w.load(`{name: reader, interval: 20s, rules: [`+missingY+`]}`, 1)
+	w.runTo(40)
+	window = int((w.nodes[0].replicas[0].state.Group(2).Next - w.epoch) / 1000)
+	w.send(fmt.Sprintf(`load{host="y"} %d-1200=1`, window+25))
+	w.runTo(window + 25)
+	w.fail("headroom", true)
+	assert.Empty(t, w.runTo(window+90))
+	return w, window
+}
+
+func TestAReaderWaitsForASlowRecorderThatTakesOverBesideOneThatGivesNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, window := slowWorld(t, recorderOfY+`, {record: each, expr: other > 5, labels: {high: "yes"}}`)
+		w.delete("g")
+		pages := w.runTo(window + 130)
+		w.fail("headroom", false)
+		assert.Empty(t, pages+w.runTo(window+800), "a false page")
+	})
+}
+
+func TestAReaderThatIsBehindWaitsForASlowRecorderThatHasSinceBeenMadeFaster(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, window := slowWorld(t, recorderOfY)
+		w.elect(1, 9, false)
+		w.delete("g")
+		w.runTo(window + 130)
+		w.fail("headroom", false)
+		w.runTo(window + 240)
+		w.load(`{name: slow, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+		w.runTo(window + 360)
+		w.elect(1, 1, false)
+		assert.Empty(t, w.runTo(window+800), "a false page")
+	})
+}
+
+// The successor is edited while the reader is behind. It has had windows all along.
+func TestALaterEditOfAWorkingSuccessorHoldsNoReader(t *testing.T) {
+	for name, c := range map[string]struct{ loadOfY, edited string }{
+		"its series has ended":  {"50-220=1 220-900=0", `interval: 10s, rules: [` + recorderOfNone + `]`},
+		"it gives other series": {"50-900=1", `interval: 20s, rules: [{record: each, expr: sum(load)}]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := worldWithoutY(t, c.loadOfY, wholeRecorder, busyAlert)
+				w.elect(1, 9, false)
+				w.load(`{name: new, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+				w.delete("g")
+				w.runTo(260)
+				w.fail("headroom", false)
+				w.runTo(500)
+				w.load(`{name: new, `+c.edited+`}`, 0)
+				w.runTo(560)
+				w.elect(1, 1, false)
+				assert.Contains(t, w.runTo(800), "Busy", "a missed page")
+			})
+		})
+	}
+}
+
+// The reader's first rule keeps one window waiting, while the other recorder of the metric is finished. Only that window has the breach.
+func TestAReaderGoesOnIfADeletedRecorderIsFinishedWhileItsWindowWaits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		brief := `{alert: Brief, expr: 'brief > 0 unless on () count(each offset 2m) > 5'}`
+		w := worldWithoutY(t, "50-900=1", recorderOfOther, `{alert: Other, expr: costly_too > 5}, `+brief)
+		w.delete("g")
+		w.runTo(340)
+		w.fail("catalog", true)
+		w.delete("others")
+		w.runTo(440)
+		window := int((w.nodes[1].replicas[1].state.Group(3).Next - w.epoch) / 1000)
+		w.send(fmt.Sprintf(`brief 0-%d=0 %[1]d-%d=1 %[2]d-900=0`, window-10, window+10))
+		w.fail("suspicion", true)
+		w.runTo(480)
+		w.fail("catalog", false)
+		w.runTo(500)
+		w.fail("suspicion", false)
+		assert.Contains(t, w.runTo(700), "Brief", "a missed page")
+	})
+}
+
+// The other recorder of the metric is gone by the time that the reader catches up, and its results with it.
+func TestAReaderThatIsBehindWaitsForARecorderThatHasSinceLeftOnlyIfItOwedASeries(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"its group is deleted": func(w *world) { w.delete("others") },
+		"its group is edited":  func(w *world) { w.load(`{name: others, interval: 20s, rules: [`+wholeRecorder+`]}`, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, owes := range []bool{false, true} {
+				bubble.Test(t, func(t *testing.T) {
+					w := worldWithoutY(t, "50-220=1 220-900=0.5", recorderOfOther, busyAlert)
+					w.elect(1, 9, false)
+					if owes {
+						w.load(`{name: others, interval: 20s, rules: [`+recorderOfBoth+`]}`, 0)
+					}
+					w.delete("g")
+					w.runTo(500)
+					leave(w)
+					w.runTo(600)
+					w.elect(1, 1, false)
+					assert.Equal(t, !owes, strings.Contains(w.runTo(900), "Busy"), "whether it pages, when a series is owed: %v", owes)
+				})
+			}
+		})
+	}
+}
+
+// The second recorder fails until 200 s. By then its partition's leader is one that has yet to learn of the finalization.
+func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`load{host="y"} 50-900=1` + "\n" + `other{host="z"} 0-100=1 100-200=0.5 200-900=1` + "\n" + `other{host="w"} 0-900=1`)
+		w.send(`busy 0-340=0 340-380=1 380-900=0`)
+		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 1)
+		w.load(`{name: others, interval: 20s, rules: [{record: each, expr: 'other * on () group_left () (other == 0.5 or vector(1))'}]}`, 0)
+		w.load(`{name: reader, interval: 20s, rules: [`+busyAlert+`]}`, 1)
+		w.runTo(40)
+		w.fail("headroom", true)
+		w.runTo(180)
+		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.KnownResults - 1 }
+		w.runTo(240)
+		w.delete("g")
+		assert.Contains(t, w.runTo(600), "Busy", "a missed page")
 	})
 }

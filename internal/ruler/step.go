@@ -289,7 +289,7 @@ func (s *step) showGaps(state *rulestate.Group) {
 	s.work.window.SetFailedRecorders(s.cfg.allows(release.FailedRecorders))
 	s.work.window.SetGapNames(s.gapName)
 	if s.cfg.allows(release.KnownResults) {
-		s.work.window.SetSuccessors(rules.Successors{Of: s.recordingsOf, Recorders: s.recordersOf, Lateness: s.tenant.Settings.Lateness()})
+		s.work.window.SetSuccessors(s.successors())
 	}
 	if len(gaps)+len(state.Gaps()) > 0 && s.tenantGroups.entries[s.id].knownFlow(s.cfg.Processors).Records() {
 		s.work.window.SetCircles(s.tenantGroups.circlesOf(s.id, s.cfg.Processors))

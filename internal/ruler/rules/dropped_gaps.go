@@ -82,7 +82,7 @@ func (w *Window) prolongLeftGaps(ctx context.Context, store Store, r *Rule) erro
 }
 
 // seesLastPoints reports whether a prolonged gap's last points are still the newest at its end. If all series were left out
-// there are none. A gap that has no Result then lasts until a successor has some, since nothing else may tell that it works.
+// there are none. Before release.KnownResults it then lasts until a successor has some, since nothing else tells that it works.
 func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput, s selector) (bool, error) {
 	// The To of a dropped gap includes the windows in which its rule failed, so its last points may be as early as its cause.
 	name, from, to := o.name, max(o.gap.From, o.gap.Cause), o.gap.To
@@ -98,7 +98,7 @@ func (w *Window) seesLastPoints(ctx context.Context, store Store, o ShortOutput,
 	metric := fmt.Sprintf("{__name__=%q}", name)
 	text := fmt.Sprintf("count(timestamp(%s) >= %.3f <= %.3f)", metric, float64(from)/1000, float64(to)/1000)
 	succeeded := slices.ContainsFunc(w.out.graph.records[name], func(id uint64) bool { return id != o.rule.Group })
-	if succeeded && o.gap.Result == 0 && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
+	if succeeded && w.successors == nil && o.gap.End() <= o.gap.Cause+lookback.Milliseconds() {
 		text += " or absent(" + metric + ")"
 	}
 	expr, err := query.Prepare(text)
@@ -136,4 +136,14 @@ func (g *Graph) Reads(id uint64, o ShortOutput) bool {
 // HasRecorder reports whether the group has a recording rule with a key.
 func (f Flow) HasRecorder(key rulestate.RuleKey) bool {
 	return slices.Contains(f.keys[:len(f.records)], key)
+}
+
+// RecordersOf returns the keys of the group's rules that record a metric.
+func (f Flow) RecordersOf(metric string) (keys []rulestate.RuleKey) {
+	for i, name := range f.records {
+		if name == metric {
+			keys = append(keys, f.keys[i])
+		}
+	}
+	return keys
 }

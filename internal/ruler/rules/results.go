@@ -3,6 +3,7 @@ package rules
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -43,8 +44,12 @@ func RecordingsOf(state *rulestate.Group) Recordings {
 type Successors struct {
 	// Of returns those of a group that the window depends on, as of that window or later.
 	Of func(ctx context.Context, group uint64) (Recordings, error)
-	// Recorders returns the rules by which such a group now records a metric.
-	Recorders func(group uint64, metric string) []*Rule
+	// Recorders returns the rules by which such a group has recorded a metric, each in its newest form as of a time.
+	Recorders func(group uint64, metric string, at int64) []*Rule
+	// EditedAt returns when such a group's newest revision was made.
+	EditedAt func(group uint64) int64
+	// Graph has the groups that those functions know. A window that has waited has an older one.
+	Graph *Graph
 	// Lateness is how long after a rule has left another may be made, and still be handed its series.
 	Lateness time.Duration
 }
@@ -62,8 +67,8 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 		name = s.name
 	}
 	madeBy := o.gap.End() + (o.interval + w.successors.Lateness).Milliseconds()
-	for _, id := range w.out.graph.Recorders(name) {
-		f := w.out.graph.flows[id]
+	for _, id := range w.successors.Graph.Recorders(name) {
+		f := w.successors.Graph.flows[id]
 		for i, key := range f.keys[:len(f.records)] {
 			until, ceases := f.until[key]
 			if f.records[i] != name || (ceases && until <= at) || o.rule == (rulestate.RuleID{Group: id, Key: key}) {
@@ -77,14 +82,22 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 			if !defined && !ceases {
 				r.Since = known.Last // The group has yet to come to the revision that adds it.
 			}
+			retired := !defined && ceases
+			d := debt{group: id, metric: name, end: o.gap.End(), at: at, madeBy: madeBy}
 			switch {
 			case r.Since > madeBy:
-			case !r.Results.WorkedBetween(o.gap.End(), at):
+				continue
+			case !retired && !r.Results.WorkedBetween(d.end, at):
 				return true, nil
-			case known.windowAfter(o.gap.End(), f.Interval) >= at:
-				if owes, err := w.owesSeries(ctx, store, debt{id, name, o.gap.End(), at}); owes || err != nil {
-					return owes, err
-				}
+			case known.windowAfter(d.end, f.Interval) >= at:
+			case retired || known.windowAfter(w.successors.EditedAt(id), f.Interval) >= at:
+				// The state has neither the results of a rule that is gone, nor the interval from before an edit.
+				d.lasting = true
+			default:
+				continue
+			}
+			if owes, err := w.owesSeries(ctx, store, d); owes || err != nil {
+				return owes, err
 			}
 		}
 	}
@@ -102,6 +115,10 @@ type debt struct {
 	group   uint64
 	metric  string
 	end, at int64
+	// madeBy is the latest time at which a rule could be made, and be handed the gap's series.
+	madeBy int64
+	// lasting leaves out the series that it would not record at the later time, since it may have had a window that ended them.
+	lasting bool
 }
 
 // owesSeries reports whether there is any. It tells a slow rule that takes over at its next window from one that only shares the metric.
@@ -110,7 +127,7 @@ func (w *Window) owesSeries(ctx context.Context, store Store, d debt) (bool, err
 	if owes, asked := w.debts[d]; asked {
 		return owes, nil
 	}
-	owed, err := seriesOf(ctx, store, w.successors.Recorders(d.group, d.metric), d.end)
+	owed, err := w.owedSeries(ctx, store, d)
 	if len(owed) > 0 {
 		var stored promql.Vector
 		stored, err = newestOf(ctx, store, d.metric, d.at)
@@ -123,6 +140,27 @@ func (w *Window) owesSeries(ctx context.Context, store Store, d debt) (bool, err
 	}
 	w.debts[d] = len(owed) > 0 || err != nil
 	return w.debts[d], nil
+}
+
+// owedSeries evaluates each rule by itself, since one that gives nothing says nothing of the others.
+func (w *Window) owedSeries(ctx context.Context, store Store, d debt) (map[string]bool, error) {
+	owed := map[string]bool{}
+	for _, r := range w.successors.Recorders(d.group, d.metric, max(d.at, d.madeBy)) {
+		if until, ceases := w.successors.Graph.flows[d.group].until[r.Key]; ceases && until <= d.at {
+			continue
+		}
+		series, err := seriesOf(ctx, store, []*Rule{r}, d.end)
+		if err == nil && d.lasting {
+			var later map[string]bool
+			later, err = seriesOf(ctx, store, []*Rule{r}, d.at)
+			maps.DeleteFunc(series, func(ls string, _ bool) bool { return !later[ls] })
+		}
+		if err != nil {
+			return nil, err
+		}
+		maps.Copy(owed, series)
+	}
+	return owed, nil
 }
 
 func newestOf(ctx context.Context, store Store, metric string, at int64) (promql.Vector, error) {

@@ -246,7 +246,9 @@ func (w *Window) evaluate(ctx context.Context, store Store, r *Rule, before rule
 		}
 	}
 	w.out.merge(r, out)
-	if results := before.Results.With(w.state.Last, w.state.Next, err != nil); w.successors != nil && r.Recording && results != before.Results {
+	// An earlier leader may have learnt of the cluster version before this one.
+	keepsResults := r.Recording && (w.successors != nil || before.Results.From != 0)
+	if results := before.Results.With(w.state.Last, w.state.Next, err != nil); keepsResults && results != before.Results {
 		change.Results = results
 	}
 	if size(change) > 0 || change.Error != before.Error || change.Results.From != 0 {
