@@ -60,3 +60,5 @@ By their reading the handover ends after one change, since the catalog covers al
 
 A third reader saw both tests of the waiting fail without it, and found [W90](bug-w90-rules-wait-for-a-revived-catalog.md). They added `TestRulesGoOnAfterASecondRecoveryWhileGapsAreAwaited`, whose awaited partition has no rules.
 On real nodes they played the checker's stories `recover` and `recover-reset`. The second held. The first [failed for one page](failures-without-a-cause.md#a-page-with-the-start-of-a-later-spell), of an alert that the rule had raised. In both, the saved catalog's list of awaited partitions was empty about three seconds after it appeared. A revived catalog of version 6 has only its unit test.
+
+A fourth twice revived, on real nodes, a copy from before a resharding from two partitions to eight. The catalog got the gaps of the lost recorders both times. In one run a rule's query learnt of the resharding first, and its answer was dropped. [W90's page](bug-w90-rules-wait-for-a-revived-catalog.md#how-it-was-attacked) has the setup.

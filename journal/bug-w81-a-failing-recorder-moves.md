@@ -57,3 +57,5 @@ The second fix took a metric without any series for the sign of a failing succes
 A second reader saw the first fix's test fail without it, found W84 and the slow successor, and wrote the second fix. A third saw the case without any stored series page falsely without the question whether the metric is absent, and found that this question can lose a page, which is [W85](bug-w85-a-successor-without-series-holds-its-readers.md). They only read the code for merged gaps, and found no fault.
 
 A fourth attacked the results of version 8. They found false pages for a slow successor ([W96](bug-w96-a-slow-successor-is-misjudged.md)), and lost pages for a recorder that has since gone ([W97](bug-w97-a-recorder-that-has-gone-holds-a-reader.md)), a window that waits ([W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md)) and a leader with an old catalog ([W99](bug-w99-results-stand-still-under-an-old-catalog.md)).
+With those fixed, five real nodes went from version 7 to the new build, back, and forward again while a rule had a gap, and were finalized. The rule then moved to a group where it failed, and a node was killed.
+No false page came, and the readers paged for a breach once the successor worked. A second run, without the upgrade, counted 66 answers to `alert.recordings` from other nodes.

@@ -31,3 +31,10 @@ The request `alert.gaps`, with an empty entry for each tenant, node and awaited 
 ## What failed first
 
 A leader at first refused to answer until it had the revived catalog. But nodes fetch the catalog only from its replicas, so one that came back after those had failed would have held the rules as before.
+
+## How it was attacked
+
+A second reader ran four real nodes, and cut the one without a replica of the catalog off from it. Recorders were then made and had gaps, the other three nodes were lost, and `recover` revived the old copy.
+The survivor asked its partitions for the gaps and got them, and the catalog had them within five seconds. After `tidemark tenant release`, an alert over the hole stayed held and another paged. That was one node asking itself, and no real run had a page while partitions were still awaited.
+
+An answer costs its leader a pass over the partition's rules. With 25,000 of them that took 0.5 ms, and 22 ms if each had a gap. By reading, they found no fault in the kept answers, in the gaps that groups keep, or for a tenant that is deleted and made again.
