@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -355,6 +356,10 @@ func TestAReaderThatIsBehindWaitsForARecorderThatHasSinceLeftOnlyIfItOwedASeries
 func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
+		var known atomic.Int64
+		known.Store(int64(release.KnownResults))
+		synctest.Wait()
+		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(known.Load()) }
 		w.send(`load{host="y"} 50-900=1` + "\n" + `other{host="z"} 0-100=1 100-200=0.5 200-900=1` + "\n" + `other{host="w"} 0-900=1`)
 		w.send(`busy 0-340=0 340-380=1 380-900=0`)
 		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 1)
@@ -363,7 +368,7 @@ func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testi
 		w.runTo(40)
 		w.fail("headroom", true)
 		w.runTo(180)
-		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.KnownResults - 1 }
+		known.Store(int64(release.KnownResults - 1))
 		w.runTo(240)
 		w.delete("g")
 		assert.Contains(t, w.runTo(600), "Busy", "a missed page")
