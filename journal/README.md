@@ -646,7 +646,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [Q6](bug-q6-pair-has-no-rate.md): a pair had no `rate` for up to 20 s when its preferred half died.
 - [Q7](bug-q7-pair-looks-like-a-reset.md) **(open)**: a rolling restart of a pair could look like a counter's reset.
 - [Q8](bug-q8-pair-depends-on-the-range.md): a pair's answer depended on the range that was read, and on resharding.
-- [Q9](bug-q9-slow-pair-counts-twice.md) **(open)**: a pair that scraped every five minutes counted twice. One that is slower than hourly still does, unless its tenant names its interval.
+- [Q9](bug-q9-slow-pair-counts-twice.md) **(open)**: a pair that scraped every five minutes counted twice.
 - [Q10](bug-q10-one-sender-taken-for-a-pair.md) **(open)**: one sender was taken for a pair if its own series had the replica label.
 - [Q12](bug-q12-restore-resets-a-pair.md): a restore gave a resharded tenant's pairs a counter's reset.
 - [Q13](bug-q13-retry-in-one-batch.md): an export of deltas counted twice if its retry came in the same request.

@@ -16,15 +16,11 @@ If three minutes around a point show no short interval, the merge looks fifteen 
 
 A point that has no neighbour in its half even then, but is followed by one of another half, makes the reader fetch 62 minutes before it. If the halves take turns there at one interval, the earlier of each two near points is left out, whichever half is preferred. That serves intervals of up to an hour. It needs to look no further ahead than before, so cached steps settle as soon as they did, and a half that dies leaves no gap.
 
-From cluster version 8, a tenant can name a longer interval, of up to a day, in `ha_interval_seconds`. The same rule then looks that interval and a 30th back, and half as far ahead, and so does the one that excuses a half's failure in `up`. The coordinator puts the setting into each scan, so all nodes of a query agree on it. It also widens the seam of a resharding by it, and lets cached steps settle that much later. Other tenants keep their margins.
-
 Reading the wide margin always would have made a rule's window read about three times the points. It is one of six bugs in the merge of a pair, which [the page of Q6](bug-q6-pair-has-no-rate.md) describes as a whole.
 
 ## The tests
 
 `TestAPairThatScrapesEveryFiveMinutesCountsOnce` in `internal/query` is the first case. It failed without the fix. `TestAPairThatScrapesEveryQuarterOfAnHourCountsOnce` was marked as failing, and now passes. `TestManyHalvesThatRunAtOnceCountOnce` in `internal/shard/pair` has half an hour. `TestAPairThatScrapesEveryHourCountsOnce` was marked too, and now demands the exact count, across a resharding. `TestAPairThatScrapesUpToAnHourApartLooksLikeOneSender` has random outages, and `TestAnHourlyPairCountsOnceThoughItIsForgottenBetweenScrapes` in `internal/shard` has blocks.
-
-With the setting, `TestAPairCountsOnceAtTheIntervalThatItsTenantHasNamed` in `internal/query` demands the exact count at two hours and at a day, on three nodes across a resharding. `TestADailyPairCountsOnceThoughItIsForgottenBetweenScrapes` has blocks, and `internal/shard/pair/slower_test.go` has outages, `up` and random ranges. Those of counts and of `up` fail if the merge ignores the setting, and the first also if only the seam does. `TestAPanelOfASlowPairIsTheSameWithTheCacheAsWithout` fails if the cache does.
 
 ## What it cost
 
@@ -32,15 +28,13 @@ Pairs with intervals of over 72 s, and series that have just begun or ended, are
 
 At an interval of over half an hour, a series' first scrape counts twice, and so can the first after an outage of a half. A rule sees the earlier of two near points until the later has come.
 
-The setting is a new one, and a new field of a scan. A tenant that sets it pays what the first attempt below made every tenant pay, and for its fast pairs too: a wider search of the index, more blocks that a rule needs, fewer cached steps, and more memory around a resharding. We did not measure that again.
-
 ## What failed first
 
 Nothing.
 
 ## What is still open
 
-A pair with an interval of over an hour counts twice unless its tenant has named that, as `TestAPairThatScrapesEveryTwoHoursCountsOnce` in `internal/query` shows, and its `up` is 0 at times if only one half fails. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
+A pair with an interval of over an hour counts twice, as `TestAPairThatScrapesEveryTwoHoursCountsOnce` in `internal/query` shows, and its `up` is 0 at times if only one half fails. Within any fixed margin, one scrape of a slower pair looks like a series that each half saw once, whose points [must both be shown](bug-q5-pair-hides-points.md).
 
 We built a margin that follows the series, in `37f54b76`: only a point that stands alone read 25 hours back, and half of that ahead. The marked test passed, and so did all others in `internal/query`. But the cache and the coordinator must choose their margins before they have seen any series, so pairs that scrape every 15 s paid for it. A panel of six hours reused none of its 361 steps, where it had reused 328. And `sum(rate(n[5m]))` over ten series was refused for its memory on a node with 4 MiB for queries, ten minutes after a resharding and still six hours after it, where it had been answered. A rule that is refused pages nobody, which is worse than this bug, so we took it back.
 
@@ -48,9 +42,9 @@ We then built one that looks only back, in `862a2a2d`. It leaves out the later o
 
 Searching only when a point stands alone would not spare them, since the first point of every new series does.
 
-So only a tenant that names its interval pays. Tidemark does not find it out by itself. A shard cannot learn it as points come, because it forgets a series after 20 idle minutes, and applying an entry may not read the disk. So each scrape of a slow pair is a new series to it. It could be learnt when a day's blocks are merged, until when the pair would count twice. That has not been tried.
+Storing the longest interval of each tenant's pairs would make only such a tenant pay. But a shard cannot learn that interval as points come, because it forgets a series after 20 idle minutes, and applying an entry may not read the disk. So each scrape of a slow pair is a new series to it. That leaves a tenant's setting, or learning the interval when a day's blocks are merged, until when the pair would count twice. The second has not been tried.
 
-The setting looks ahead as the first attempt did, since the second has a flaw that we found by reasoning. If the later of two near points is left out, and the earlier arrives after a rule has passed its time, then the rule sees neither.
+We built the setting, in `802c3b1e`. A tenant that named its interval, of up to a day, had its pairs counted once, also across a resharding and with the cache. On a real node a pair with an interval of two hours counted 12 points in a day, and not 24. But the marked test still failed, since nothing changes for a tenant that has not found the setting, and a tenant that sets it pays for its fast pairs too. So it is a new feature that works around the bug, and no fix. We took it back before anybody else had attacked it. It is the place to begin if somebody needs such pairs.
 
 ## How it was attacked
 
@@ -59,5 +53,3 @@ The random histories include intervals of 2, 5 and 10 minutes.
 A second reader ran the first case again, and it passed. At an interval of 15 minutes, 16 scrapes counted as 32, which has been mended since. That part is new. A second reader tried 400 random histories each at 5, 15 and 30 minutes, in which one half missed nothing. With true clocks a pair had no gap and no reset. But from 15 minutes on it paged for one half's failures, which was [Q22](bug-q22-a-slow-pair-pages-for-one-half.md). The part for intervals of up to an hour is newer. A second reader saw its test fail without it, and [compared the merge with that of `16d2cac`](bug-q27-a-flaky-half-was-taken-for-a-slow-one.md#the-tests) at ordinary intervals. They also compared the limits on memory and points that a short query passes, with a healthy pair, a flaky one and a single sender, and 10 and 45 minutes after a resharding. Series that had ended made a difference, which was [Q28](bug-q28-ended-series-took-a-pair-querys-memory.md). The longer seam does too, on a node with very little memory for queries. For 40 pairs with an interval of 15 s, 256 KiB is enough in the hour after a resharding, and at 5 s it takes 512 KiB. On `16d2cac` it took 128 and 384 KiB after 10 minutes, and 64 KiB after 45. They made no new histories of hourly pairs.
 
 A second reader ran the attempt that looks only back. The tests that this page names passed. `TestThePointsOfAnyNumberOfHalvesDoNotDependOnTheRange` in `internal/shard/pair` failed, so the attempt was not complete in that respect either. They did not repeat the timings, whose program was not kept.
-
-The setting has been attacked only by its author, with the tests above. They include a half that dies, a rule that catches up, and fast pairs in a tenant that has named a day. With a day as everybody's setting, all tests of pairs in `internal/query` and `internal/shard/pair` passed, and the marked one no longer showed the bug. On a real node, the program of version 7 stored a pair with an interval of two hours, and counted 24 points in a day. The new one refused the setting until the upgrade was finalized, and then counted 12, also after a restart. That refusal has no test of its own.

@@ -101,7 +101,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: having a change wait for the windows before its call. It took up to 16 s, and a client with a timeout of 10 s never got it through. No fix is possible for the changes that nodes of 0.1.0 take and evaluate, nor for a group that never ran and whose partition has forgotten a removal | Keeping revisions in a file: once all nodes are new, finalizing does the same |
 | [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | One entry for all of a request's exemplars. On a thin link it stopped other tenants' writes | Sending entries of a MiB at once, which loses their order |
-| [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time. A tenant can now name its longest interval, which mends it for that tenant | Learning that interval when blocks are merged |
+| [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time. A setting for a tenant's longest interval, which changed nothing until it was set | Learning that interval when blocks are merged |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
 | [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | For the dip of slow pairs, each half's points from further off, which a resharding divides. The stretch can only be traded for Q49 |
 | [P32](bug-p32-a-pairs-rate-dips.md) | Keeping a rate among the halves' own steps, which made ratios of rates wrong ([Q52](bug-q52-a-bound-on-rates-put-ratios-off.md)). The higher of the halves' own rates, which made sums too high. Where the halves do not overlap, no fix is possible | Measuring the clocks' difference over many series |

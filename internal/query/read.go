@@ -241,7 +241,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	for _, reply := range replies {
 		r.cover(&request, reply)
 		r.hasPairs = r.hasPairs || (reply.Work.Pairs && r.cfg.ClusterVersion() >= release.UnmergedHalves)
-		r.changes = r.changes.Union(r.withSlowPairs(reply.Changes))
+		r.changes = r.changes.Union(reply.Changes)
 		if r.slice == nil {
 			r.stats.Series += reply.Work.Series
 			r.stats.Points += reply.Work.Points
@@ -406,7 +406,6 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
 	}
 	q.WithoutJunctions = r.takesNoRate
-	q.PairInterval = r.tenant.Settings.HAInterval().Milliseconds()
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
 	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel

@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/plan"
 	"github.com/harborlight/tidemark/internal/query/resultcache"
 	"github.com/harborlight/tidemark/internal/shard"
-	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
 const (
@@ -104,15 +103,6 @@ func (r *read) evaluateNewest(ctx context.Context, key resultcache.Key, old *res
 		return r.setAnswer(ctx, s, out, a)
 	})
 	return done, err
-}
-
-// withSlowPairs moves a node's changes back by as far as the merge of the tenant's pairs looks ahead. A shard does not know
-// the tenant's settings, and allows only for pair.Reach.
-func (r *read) withSlowPairs(c shard.Changes) shard.Changes {
-	if further := pair.Ahead(r.pairHistory()) - pair.Reach; c.From > math.MinInt64+further {
-		c.From -= further
-	}
-	return c
 }
 
 func (r *read) splice(ctx context.Context, old *resultcache.Entry, g kernel.Grid, reused int, newest []kernel.Row) ([]kernel.Row, error) {

@@ -26,9 +26,7 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	}
 	hadPairs, series, points, moved := r.hasPairs, r.stats.Series, r.stats.Points, r.moved
 	split := r.splitAtResharding(tasks)
-	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool {
-		return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, r.pairHistory()))
-	})
+	r.straddles = r.straddles || slices.ContainsFunc(tasks, func(t scan.Task) bool { return r.tenant.Layout.Straddles(pair.Widen(t.MinT, t.MaxT, pair.History)) })
 	results, err := r.scan(ctx, tasks)
 	if err != nil {
 		return nil, err
@@ -46,20 +44,15 @@ func (r *read) scanAcrossReshardings(ctx context.Context, tasks []scan.Task) ([]
 	return results, r.evaluateSplit(ctx, split, found, r.stats.Points-points, results)
 }
 
-// pairHistory is how far back the merge of the tenant's pairs may look.
-func (r *read) pairHistory() int64 {
-	return pair.HistoryFor(r.tenant.Settings.HAInterval().Milliseconds())
-}
-
 func (r *read) isPipelineWithSeam(t scan.Task) bool {
-	_, ok := t.Seam(r.tenant.Layout, r.pairHistory())
+	_, ok := t.Seam(r.tenant.Layout)
 	return ok && t.Kind == scan.Pipeline
 }
 
 func (r *read) splitAtResharding(tasks []scan.Task) (split []splitTask) {
 	var margin int64
 	if r.hasPairs {
-		margin = r.pairHistory()
+		margin = pair.History
 	}
 	for i := range tasks {
 		if points, ok := tasks[i].SplitAtResharding(r.tenant.Layout, margin); ok {
@@ -95,7 +88,7 @@ func (r *read) pointsInSeams(tasks []scan.Task, series int64) float64 {
 	const halves, usualInterval = 2, 15_000
 	var longest int64
 	for i := range tasks {
-		if seam, ok := tasks[i].Seam(r.tenant.Layout, r.pairHistory()); ok && r.hasPairs {
+		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs {
 			longest = max(longest, seam.Halves.MaxT-seam.Halves.MinT)
 		}
 	}
@@ -109,7 +102,7 @@ func (r *read) mendSeams(ctx context.Context, tasks []scan.Task, series int64, r
 	var halves []scan.Task
 	var places []int
 	for i := range tasks {
-		if seam, ok := tasks[i].Seam(r.tenant.Layout, r.pairHistory()); ok && r.hasPairs && tasks[i].Kind == scan.Points {
+		if seam, ok := tasks[i].Seam(r.tenant.Layout); ok && r.hasPairs && tasks[i].Kind == scan.Points {
 			seams, halves, places = append(seams, seam), append(halves, seam.Halves), append(places, i)
 		}
 	}

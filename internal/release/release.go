@@ -207,8 +207,6 @@ const (
 	PairTakeovers Version = 6
 	// PairJunctions has a scan's points come with each half's own, around the times at which a pair changes halves.
 	PairJunctions Version = 7
-	// SlowPairs lets a tenant's settings, and so its scans, say that its pairs scrape less often than every hour.
-	SlowPairs Version = 8
 	// NamedScans has a rule's scan say whose it is, so that a node which it has crashed can blame that rule alone.
 	NamedScans Version = 5
 	// RestoredLosses has a tenant's settings say that it was restored from a cluster which a recovery had left short.

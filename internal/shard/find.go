@@ -28,8 +28,6 @@ type Selection struct {
 	// ReplicaLabel is the tenant's ha_replica_label, or empty. If a matcher requires that label, Select gives each half of
 	// a pair as a series of its own, with the label.
 	ReplicaLabel string
-	// PairInterval is the longest at which the tenant's pairs scrape, in milliseconds. It matters only if it is over an hour.
-	PairInterval int64
 	// Retention, unless it is 0, hides points in place of the Store's, which may be out of date.
 	Retention time.Duration
 	// SureTime, unless it is 0, has surely come. It hides expired points even if a partition's clock has yet to get there.

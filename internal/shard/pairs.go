@@ -21,16 +21,12 @@ import (
 // merges their points as they are read.
 
 // margins are those with which a pair.Merger may ask for the halves.
-type margins [4]int64
-
-func (sel *Selection) margins() margins {
-	return margins{pair.Near, 2 * pair.Near, pair.Reach, pair.HistoryFor(sel.PairInterval)}
-}
+var margins = [...]int64{pair.Near, 2 * pair.Near, pair.Reach, pair.History}
 
 // pairs says which stored series make up each series of a Set.
 type pairs struct {
 	// halves has the stored series. Each of its sets reads all their points, in a span that is wider by one of margins.
-	halves [len(margins{})]Set
+	halves [len(margins)]Set
 	// Series i of the Set is those from starts[i] up to starts[i+1] of halves, the preferred one first.
 	starts []int32
 }
@@ -64,7 +60,7 @@ func (f *finder) pairFilter() (func(model.SeriesID) bool, error) {
 func (s *Store) selectPairs(ctx context.Context, sel Selection, hasLived func(model.SeriesID) bool) (*Set, error) {
 	wide := sel
 	wide.wantsEvicted = hasLived
-	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.HistoryFor(sel.PairInterval))
+	wide.MinT, wide.MaxT = pair.Widen(sel.MinT, sel.MaxT, pair.History)
 	wide.MaxSeries = 0
 	f, err := s.findSeries(ctx, wide)
 	if err != nil {
@@ -120,7 +116,7 @@ func (set *Set) joinPairs(ctx context.Context) error {
 		f.series[n] = own[0]
 	}
 	set.pairs = &pairs{starts: starts}
-	for i, margin := range f.sel.margins() {
+	for i, margin := range margins {
 		set.pairs.halves[i] = Set{store: set.store, f: f.withMargin(halves, margin)}
 	}
 	return nil
@@ -233,8 +229,7 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 	minT = max(minT, sh.minT)
 	pr.labels = set.Labels(i, pr.labels)
 	_, from, to := set.Halves(i)
-	margins := set.f.sel.margins()
-	pr.Begin(pr.labels, sh.clock.Load(), set.f.sel.PairInterval)
+	pr.Begin(pr.labels, sh.clock.Load())
 	for margin := pr.merger.Margin(); ; {
 		readFrom, readTo := pair.Widen(minT, set.f.sel.MaxT, margin)
 		if err := pr.readHalves(ctx, &set.pairs.halves[slices.Index(margins[:], margin)], from, to, readFrom, into.Room); err != nil {
@@ -246,12 +241,12 @@ func (set *Set) readPair(ctx context.Context, i int, minT int64, into *Samples) 
 		case margin < pair.Reach && pr.merger.NeedsMore(readFrom, readTo):
 			margin = pair.Reach
 		case margin == pair.Reach && pr.merger.NeedsHistory(minT, set.f.sel.MaxT):
-			margin = pair.HistoryFor(set.f.sel.PairInterval)
+			margin = pair.History
 		default:
 			into.Halves = pr.HalvesAround(into.Junctions, minT, set.f.sel.MaxT)
 			return nil
 		}
-		pr.Begin(pr.labels, sh.clock.Load(), set.f.sel.PairInterval)
+		pr.Begin(pr.labels, sh.clock.Load())
 	}
 }
 
@@ -301,8 +296,8 @@ type PairMerger struct {
 	merger  pair.Merger
 }
 
-// Begin starts on the series with some labels. The interval is a Selection's PairInterval.
-func (m *PairMerger) Begin(l model.Labels, now, interval int64) {
+// Begin starts on the series with some labels.
+func (m *PairMerger) Begin(l model.Labels, now int64) {
 	m.values.Reset()
 	m.points = m.points[:0]
 	m.markers = m.markers[:0]
@@ -310,7 +305,6 @@ func (m *PairMerger) Begin(l model.Labels, now, interval int64) {
 	m.ends = m.ends[:0]
 	m.ranks = m.ranks[:0]
 	m.merger.Now = now
-	m.merger.LongestInterval = interval
 	m.merger.Up = string(l.Get(model.MetricName)) == pair.UpMetric
 }
 
@@ -349,7 +343,7 @@ func (m *PairMerger) Add(rank uint64, s *Samples) (bytes int) {
 }
 
 // Merge replaces the contents of into with the pair's points between two times. The halves must have a margin of
-// pair.HistoryFor the interval.
+// pair.History.
 func (m *PairMerger) Merge(minT, maxT int64, into *Samples) { m.merge(minT, maxT, false, into) }
 
 func (m *PairMerger) merge(minT, maxT int64, onlyLatest bool, into *Samples) {

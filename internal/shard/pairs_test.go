@@ -63,29 +63,20 @@ func TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted(t *testing.T) {
 
 // Each half is forgotten between two scrapes, so what shows its interval is in an earlier incarnation or block.
 func TestAnHourlyPairCountsOnceThoughItIsForgottenBetweenScrapes(t *testing.T) {
-	requireOneCountThoughForgotten(t, 60*60_000, 0)
-}
-
-func TestADailyPairCountsOnceThoughItIsForgottenBetweenScrapes(t *testing.T) {
-	requireOneCountThoughForgotten(t, 24*60*60_000, 24*60*60_000)
-}
-
-// requireOneCountThoughForgotten is given the pair's interval, and the one that its tenant has named.
-func requireOneCountThoughForgotten(t *testing.T, interval, named int64) {
-	const minute, begin, scrapes = 60_000, 20_000 * 24 * 60 * 60_000, 30
+	const minute, hour, begin, scrapes = 60_000, 60 * 60_000, 20_000 * 24 * 60 * 60_000, 30
 	blocks, dir := newBlockStore(t, vfstest.NewMemory(), nil)
 	s := New(Config{Blocks: blocks})
 	sh := openShard(t, s, 0, dir, nil)
-	for at := int64(begin); at < begin+scrapes*interval; at += interval {
+	for at := int64(begin); at < begin+scrapes*hour; at += hour {
 		sh.Append("t", Origin{At: at}, []model.Series{point("t", at, 1, "__name__", "n", model.HalfLabel, "a")})
 		sh.Append("t", Origin{At: at + minute}, []model.Series{point("t", at+minute, 1, "__name__", "n", model.HalfLabel, "b")})
 		sh.Forget(at + 50*minute)
 		snapshotNow(t, sh)
 		compactNow(t, sh, at+50*minute)
 	}
-	for at := begin + interval; at < begin+scrapes*interval; at += interval {
+	for at := int64(begin + hour); at < begin+scrapes*hour; at += hour {
 		sel := everything("t", "__name__", "n")
-		sel.MinT, sel.MaxT, sel.PairInterval = at, at+5*minute, named
+		sel.MinT, sel.MaxT = at, at+5*minute
 		set, err := s.Select(t.Context(), sel)
 		require.NoError(t, err)
 		var samples Samples

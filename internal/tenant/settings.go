@@ -51,8 +51,6 @@ type Settings struct {
 	MaxLabelBytes         int      `json:"max_label_bytes"`
 	// HAReplicaLabel names the label in which the halves of a pair of senders differ. If it is empty, none are a pair.
 	HAReplicaLabel string `json:"ha_replica_label"`
-	// HAIntervalSeconds is the longest scrape interval of the tenant's pairs. It matters only if it is over an hour.
-	HAIntervalSeconds float64 `json:"ha_interval_seconds"`
 
 	LatenessSeconds     float64 `json:"lateness_seconds"`
 	RetryHorizonSeconds float64 `json:"retry_horizon_seconds"`
@@ -127,9 +125,6 @@ func (s *Settings) Rejects(metric []byte) bool {
 func (s Settings) MaxPagerBytes() int64 {
 	return cmp.Or(int64(s.MaxAlertStateBytes)/4, math.MaxInt64)
 }
-
-// HAInterval is the longest scrape interval of the tenant's pairs.
-func (s Settings) HAInterval() time.Duration { return seconds(s.HAIntervalSeconds) }
 
 // Lateness is how late a healthy agent's points may be.
 func (s Settings) Lateness() time.Duration { return seconds(s.LatenessSeconds) }
@@ -224,8 +219,6 @@ func (s Settings) check() error {
 		return fmt.Errorf("each name in rejected_metrics must have 1 to %d bytes", maxRejectedMetricBytes)
 	case s.HAReplicaLabel == model.MetricName || len(s.HAReplicaLabel) > maxReplicaLabelBytes:
 		return fmt.Errorf("ha_replica_label must name a label other than %s, in at most %d bytes", model.MetricName, maxReplicaLabelBytes)
-	case s.HAIntervalSeconds > day:
-		return fmt.Errorf("ha_interval_seconds must be at most %d", day)
 	case s.ExemplarBytes > maxExemplarBytes:
 		return fmt.Errorf("exemplar_bytes must be at most %d", maxExemplarBytes)
 	case s.ExternalLabels[""] != "":

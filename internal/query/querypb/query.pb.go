@@ -123,10 +123,8 @@ type ScanRequest struct {
 	Asker uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
 	// Whether nothing takes a rate of the points, so that they need no junctions. Earlier releases have none, and ignore it.
 	WithoutJunctions bool `protobuf:"varint,87,opt,name=without_junctions,json=withoutJunctions,proto3" json:"without_junctions,omitempty"`
-	// The tenant's ha_interval_seconds, in milliseconds. It may be set from cluster version 8 on.
-	PairInterval  uint32 `protobuf:"varint,95,opt,name=pair_interval,json=pairInterval,proto3" json:"pair_interval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -325,13 +323,6 @@ func (x *ScanRequest) GetWithoutJunctions() bool {
 		return x.WithoutJunctions
 	}
 	return false
-}
-
-func (x *ScanRequest) GetPairInterval() uint32 {
-	if x != nil {
-		return x.PairInterval
-	}
-	return 0
 }
 
 // A ScanReply is the header of a node's answer. The results follow it.
@@ -616,7 +607,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"\fProbeRequest\x12\x16\n" +
 	"\x06groups\x18\x01 \x03(\rR\x06groups\x126\n" +
 	"\x17with_retentions_version\x18\n" +
-	" \x01(\bR\x15withRetentionsVersion\"\xb2\x06\n" +
+	" \x01(\bR\x15withRetentionsVersion\"\x8d\x06\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -652,8 +643,7 @@ const file_internal_query_querypb_query_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\tsure_time\x18< \x01(\x03R\bsureTime\x12\x14\n" +
 	"\x05asker\x18F \x01(\x06R\x05asker\x12+\n" +
-	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctions\x12#\n" +
-	"\rpair_interval\x18_ \x01(\rR\fpairIntervalB\r\n" +
+	"\x11without_junctions\x18W \x01(\bR\x10withoutJunctionsB\r\n" +
 	"\v_generation\"\xe5\x04\n" +
 	"\tScanReply\x12\x18\n" +
 	"\arefused\x18\x01 \x03(\rR\arefused\x12\x18\n" +

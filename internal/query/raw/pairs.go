@@ -28,8 +28,8 @@ func rankOf(half model.Labels) uint64 {
 }
 
 // MergeHalves makes a batch of the points that merge takes of each pair, out of batches of their halves. It has
-// every pair, even one without such points. grow is told of the memory that this takes. The interval is shard.Selection's PairInterval.
-func MergeHalves(ctx context.Context, halves [][]byte, now, interval int64, grow func(bytes int64) error, merge func(*shard.PairMerger, *shard.Samples)) (merged []byte, _ error) {
+// every pair, even one without such points. grow is told of the memory that this takes.
+func MergeHalves(ctx context.Context, halves [][]byte, now int64, grow func(bytes int64) error, merge func(*shard.PairMerger, *shard.Samples)) (merged []byte, _ error) {
 	pairs := map[xxh3.Uint128][]part{}
 	err := eachPart(ctx, halves, func(p part) error {
 		key := xxh3.Hash128(p.labels.WithoutHalf())
@@ -48,7 +48,7 @@ func MergeHalves(ctx context.Context, halves [][]byte, now, interval int64, grow
 			continue // It has only the rank of a series without a replica label.
 		}
 		l := parts[0].labels.WithoutHalf()
-		merger.Begin(l, now, interval)
+		merger.Begin(l, now)
 		for held := 0; len(parts) > 0; paid = max(paid, held) {
 			n := 1
 			for n < len(parts) && bytes.Equal(parts[n].labels, parts[0].labels) {

@@ -97,12 +97,11 @@ func (x *execution) selection(t *Task) shard.Selection {
 	}
 	return shard.Selection{
 		Tenant: x.Tenant, Partitions: x.partitions, Matchers: t.Matchers, MinT: t.MinT - margin, MaxT: t.MaxT + margin,
-		Reserve:      func(bytes int) error { return x.lease.Grow(int64(bytes)) },
-		Latest:       t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
-		Downsampled:  need,
-		Retention:    x.Retention,
-		SureTime:     x.SureTime,
-		PairInterval: x.PairInterval,
+		Reserve:     func(bytes int) error { return x.lease.Grow(int64(bytes)) },
+		Latest:      t.Kind == Series || (t.Kind == Pipeline && t.Pipeline.NeedsOnlyLatest()),
+		Downsampled: need,
+		Retention:   x.Retention,
+		SureTime:    x.SureTime,
 	}
 }
 

@@ -67,8 +67,6 @@ type Request struct {
 	Slice Slice
 	// ReplicaLabel is shard.Selection's, for the tasks that read points. See release.UnmergedHalves.
 	ReplicaLabel string
-	// PairInterval is shard.Selection's. See release.SlowPairs.
-	PairInterval int64
 	// Asker, unless it is 0, tells a rule from others with the same selectors. See release.NamedScans.
 	Asker uint64
 	// WithoutJunctions says that nothing takes a rate of the points, which saves carrying the halves of pairs with them.
@@ -133,7 +131,7 @@ func (q *Request) Encode() ([]byte, error) {
 	m := &querypb.ScanRequest{
 		Tenant: q.Tenant, ShardSize: uint32(q.ShardSize), Background: q.Background, WasQuick: q.WasQuick, Raw: q.Raw,
 		ChangesSince: q.ChangesSince, LaggingByTask: q.LaggingByTask, Irreplaceable: q.Irreplaceable,
-		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation, PairInterval: uint32(q.PairInterval),
+		Retention: int64(q.Retention), SureTime: q.SureTime, Generation: q.Generation,
 		MaxSeries: q.MaxSeries, MaxPoints: q.MaxPoints, MaxWork: int64(q.MaxWork), CatchUpTimeout: int64(q.CatchUpTimeout),
 		SliceFrom: q.Slice.From, SliceTo: q.Slice.To, ReplicaLabel: q.ReplicaLabel, Asker: q.Asker, WithoutJunctions: q.WithoutJunctions,
 		Partitions: make([]uint32, len(q.Sources)), ReadIndexes: make([]uint64, len(q.Sources)),
@@ -160,7 +158,7 @@ func DecodeRequest(body []byte) (*Request, error) {
 	}
 	q := &Request{
 		Tenant: m.Tenant, ShardSize: int(m.ShardSize), Background: m.Background, WasQuick: m.WasQuick, Raw: m.Raw,
-		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable, PairInterval: int64(m.PairInterval),
+		ChangesSince: m.ChangesSince, LaggingByTask: m.LaggingByTask, Irreplaceable: m.Irreplaceable,
 		Retention: time.Duration(m.Retention), SureTime: m.SureTime, Generation: m.Generation, Asker: m.Asker, WithoutJunctions: m.WithoutJunctions,
 		MaxSeries: m.MaxSeries, MaxPoints: m.MaxPoints, MaxWork: time.Duration(m.MaxWork), CatchUpTimeout: time.Duration(m.CatchUpTimeout),
 		Slice: Slice{From: m.SliceFrom, To: m.SliceTo}, ReplicaLabel: m.ReplicaLabel, Sources: make([]Source, len(m.Partitions)), bytes: len(body) + len(m.Tasks),

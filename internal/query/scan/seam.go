@@ -21,17 +21,17 @@ type Seam struct {
 	from, to int64
 }
 
-// Seam returns that of a task which reads points, if it has one. The history is that of the tenant's pairs.
-func (t *Task) Seam(l tenant.Layout, history int64) (s Seam, ok bool) {
+// Seam returns that of a task which reads points, if it has one.
+func (t *Task) Seam(l tenant.Layout) (s Seam, ok bool) {
 	s = Seam{MinT: math.MaxInt64, MaxT: math.MinInt64, from: t.MinT, to: t.MaxT}
 	for _, span := range l.Spans[1:] {
-		from, to := max(t.MinT, span.From-pair.Ahead(history)), min(t.MaxT, span.From-1+history)
+		from, to := max(t.MinT, span.From-pair.Reach), min(t.MaxT, span.From-1+pair.History)
 		if from <= to {
 			s.MinT, s.MaxT = min(s.MinT, from), max(s.MaxT, to)
 		}
 	}
 	s.Halves = Task{Kind: Halves, Matchers: t.Matchers}
-	s.Halves.MinT, s.Halves.MaxT = pair.Widen(s.MinT, s.MaxT, history)
+	s.Halves.MinT, s.Halves.MaxT = pair.Widen(s.MinT, s.MaxT, pair.History)
 	return s, s.MinT <= s.MaxT && (t.Kind == Points || t.Kind == Pipeline)
 }
 
@@ -53,7 +53,7 @@ func (s *Server) MergeSeam(ctx context.Context, q Request, lease *budget.Lease, 
 	ctx, x := s.begin(ctx, &q, nil, lease)
 	defer x.end()
 	err = x.turn(ctx, func(ctx context.Context) (err error) {
-		merged, err = raw.MergeHalves(ctx, halves, s.cfg.Clock.Now().UnixMilli(), q.PairInterval, x.Grow, func(m *shard.PairMerger, into *shard.Samples) {
+		merged, err = raw.MergeHalves(ctx, halves, s.cfg.Clock.Now().UnixMilli(), x.Grow, func(m *shard.PairMerger, into *shard.Samples) {
 			m.Merge(seam.MinT, seam.MaxT, into)
 			x.withholdJunctions(into)
 			into.Halves = m.HalvesAround(into.Junctions, seam.from, seam.to)

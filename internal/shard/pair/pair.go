@@ -14,8 +14,7 @@
 //   - Whether a point is used depends only on the stored points from [History] before it until [Reach] after it, and never
 //     on what the merge has made of a third half. So a reader gets the same points whatever range it reads, if it takes
 //     [Merger.Margin] more on either side, Reach when [Merger.NeedsMore] says so, and then History before the range
-//     when [Merger.NeedsHistory] does. For halves that may be slower than hourly, [HistoryFor] takes the place of History,
-//     and half of it that of the last Reach.
+//     when [Merger.NeedsHistory] does.
 //   - A change of half leaves no gap of over an interval, unless the point that would fill it contradicts its neighbour.
 //   - A stale marker ends the series only when the other half has ended too.
 package pair
@@ -71,8 +70,6 @@ type Merger struct {
 	Now int64
 	// Up says that the series is of UpMetric.
 	Up bool
-	// LongestInterval is that at which the halves may scrape. It matters only if it is over an hour.
-	LongestInterval int64
 
 	points  []Point
 	markers []int64
@@ -133,9 +130,9 @@ func (m *Merger) Margin() int64 {
 	return Near
 }
 
-// Widen returns a range with a margin before it, and what Ahead makes of that after it, as far as there are such times.
+// Widen returns a range with a margin on either side, as far as there are such times. After the range it is Reach at most.
 func Widen(minT, maxT, margin int64) (from, to int64) {
-	ahead := Ahead(margin)
+	ahead := min(margin, Reach)
 	return max(minT, math.MinInt64+margin) - margin, min(maxT, math.MaxInt64-ahead) + ahead
 }
 

@@ -192,12 +192,11 @@ func disorder(r *rand.Rand, count int, interval int64) []Series {
 
 // mergeBetween merges as a reader does, who finds only the halves that have something within the widest margin of the range.
 func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
-	history := m.history()
 	for margin := m.Margin(); ; {
-		ahead := Ahead(margin)
+		ahead := min(margin, Reach)
 		var read []Series
 		for _, half := range halves {
-			if hasPoint(half, from-history, to+Ahead(history)) || hasMarker(half, from-history, to+Ahead(history)) {
+			if hasPoint(half, from-History, to+Reach) || hasMarker(half, from-History, to+Reach) {
 				markers := slices.DeleteFunc(slices.Clone(half.Markers), func(at int64) bool { return at <= from-margin || at > to+ahead })
 				read = append(read, Series{Points: between(half.Points, from-margin, to+ahead), Markers: markers})
 			}
@@ -206,7 +205,7 @@ func mergeBetween(m *Merger, halves []Series, from, to int64) []Point {
 		case margin < Reach && m.NeedsMore(from+1-margin, to+margin):
 			margin = Reach
 		case margin == Reach && m.NeedsHistory(from+1, to):
-			margin = history
+			margin = History
 		default:
 			return between(merged.Points, from, to)
 		}

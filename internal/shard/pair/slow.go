@@ -6,15 +6,7 @@ import (
 )
 
 // The scrapes of a half whose interval is over Reach stand alone, as does the point of a series that it saw only once.
-// Only the past can tell the two apart, since a point must not depend on one that is more than half an interval later.
-
-// HistoryFor is History for halves that may scrape at an interval of over an hour.
-func HistoryFor(longestInterval int64) int64 { return max(History, longestInterval+longestInterval/30) }
-
-// Ahead is how far the merge looks ahead if it looks so far back.
-func Ahead(margin int64) int64 { return min(margin, max(Reach, margin/2)) }
-
-func (m *Merger) history() int64 { return HistoryFor(m.LongestInterval) }
+// Only the past can tell the two apart, since a point must not depend on one that is more than Reach later.
 
 // needHistory notes that the point at t depends on those within History before it.
 func (m *Merger) needHistory(t int64) { m.historic = append(m.historic, t) }
@@ -67,16 +59,16 @@ func (m *Merger) hideSlowRepeats() {
 // that its point has come is known within half an interval. Of two points in a row, only one can pass this test.
 func (m *Merger) isAboutToBeRepeated(t int64) bool {
 	places := m.successPlaces()
-	ahead := Ahead(m.history())
-	until, after := placesWithin(places, t-m.history(), t), placesWithin(places, t+1, t+ahead)
-	if len(after) > 0 || ahead > Reach {
-		m.needHistory(t)
+	until, after := placesWithin(places, t-History, t), placesWithin(places, t+1, t+Reach)
+	if len(after) == 0 {
+		return false
 	}
-	if len(after) == 0 || len(until) < 3 {
+	m.needHistory(t)
+	if len(until) < 3 {
 		return false
 	}
 	first, second, own, next := until[len(until)-3], until[len(until)-2], until[len(until)-1], after[0]
-	takeTurns := own.half != next.half && first.half == own.half && second.half == next.half && first.t < second.t && second.t < own.t
+	takeTurns := first.half == own.half && second.half == next.half && first.t < second.t && second.t < own.t
 	isNearerToNext := func(before, p, after place) bool {
 		return after.t-p.t < p.t-before.t || (after.t-p.t == p.t-before.t && after.half < p.half)
 	}
@@ -87,18 +79,17 @@ func (m *Merger) isAboutToBeRepeated(t int64) bool {
 // half must not be overdue by its own interval, nor by that of half n, as far as History shows them.
 func (m *Merger) isSlowlyExcused(n int, t int64) bool {
 	m.needHistory(t)
-	history := m.history()
 	lastInterval := func(half int) int64 {
 		points := m.stored[half].Points
-		if i := countUntil(points, t) - 1; i > 0 && t-points[i-1].T <= history {
+		if i := countUntil(points, t) - 1; i > 0 && t-points[i-1].T <= History {
 			return points[i].T - points[i-1].T
 		}
-		return history
+		return History
 	}
 	return slices.ContainsFunc(m.spells.before(t), func(o int) bool {
 		up := m.stored[o].Points
-		recent := min(lastInterval(n)*5/4, lastInterval(o)*5/4, history)
-		return o != n && reaches(up[:countUntil(up, t+Ahead(history))], t, recent)
+		recent := min(lastInterval(n)*5/4, lastInterval(o)*5/4, History)
+		return o != n && reaches(up[:countUntil(up, t+Reach)], t, recent)
 	})
 }
 
