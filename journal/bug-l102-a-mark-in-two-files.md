@@ -13,20 +13,20 @@ A process that is then restored at the old address finds its mark and no member,
 
 ## The fix
 
-A mark that is still in its own file vouches for no disk.
+A mark that is still in its own file vouches for no disk, and nor does one whose file cannot be read. A node removes that file only as it first takes the mark over.
 
 ## The tests
 
-`TestAMarkThatIsStillInItsOwnFileVouchesForNoDisk` in `internal/server` fails without the fix.
+`TestAMarkThatIsStillInItsOwnFileVouchesForNoDisk` in `internal/server` fails without the fix, and goes on to the two cases below.
 
 ## What it cost
 
-While that file stays, a copy of a running disk waits for the operator, as in [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md). The node tries again to remove it whenever it saves its peers file.
+After such a crash, a copy of a running disk waits for the operator, as in [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md).
 
 ## What failed first
 
-Nothing.
+The node tried again to remove the file whenever it saved its peers file. A process that had been restored meanwhile had found the mark, and its disk was then vouched for after all. And a file that could not be read counted as gone.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader found those two by reading, and mended them. They saw the first in the test of one node's files, and ran no restored process. Both changes can only keep a disk that would have been discarded. They have had no reader of their own.

@@ -13,7 +13,7 @@ After a refusal, the tenant's deletions waited longer for only 9 to 27 s. Each r
 
 ## The fix
 
-A leader remembers the last 64 writes of a tenant that it has refused so, each by the timestamp of its oldest point. If it refuses one again, the time between is its sender's pause. The longer wait then lasts for three such pauses, and at most half an hour.
+A leader remembers 64 writes of a tenant that it has refused so, each by the timestamp of its oldest point. Half of those are the latest, and the others stay for ten minutes. If it refuses one again, the time between is its sender's pause. The longer wait then lasts for three such pauses, and at most half an hour.
 To take two writes for one only makes deletions slower. The rule for refusing is as it was.
 
 We did not simply make each longer wait last for minutes. One write at a paused node would then slow its tenant's deletions for all that time.
@@ -21,15 +21,19 @@ We did not simply make each longer wait last for minutes. One write at a paused 
 ## The tests
 
 `TestAStreamOfDeletionsShutsOutNoFarSenderThatRetriesSeldom` in `internal/intake` fails without the fix. `TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused` in `internal/partition` guards that different writes lengthen nothing, and that the wait ends.
+`TestDeletionsWaitForThePauseOfMoreSendersThanAreRemembered` has 1,000 senders, and fails if only the latest are remembered.
 
 ## What it cost
 
-Such a sender gets through at its third try. Its tenant's deletions take from 3 to 9 s for three of its pauses. A leader keeps a few KiB for each tenant that has had such refusals.
+Such a sender gets through at its third try. Its tenant's deletions take from 3 to 9 s for three of its pauses. A replica that has led keeps a few KiB for each tenant that has had such refusals, until the tenant is deleted or the replica closes.
 
 ## What failed first
 
-Nothing.
+At first a leader remembered the last 64. If more senders than that were refused at once, and retried in the same order, each pushed out the next, and no retry was ever recognised.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader found that, on a fake clock, and mended it. Their change has had no reader of its own. The list stayed within its bound through 4,000 refusals.
+
+The rest they only read. Only a tenant that has deleted series gets a list, and a refusal walks no other tenant's. The longer wait holds no lock, and the places for deletions are counted for each tenant. So a sender can slow only its own tenant's deletions, to 9 s each, until half an hour after its last refusal.
+Senders that share a timestamp can make a pause look too short, but that never shortens a wait that has begun.

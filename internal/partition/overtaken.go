@@ -61,7 +61,7 @@ type datedDeletions struct {
 type yield struct {
 	grace time.Duration
 	until time.Time
-	// refused has the last writes that were overtaken.
+	// refused has some of the writes that were overtaken, oldest first.
 	refused []refusedWrite
 }
 
@@ -165,7 +165,15 @@ func (r *Replica) NoteOvertaken(tenant string, minT int64, age time.Duration) {
 		pause = min(max(pause, time.Since(y.refused[i].at)), longestPause)
 		y.refused = slices.Delete(y.refused, i, i+1)
 	}
-	y.refused = append(y.refused[max(0, len(y.refused)+1-remembered):], refusedWrite{minT, time.Now()})
+	if len(y.refused) == remembered {
+		// The older half stays for its retries. Otherwise many senders that retry in turn would each push out the next.
+		i := remembered / 2
+		if time.Since(y.refused[0].at) > longestPause {
+			i = 0
+		}
+		y.refused = slices.Delete(y.refused, i, i+1)
+	}
+	y.refused = append(y.refused, refusedWrite{minT, time.Now()})
 	y.until = time.Now().Add(max(margin*pause, time.Until(y.until)))
 	ds.yields[tenant] = y
 }

@@ -159,6 +159,28 @@ func TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused(t *testing.
 	})
 }
 
+// They retry in the same order every minute, so each would push out the one that comes next.
+func TestDeletionsWaitForThePauseOfMoreSendersThanAreRemembered(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := empty(t)
+		s.set.clusterVersion = func() release.Version { return release.WriteAges }
+		s.deleteMetric(t, 1, "load")
+		graceAMinuteAfterRefusingFrom := func(minT int64) time.Duration {
+			for i := range int64(1000) {
+				s.NoteOvertaken("team", minT+i, time.Second)
+			}
+			require.LessOrEqual(t, cap(s.datedDeletions.yields["team"].refused), 128)
+			time.Sleep(time.Minute)
+			return s.datedDeletions.grace("team")
+		}
+		for _, minT := range []int64{1000, 5000} {
+			require.Equal(t, deletionGrace, graceAMinuteAfterRefusingFrom(minT))
+			require.Equal(t, longGrace, graceAMinuteAfterRefusingFrom(minT), "no retry was recognised")
+			time.Sleep(time.Hour)
+		}
+	})
+}
+
 func TestLongDeletionsThatHaveWaitedLongestAreStillToldApart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)

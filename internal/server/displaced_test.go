@@ -149,7 +149,13 @@ func TestAMarkThatIsStillInItsOwnFileVouchesForNoDisk(t *testing.T) {
 	require.NoError(t, os.WriteFile(files[0], mark, 0o600))
 
 	require.EqualValues(t, knownNote, noteAtAWrite(t, n))
-	require.False(t, n.wroteInSightOfState(bootstrap.Config{Saved: new(n.catalog.Snapshot())}), "the disk would be discarded with that write")
+	cfg := bootstrap.Config{Saved: new(n.catalog.Snapshot())}
+	require.False(t, n.wroteInSightOfState(cfg), "the disk would be discarded with that write")
+
+	leavePeersFile(t, n.cfg.Data, 4, 1, 2)
+	require.False(t, n.wroteInSightOfState(cfg), "it would be, once the grown node has saved its peers file again")
+	require.NoError(t, os.WriteFile(files[0], mark[1:], 0o600))
+	require.False(t, n.wroteInSightOfState(cfg), "it would be, while the mark's file cannot be read")
 }
 
 // Machines that share a home may all have their data at one path.

@@ -100,7 +100,8 @@ func (s State) SavePeers(cluster catalog.Cluster, version uint64, members map[rp
 	}
 	// Another machine's node may have its data at the same path, so a node takes only the mark that its own disk has.
 	own := Dir{FS: vfs.OS(s.data)}.StateMark()
-	takesMark := len(members) > 0 && own != 0 && own == s.savedMark(Peers{})
+	// One that a crash has left in both files stays there, since a restored process may have found it meanwhile.
+	takesMark := len(members) > 0 && own != 0 && own != was.Mark && own == s.savedMark(Peers{})
 	p.Mark = was.Mark
 	if takesMark {
 		p.Mark = own
@@ -137,7 +138,8 @@ func (s State) savedMark(read Peers) (mark uint64) {
 // PeersWithMark returns the peers files that a mark has moved into, at any address that the node has had.
 // A crash can leave it in its own file too, where a process at another address would find it, so then it has not moved.
 func (s State) PeersWithMark(mark uint64) (found []Peers) {
-	if mark == 0 || mark == s.savedMark(Peers{}) {
+	var left uint64
+	if err := s.dir().load(s.markName(), &left); mark == 0 || mark == left || (err != nil && !errors.Is(err, fs.ErrNotExist)) {
 		return nil
 	}
 	names, _ := s.dir().FS.List(".")
