@@ -36,7 +36,7 @@ A sender that roams gets one horizon if every try meets the end of the same node
 
 A sender whose every try meets another short outage of the load balancer is given up after an hour and ten horizons. The log is the same if its host has died and a tenant feigns the outages. To wait without end kept every tenant's absences from paging, which was [F36](bug-f36-short-outages-held-every-tenant-for-good.md). `TestASenderIsAwaitedThroughHoursOfShortOutages` is marked as failing.
 
-Until an upgrade is finalized, the four limits above remain, since replicas of both releases must forget the same losses.
+Until an upgrade is finalized, the four limits above remain, since replicas of both releases must forget the same losses. So does [F43](bug-f43-a-second-restart-ended-a-run.md).
 
 ## The tests
 

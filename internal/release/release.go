@@ -177,6 +177,8 @@ const (
 	LateWitnesses Version = 8
 	// RememberedLosses has a partition keep each loss for as long as it may hold any tenant, and hand on the oldest when it has too many.
 	RememberedLosses Version = 8
+	// UnbrokenRuns lets a run of losses go on past a node that ends twice in a row, if another is lost while the run still holds.
+	UnbrokenRuns Version = 8
 	// ToldShares has the catalog's leader tell every node how large the large tenants are, so that none is taken for a flood after a start.
 	ToldShares Version = 7
 	// DroppedGaps has the rule state, and then the catalog, keep the gap of a recording rule that has left its group.

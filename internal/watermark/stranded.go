@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -198,13 +199,28 @@ func (l *loss) continuesARun() bool {
 
 // lastSilentSince returns silentSince of the tenant's latest stranded series. No later
 // roll has an earlier one, or it could revive a loss that has ended, and move the watermark back.
+//
+// Nothing is revived by that of a roll which is still in its last horizon, as are all after it. It is earlier
+// if one process has ended twice in a row, which must not end the run sooner than if it had stayed away.
 func (s *State) lastSilentSince(tenant string) int64 {
+	t := Terms{Tenant: tenant, Horizon: s.longHorizons[tenant]}
+	var last *roll
 	for _, l := range slices.Backward(s.losses) {
-		if r := l.rolls[tenant]; r != nil && l.joinsRuns() {
-			return r.silentSince
+		r := l.rolls[tenant]
+		if r == nil || !l.joinsRuns() {
+			continue
+		}
+		if last != nil && (s.version < release.UnbrokenRuns || !r.closed || !r.holds(t, s.Clock())) {
+			break
+		}
+		if last == nil || r.silentSince < last.silentSince {
+			last = r
 		}
 	}
-	return 0
+	if last == nil {
+		return 0
+	}
+	return last.silentSince
 }
 
 // accompanies reports whether a loss is that of the series which the other has stranded.

@@ -1,0 +1,60 @@
+package watermark
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/release"
+)
+
+// restart stops a node cleanly, starts it again, and returns when some seconds have passed in all.
+func (s *scenario) restart(id, seconds int) {
+	s.playAll(fmt.Sprint("goodbye ", id), "wait 2", fmt.Sprint("start ", id), fmt.Sprint("wait ", seconds-2))
+}
+
+// A roll-back ends with the node with which the next upgrade begins. The sender's tries are 75 s apart, and each meets another node's restart.
+func TestANodeThatRestartsTwiceDoesNotEndARunThatOthersGoOnWith(t *testing.T) {
+	s := newScenarioAt(t, release.UnbrokenRuns)
+	s.playAll("roam 1 1 20")
+	s.restart(1, 75)
+	s.restart(2, 15)
+	s.restart(2, 60)
+	for i := range 6 {
+		s.restart([]int{3, 1, 2}[i%3], 75)
+		require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d more restarts", i+1)
+	}
+	s.playAll("wait 25")
+	require.Greater(t, markOfASilentRoamer(s), 500.0, "a dead host is awaited for over a horizon after the run")
+}
+
+// Node 2 keeps ending throughout. Another's restart prolongs the run by one horizon, and does not bring it back later.
+func TestOneProcessThatKeepsEndingDoesNotCarryOnARun(t *testing.T) {
+	s := newScenarioAt(t, release.UnbrokenRuns)
+	s.playAll("roam 1 1 20")
+	for _, id := range []int{1, 2, 2, 3, 2, 2, 2, 2} {
+		s.restart(id, 30)
+	}
+	require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited for as long as a node keeps ending")
+	s.restart(3, 30)
+	require.Greater(t, markOfASilentRoamer(s), 100.0, "a wait that had ended is back")
+}
+
+func TestRestartsInAnyOrderBringBackNoWait(t *testing.T) {
+	for seed := range uint64(40) {
+		random, s := rand.New(rand.NewPCG(seed, 4)), newScenarioAt(t, release.UnbrokenRuns)
+		s.hurried = true
+		s.playAll("horizon 30", "roam 1 1 20")
+		id, mark := 1, markOfASilentRoamer(s)
+		for range 15 {
+			if random.IntN(3) == 0 {
+				id = 1 + random.IntN(3)
+			}
+			s.restart(id, 3+random.IntN(25))
+			require.GreaterOrEqual(t, markOfASilentRoamer(s), mark, "seed %d", seed)
+			mark = markOfASilentRoamer(s)
+		}
+	}
+}
