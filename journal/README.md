@@ -328,6 +328,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
 - [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) **(open)**: a short-lived pod that met only one node is awaited as if it knew no other.
 - [F36](bug-f36-short-outages-held-every-tenant-for-good.md): short outages in a row, which a tenant can feign, held every tenant for good.
+- [F43](bug-f43-a-second-restart-ended-a-run.md): a node that restarted twice in a row ended the wait for a sender, though other nodes went on restarting.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.
@@ -595,6 +596,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C5](bug-c5-slow-replicas-taken-for-a-cut.md) **(open)**: answers were marked incomplete when all nodes were slow.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
 - [C53](bug-c53-dashboards-as-a-node-catches-up.md) **(open)**: dashboards are slow for some seconds while a node on the same cores catches up.
+- [C57](bug-c57-late-pages-in-a-long-upgrade.md): `verify` took a rightful wait in a long run of restarts for a broken promise.
 - [C7](bug-c7-kept-back-after-a-long-wait.md): a refusal was kept back from a sender that had already waited in the kernel.
 - [K9](bug-k9-costly-key-exchange.md): a stranger at the peer port kept members from connecting.
 - [N1](bug-n1-rocket-chat-templates.md): a Rocket.Chat receiver's templates ran in the node.

@@ -39,7 +39,7 @@ The earlier steps have `TestAStaleLeaderWhoseReadTimesOutLeavesThePointerAlone`,
 A second reader played the story on three real nodes and versitygw, once for each case. A proxy gave an old `latest`, and hid from the listing all that came later but the next block. A restore brought back all 90 points, and the recovered node took a new ID and deleted nothing of the old one in 100 s. So it was when the proxy answered 403 for missing milestones. When it hid the milestones too, the restore brought back 10 points, and the node deleted the next block. A restore after the recovery was not checked.
 
 With milestones, `tidemark-lab verify --bucket --block-duration 2s --delete` kept every promise with seed 6810, and the fault test of an upgrade passed.
-The scenario `upgrade` from a build of version 7, with those flags, `--speed 1` and seed 6811, broke promise 5: six pages were up to 189 s late after a run of restarts. The commit before this fix did the same with that seed. Both runs were ended after five minutes, and their cause was not traced.
+A run of the scenario `upgrade` at true speed failed for another reason, which is [C57](bug-c57-late-pages-in-a-long-upgrade.md).
 
 ## What it cost
 

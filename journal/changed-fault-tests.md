@@ -1497,3 +1497,8 @@ The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.m
 ## Deleting a held group before an upgrade is finalized
 
 With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable. This has yet to have a second reader.
+
+## A host that is silent through a run of restarts
+
+`disturbed` demanded that no window be more than a horizon and one evaluation late in a rolling restart, however long that went on. For a tenant with a host that stopped with a restart, that demands the false page of [F14](bug-f14-failure-at-every-try.md) ([C57](bug-c57-late-pages-in-a-long-upgrade.md)).
+For such a tenant alone, the same time now counts from the last restart in a row that found the host silent. Every other window has the old limit, and the old forgeries are unchanged. So are the seeds, the load and the timing. No second reader has checked this yet.

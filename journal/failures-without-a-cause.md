@@ -8,6 +8,7 @@ The journal records some failures that nobody traced. We went through those in w
 |---|---|
 | `Promises/lagging-partition`, once in 19 runs | [C8](bug-c8-a-stall-that-missed-the-rules.md), in the test. It was reproduced at will. |
 | False pages of `verify --items` when the machine's clock stepped | A step gives such pages at will, by [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md). The first record is gone, so we could not compare the two. |
+| Pages that were 190 s late in `verify --scenario upgrade --speed 1` | [C57](bug-c57-late-pages-in-a-long-upgrade.md), in the test. Tracing it showed [F43](bug-f43-a-second-restart-ended-a-run.md). |
 
 ## Narrowed, but not proven
 

@@ -190,7 +190,7 @@ func (c *Checker) window(n *record.Notice) {
 	if !late && c.faults.outFor(2*c.w.Horizon, c.now) {
 		c.report.OnTimeInOutage++
 	}
-	if c.unnoticed() && delay > c.w.Lateness+c.w.Horizon+c.w.Interval+heartbeatAndDelivery {
+	if c.unnoticed() && c.now > c.owedInRestarts(n.Tenant, n.Window) {
 		c.broke(Disturbed, "%s was %s late for the window ending at %s", c.name(n.Alert), seconds(delay), c.stamp(n.Window))
 	}
 	if !late && lull && c.w.Offset(n.Window) > c.faults.changed+c.w.Interval {

@@ -281,6 +281,44 @@ func wrongRestarts() []forgery {
 	}
 }
 
+// longRestarts have nodes restart for 5 s each, at some seconds after the last scrape of a host that is then silent for
+// over 140 s. The first window of that host's rack to be due after the first restart comes at some second too.
+func longRestarts() []forgery {
+	restarting := func(comes time.Duration, restarts ...time.Duration) func(*story) {
+		return func(s *story) {
+			*s = *flawlessAt(1)
+			rack, stopped := s.longDeath(140 * time.Second)
+			s.add(time.Second, record.Event{Fault: &record.Fault{Gentle: true}})
+			s.add(9*time.Minute, record.Event{Fault: &record.Fault{Over: true}})
+			s.events[slices.IndexFunc(s.events, func(e record.Event) bool { return e.Phase == record.Calm })].At -= time.Minute
+			for i, second := range restarts {
+				s.add(stopped+second*time.Second, record.Event{Fault: &record.Fault{ID: 1 + i, Nodes: []int{i % 3}, Gentle: true}})
+				s.add(stopped+(second+5)*time.Second, record.Event{Fault: &record.Fault{ID: 1 + i, Over: true}})
+			}
+			var window int64
+			var by time.Duration
+			for i, e := range s.events {
+				if n := e.Notice; n != nil && n.Rule == world.Metronome && n.Rack == rack {
+					if window == 0 && n.EndsAt > n.Window+time.Minute.Milliseconds() && e.At > stopped+restarts[0]*time.Second {
+						window, by = n.Window, stopped+comes*time.Second-e.At
+					}
+					if n.Window == window {
+						s.events[i].At += by
+					}
+				}
+			}
+		}
+	}
+	return []forgery{
+		{"restarts that find a host silent cost a horizon and one evaluation after the last", restarting(226, 10, 55, 100), nil},
+		{"they cost more", restarting(228, 10, 55, 100), breaks(check.Disturbed)},
+		{"the host is back before the last restart", restarting(228, 10, 55, 100, 180), breaks(check.Disturbed)},
+		{"the host had stopped long before the first", restarting(226, 63, 100), breaks(check.Disturbed)},
+		{"the host stopped after the first", restarting(226, -40, 10, 55, 100), breaks(check.Disturbed)},
+		{"a horizon has passed between two", restarting(226, -5, 130), breaks(check.Disturbed)},
+	}
+}
+
 func wrongAlerts() []forgery {
 	again := func(s *story, at time.Duration, e *record.Event) *record.Notice {
 		n := *e.Notice
@@ -368,7 +406,7 @@ func (s *story) hold() {
 
 func TestEachForgeryBreaksItsCheck(t *testing.T) {
 	tripped := map[check.Check]bool{}
-	for _, f := range slices.Concat(wrongAnswers(), wrongDeletions(), wrongService(), wrongRestarts(), wrongAlerts(), latePages(),
+	for _, f := range slices.Concat(wrongAnswers(), wrongDeletions(), wrongService(), wrongRestarts(), longRestarts(), wrongAlerts(), latePages(),
 		wrongListings(), wrongPagers(), wrongBills()) {
 		t.Run(f.name, func(t *testing.T) {
 			s := flawless()

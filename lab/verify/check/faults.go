@@ -50,6 +50,7 @@ type faults struct {
 	touched    map[int]bool // tenants that some fault has been aimed at
 	allTouched bool
 	gentle     bool // there have been faults, and none but Gentle ones
+	restarts   []restart
 
 	retired    []int
 	suspicions []suspicion // oldest first
@@ -59,6 +60,7 @@ type faults struct {
 
 func (c *Checker) fault(f record.Fault) {
 	fs, touches := &c.faults, f
+	fs.noteRestart(f, c.now)
 	switch {
 	case f.Retired:
 		fs.retired = append(fs.retired, f.Nodes...)

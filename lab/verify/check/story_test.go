@@ -164,6 +164,17 @@ func (s *story) episode(rule world.Rule) []*record.Event {
 	return found
 }
 
+// longDeath returns the rack and the last scrape of the first host that stays silent for so long.
+func (s *story) longDeath(silence time.Duration) (rack int, stopped time.Duration) {
+	for at := silence; ; at += time.Second {
+		for host, h := range s.w.Hosts {
+			if last, silent := s.w.SilentSince(host, s.w.Clock(at)); silent && at-s.w.Offset(last) > silence {
+				return h.Rack, s.w.Offset(last)
+			}
+		}
+	}
+}
+
 // after returns the next event of the same alert.
 func (s *story) after(e *record.Event) record.Event {
 	return s.events[slices.IndexFunc(s.events, func(o record.Event) bool { return o.Notice != nil && o.Notice.Alert == e.Notice.Alert && o.At > e.At })]

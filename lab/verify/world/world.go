@@ -293,6 +293,21 @@ func (w *World) Alive(host, scrape int) bool {
 	return (h.Ends == 0 || scrape < h.Ends) && !covers(h.deaths, scrape)
 }
 
+// SilentSince returns when a host took its last scrape, by a true clock, if it has missed one by some time and has sent no stale markers.
+func (w *World) SilentSince(host int, at int64) (last int64, silent bool) {
+	h := &w.Hosts[host]
+	_, next := w.Scrapes(host, 0, at+h.Skew)
+	if h.Ends != 0 && next > h.Ends && w.MarksStale(host) {
+		return 0, false
+	}
+	for scrape := next - 1; scrape >= 0; scrape-- {
+		if w.Alive(host, scrape) {
+			return w.Due(host, scrape), scrape < next-1
+		}
+	}
+	return 0, false
+}
+
 func covers(spans []span, scrape int) bool {
 	for _, s := range spans {
 		if s.from <= scrape && scrape < s.to {
