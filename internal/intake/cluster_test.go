@@ -3,6 +3,7 @@ package intake_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -100,9 +101,25 @@ type node struct {
 	memory    *budget.Budget
 	scheduler *scheduler.Scheduler
 
-	paused          atomic.Bool
+	paused atomic.Bool
+	// refusal, if set, is the text of the error with which the node answers a leader's question about a batch.
+	refusal atomic.Pointer[string]
+	// behind, if set, is the tenant that the node's catalog has under that name.
+	behind          atomic.Pointer[tenant.Tenant]
 	delay           atomic.Int64 // of batches on their way in
 	messages, bytes atomic.Int64 // of batches received
+}
+
+type nodeCatalog struct {
+	*cluster
+	node *node
+}
+
+func (c nodeCatalog) Tenant(id string) (*tenant.Tenant, bool) {
+	if t := c.node.behind.Load(); t != nil && t.ID == id {
+		return t, true
+	}
+	return c.cluster.Tenant(id)
 }
 
 // simulate runs a test on a simulated clock, once the intake is ready.
@@ -146,7 +163,7 @@ func (c *cluster) addNode(network *rpc.Network) (runs []func(context.Context) er
 	n.memory = nodeMemory
 	n.scheduler = scheduler.New(&c.clock, &c.machine, nodeMemory.Writes.Size)
 	n.service = intake.New(intake.Config{
-		Seed: seed, Catalog: c, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
+		Seed: seed, Catalog: nodeCatalog{c, n}, Leaders: catalog.NewLeaders(partitions, c.Replicas), Network: n, Replicas: n.set,
 		Scheduler: n.scheduler, Memory: nodeMemory, Clock: &c.clock,
 	})
 	recorder := heartbeat.NewProposer(heartbeat.ProposerConfig{
@@ -162,6 +179,9 @@ func (n *node) Handle(m rpc.Method, h rpc.Handler) {
 		if n.paused.Load() {
 			<-ctx.Done()
 			return nil, ctx.Err()
+		}
+		if text := n.refusal.Load(); text != nil && m == "forward.generation" {
+			return nil, errors.New(*text)
 		}
 		if m == "forward.append" {
 			select {

@@ -184,7 +184,7 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
 	for {
-		// Without a stamp, a leader takes a batch for whichever tenant has the name by then.
+		// Without a stamp, a leader of release 0.1.0 takes a batch for whichever tenant has the name by then.
 		if len(job.stamp) == 0 && w.isDeleted(t) {
 			return limits.Refuse(limits.Unavailable, time.Second, "%v", tenant.ErrDeleted)
 		}
@@ -263,7 +263,7 @@ func (job *write) begin(t *tenant.Tenant) {
 					break
 				}
 			}
-			job.items = append(job.items, forward.Item{Partition: p, Tag: len(job.spans)})
+			job.items = append(job.items, forward.Item{Partition: p, Generation: t.Generation, Tag: len(job.spans)})
 			job.spans = append(job.spans, span{start, next})
 		}
 	}

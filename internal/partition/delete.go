@@ -138,6 +138,8 @@ func (d *recentDeletions) has(id uint64) bool {
 func (r *Replica) DeleteTenant(ctx context.Context, id string, catalogVersion uint64) error {
 	// A write that is admitted from now on would follow the deletion in the log.
 	r.knownDeletions.note(id, catalogVersion)
+	// One that has just been checked is proposed under the Order's lock, so this lets it go first.
+	r.deletions.TryFollow(context.Background(), func() {})
 	entry, err := DeleteTenantEntry(id, catalogVersion)
 	if err == nil {
 		_, err = r.proposeAndWait(ctx, entry)

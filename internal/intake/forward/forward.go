@@ -117,6 +117,8 @@ type queue struct {
 type Item struct {
 	Partition model.Partition
 	Batch     []byte
+	// Generation is that of the tenant for which the batch was made. A leader may ask for it if the batch has no stamp.
+	Generation uint64
 	// Tag is for the caller's own use. The Forwarder ignores it.
 	Tag int
 	Ack Ack
@@ -177,6 +179,7 @@ func New(cfg Config) *Forwarder {
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_retries_total", Help: "Batches sent again because a leader had moved, failed or fallen silent."}),
 	}
 	fw.network.Receive(methodProgress, fw.handleProgress)
+	fw.network.Handle(methodGeneration, fw.serveGeneration)
 	return fw
 }
 

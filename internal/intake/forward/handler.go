@@ -96,7 +96,10 @@ type scratch struct {
 
 // A reply collects the acks of one message, as its proposals finish.
 type reply struct {
-	via uint32 // the intake that a live message came through, or 0
+	// from is the message's sender, and id its ID there.
+	from rpc.NodeID
+	id   uint64
+	via  uint32 // the intake that a live message came through, or 0
 	// sentAfter is a time that had passed when the message was sent.
 	sentAfter time.Time
 	changed   wakeup.Signal
@@ -119,7 +122,7 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	if err := m.decode(body); err != nil {
 		return nil, err
 	}
-	r := &reply{sentAfter: rpc.MadeAfter(ctx), changed: wakeup.New(), response: newResponse(m.id, 3*len(m.batches))}
+	r := &reply{from: from, id: m.id, sentAfter: rpc.MadeAfter(ctx), changed: wakeup.New(), response: newResponse(m.id, 3*len(m.batches))}
 	r.sentAhead = len(r.response)
 	if m.class == Live {
 		r.via = uint32(from)
@@ -133,12 +136,12 @@ func (h *AppendHandler) serve(ctx context.Context, from rpc.NodeID, body []byte)
 	}
 	h.scratch.Put(s)
 	h.cfg.Replicas.Linger(m.linger)
-	return h.awaitAcks(ctx, from, m.id, r)
+	return h.awaitAcks(ctx, r)
 }
 
 // awaitAcks waits for a message's proposals and returns the response. Meanwhile it sends ahead the acks that are
 // ready, so that a slow partition delays no other. Those messages may be lost, so the response repeats all the acks.
-func (h *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64, r *reply) ([]byte, error) {
+func (h *AppendHandler) awaitAcks(ctx context.Context, r *reply) ([]byte, error) {
 	timer := time.NewTimer(progressEvery)
 	defer timer.Stop()
 	var delaying, sendNow bool
@@ -155,7 +158,7 @@ func (h *AppendHandler) awaitAcks(ctx context.Context, to rpc.NodeID, id uint64,
 		case waiting == 0:
 			return response, nil
 		case sendNow:
-			h.cfg.Network.Send(to, rpc.Control, methodProgress, append(newResponse(id, len(unsent)), unsent...))
+			h.cfg.Network.Send(r.from, rpc.Control, methodProgress, append(newResponse(r.id, len(unsent)), unsent...))
 			delaying = false
 			sendNow = false
 			timer.Reset(progressEvery)
@@ -194,6 +197,9 @@ type admittedBatch struct {
 	origins []Origin
 	// lastDeletion is its tenant's, from before the batch was proposed.
 	lastDeletion uint64
+	// outlives is, for an unstamped batch, the last deletion of a tenant of its name that it has been checked against.
+	unstamped bool
+	outlives  uint64
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -307,6 +313,7 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 // appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
 // fails. It runs in the order of the partition's deletions.
 func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
+	batches, accepted = h.setAsideUnstamped(ctx, replica, batches, accepted, r)
 	if batches, accepted = h.setAsideOvertaken(ctx, replica, batches, accepted, r); len(accepted) == 0 {
 		r.complete(nil, Ack{}, nil)
 		return
@@ -348,7 +355,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		return admittedBatch{}, ack
 	}
 	if !p.Stamped && h.isDeleted(replica, p.Tenant) {
-		return admittedBatch{}, &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has been deleted, and the node that took this write had not heard; send it again", p.Tenant)}
+		return admittedBatch{}, deletedUnheard(p.Tenant)
 	}
 	var unknown []int
 	s.serials = s.serials[:0]
@@ -362,7 +369,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unlabelled}
 	}
 	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
-	t.data, t.minT, t.maxT = data, p.MinT, p.MaxT
+	t.data, t.minT, t.maxT, t.unstamped = data, p.MinT, p.MaxT, !p.Stamped
 	// Any one batch must be able to enter, however small the pool has become.
 	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
 	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {
@@ -402,6 +409,11 @@ func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *
 }
 
 func deleted() *Ack { return &Ack{Outcome: Outdated, Detail: tenant.ErrDeleted.Error()} }
+
+// deletedUnheard is for a sender that may not know the outcome Outdated.
+func deletedUnheard(id string) *Ack {
+	return &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has been deleted, and the node that took this write had not heard; send it again", id)}
+}
 
 // isDeleted is for a batch without a stamp. It reports whether the partition has deleted a tenant, and no later one of the name is known to exist. An intake
 // with an old copy of the catalog still sends its points. No query would read them, until a later tenant found them.
