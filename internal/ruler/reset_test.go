@@ -53,6 +53,46 @@ func TestAPartitionThatIsResetSendsThePagesThatItOwed(t *testing.T) {
 	}
 }
 
+// As the partition is lost, host a fires and host b is pending. Both breaches end while it is down.
+func TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay(t *testing.T) {
+	for name, meanwhile := range map[string]func(*world){
+		"at once": func(*world) {},
+		"in an early pass": func(w *world) {
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.refused = w.epoch + 200_000
+		},
+		"after a second reset": func(w *world) {
+			w.fail("queries", true)
+			w.resetPartition()
+			w.runTo(1600)
+			for i := range nodes {
+				w.restart(i)
+			}
+			w.elect(0, 9, false)
+			w.fail("queries", false)
+		},
+		"though the group is deleted": func(w *world) { w.delete("g") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t, "http://a")
+				w.send(`load{host="a"} 0-100=1 100-1000=9 1000-2500=1` + "\n" + `load{host="b"} 0-700=1 700-1050=9 1050-2500=1`)
+				w.send(`load{host="c"} 0-20=1 20-350=9 350-2500=1`)
+				w.load(`{name: g, interval: 10s, rules: [{alert: High, expr: load > 5, for: 5m}]}`, 0)
+				require.Contains(t, w.runTo(950), `High{host="a"} fires from 400s`)
+				w.elect(0, 9, false)
+				w.runTo(1200)
+				meanwhile(w)
+				w.resetPartition()
+				pages := rulePages(w.runTo(2200))
+				assert.Contains(t, pages, `High{host="a"} resolved at`, "a missed resolution")
+				assert.Regexp(t, `(?s)High{host="b"} fires from 1000s\n.*High{host="b"} resolved at 1050s`, pages, "a missed page")
+			})
+		})
+	}
+}
+
 // The date is ten minutes ahead for a while. The breach comes after it has been set right, and after the partition is lost.
 func TestAPartitionThatIsResetPagesForTheMinutesThatAWrongDateHadPassed(t *testing.T) {
 	for name, setBackAndLose := range map[string]func(*world){
