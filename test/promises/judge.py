@@ -389,10 +389,13 @@ class Judge:
 
     def replaced(self, spell, spells, fired, resolved):
         """A pager without a majority cannot flush. If the alert's next spell reaches it first, the page that was owed has that one's start, as in Alertmanager.
-        So the outage must have been long enough for that, the page must have come by its end, and its resolution too must have been sent."""
+        So the outage must have been long enough for that, the page must have come by its end, and its resolution too must have been sent.
+        And nothing may show that the page could have gone out before the outage: neither a calm cluster, nor word of that window or a later one."""
         after = min((s for s in spells if s[0] == spell[0] and s[1] > spell[1]), default=None)
-        return bool(fired.get(after)) and after in resolved and any(
-            f["majority"] and f["t0"] + (after[1] - spell[1]) / 1000 <= fired[after][0]["t0"] <= f["t1"] for f in self.of["fault"])
+        if not fired.get(after) or after not in resolved or spell in resolved or self.calm(spell[1] / 1000 - 30, spell[1] / 1000 + 5):
+            return False
+        heard = [ps[0]["t0"] for s, ps in fired.items() if ps and s[1] >= spell[1]] + [p["t0"] for p in resolved.values() if millis(p["ends"]) >= spell[1]]
+        return any(f["majority"] and f["t0"] <= min(heard) and f["t0"] + (after[1] - spell[1]) / 1000 <= fired[after][0]["t0"] <= f["t1"] for f in self.of["fault"])
 
 
 def millis(text):
