@@ -21,7 +21,8 @@ The [scheduler](../docs/sharing.md) paces only what clients ask for. A log waits
 ## The test
 
 `TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp`, a slow test in `test/cluster`, confines three nodes to one core. In three runs the slowest dashboard took 96 to 124 ms before the node woke, and 275 to 485 ms afterwards.
-It measures real time, so it is marked as failing by chance. On a busy machine it can fail without the node's help.
+It measures real time, so it is marked as failing by chance. On a busy machine it can fail without the node's help, and the mark allows that too.
+A second reader had it stop asking after a query of 5 s, since forty that each waited out their minute would have outlasted the suite's time limit. It confines only its own nodes.
 
 ## What was tried
 

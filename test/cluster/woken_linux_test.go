@@ -42,7 +42,8 @@ func TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp(t *testing.T) {
 		write(fmt.Sprint("shown,rack=", i), 1000, 240)
 	}
 	slowest := func() (most time.Duration) {
-		for range 20 {
+		// A very slow one ends the search, so that a busy machine cannot make the test time out.
+		for i := 0; i < 20 && most < 5*time.Second; i++ {
 			began := time.Now()
 			call("GET", fmt.Sprintf("%s/api/v1/query_range?query=sum(rate(shown_value[1m]))&start=%d&end=%d&step=15", m.url, now-3600, now), "",
 				"X-Scope-OrgID", m.id, "Cache-Control", "no-store")
