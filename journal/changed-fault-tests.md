@@ -1366,6 +1366,7 @@ A second reader agrees. The first case has the old steps, and all keep the old d
 `TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` takes its place, with the opposite demand. The end of `requireRestoredProcessKeepsWrites` became `requireDiskKept`, with the same steps.
 
 A second reader agrees that the new test is right, and that both cannot pass. But the old one was not wrong, since promise G18 demands what it did. So it is back with its steps and its demand, marked for L97. It first reads the node's verdict in its log, so that it fails at once.
+Another reader agrees. It has the steps and the last demand that it had at 755861b2, and its symptom can come only from the node's verdict. In two runs it showed that, and the opposite test passed.
 
 ## A copy and the records of deletions
 
@@ -1441,6 +1442,7 @@ A second reader agrees. No demand is gone, and both tests of horizons fail witho
 
 `TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
 A second reader agrees with that, but undid the fix, so the test has its mark again. The tests of the notes went with them, as did the marked test of the last minutes, which this one covers. Those that demand an owed page are now in `reset_test.go`, without their demand that no old page is repeated.
+Another reader agrees with the undoing, since a lost page is worse than a repeated one. The two tests that moved keep their times, seeds and demands for owed pages, and the marked test keeps the other demand. Of those that went, `TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay` also demanded an owed page and a resolution, which need no notes. It is back with those demands, and passes.
 
 With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), the nodes of the ruler's simulated world restart from a snapshot that lists the removed groups. A second reader agrees: that world plays the newest cluster version, whose real nodes write that snapshot, and no test's times or demands changed.
 The old format is left to `TestNoRemovedGroupPassesForOneThatNeverRan`, and to a marked test of W25.
@@ -1467,7 +1469,10 @@ It now also takes a page with the start of the very next spell, but only if all 
 - The receiver was told of that spell's resolution too.
 
 To compare the two judges, we took each spell's firing notifications, its resolutions, and both out of that run's record in turn. They agreed on all 93 forgeries, and found a new failure in the same 73.
-No second reader has checked this change yet.
+A second reader got the same numbers, and agrees that the old judge asked more of that run than is promised. But those forgeries never meet the new exception, and it let through pages that were really lost.
+They made records in which the first spell's page was lost in a calm cluster before the outage, was lost though a later window had paged before the outage, or came only as a resolution. The old judge caught all three, and the new one none.
+So the exception now also needs a fault around the first spell's start, no word of that window or a later one before the outage, and no resolution of the first spell. All three are caught again, and the real record still holds.
+A page that is lost in one fault, with no other page before an outage that holds back its alert's next spell, looks the same to the receiver as one that was held back, and still passes. Nobody else has read these conditions, which only narrow the exception.
 
 ## Losses that are remembered, late witnesses, and a table of checkers
 
@@ -1492,7 +1497,14 @@ The model demands more than it did, and the four answers are now those that a no
 
 ## A pair's wrong clocks
 
-The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own. These changes have yet to have a second reader.
+The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own.
+
+A second reader agrees. The bound turned an error of a few percent into false pages, so the old bug was not the worse. The first test is as it was before the bound. The split one draws the same random numbers in both halves, and the marked half has the old clocks and demands.
+The test that went demanded what the marked one does, for more offsets and more exactly. The tests of pairs pass.
+
+## A write on its way to a later tenant
+
+`TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant` lost its mark with the leader's question of [P11](bug-p11-request-outlives-tenant.md). It has the same times and demand, and also demands the 503. A marked twin plays an intake of 0.1.0. It has yet to have a second reader.
 
 ## Deleting a held group before an upgrade is finalized
 

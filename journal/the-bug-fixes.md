@@ -43,6 +43,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L19](bug-l19-volume-saved-as-a-node-left.md) | A machine that was rolled back, and a power cut | A sync outside the volume for each write. One hung folder stopped all writes |
 | [L60](bug-l60-an-only-replica-on-a-machine-rolled-back.md) | The same with one replica, and a restart | Waiting for a member. A node that had only restarted no longer served |
 | [L12](bug-l12-a-node-that-began-alone.md) | A grown first node on a new machine and without its flags, and a first start. A process that is restored with an old folder for state, and the one that was saved | |
+| [P11](bug-p11-request-outlives-tenant.md) | A held-up batch of a deleted tenant, and one of the later tenant, if a node of 0.1.0 takes or leads it | |
 | [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) | A copy of a running disk without a mark, and the disk of a restored process that took writes | Trusting such a disk. That discarded acknowledged writes |
 | [L20](bug-l20-founders-return-empty.md) | Founders on new machines, and a first founding | |
 | [L45](bug-l45-containers-take-each-other-for-emptied.md) | A container's folder that is out of sight, and one that was deleted | Naming the mount namespace, by hand. Its number is reused |
@@ -113,7 +114,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
-| [P11](bug-p11-request-outlives-tenant.md) | Before an upgrade from 0.1.0 is finalized, a write that is on its way to the leader, or at an intake that has not heard of the deletion. No fix is possible while a node of 0.1.0 takes or leads it | Having the leader ask the intake about each such batch. Once all nodes are new, finalizing does the same |
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 
 ### Remainders that no test shows
