@@ -49,7 +49,7 @@ Another reader attacked that look. It cannot refuse a new tenant for ever: a wri
 But the forwarder's own retries went round it, so they built the leader's question. Nobody else has read that.
 
 They then took three real nodes from 0.1.0 to the new program without finalizing, and deleted and made a tenant eight times under eight senders, four times with a node paused. Without the question, later tenants had such points in eight cases, and with it in none.
-With one node left at 0.1.0, two writes reached a later tenant, and that node had taken both.
+With one node left at 0.1.0, two writes reached a later tenant, and that node had taken both. The story `upgrade --seconds 150` from 0.1.0, with seed 830001, failed for four such writes, all taken by nodes of 0.1.0, and for [Y9](bug-y9-deltas-of-one-series.md).
 
 ## What is left
 
