@@ -454,6 +454,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W107](bug-w107-questions-ahead-cut-a-late-page-short.md): the questions that are asked ahead for the routes could cut a late page short.
 - [W108](bug-w108-a-resolution-outlasts-its-revision.md): the catalog forgot a deleted group while its resolution was on its way.
 - [W109](bug-w109-a-wrong-clock-forgets-the-askers.md): a leader whose clock was ahead forgot who had asked for namesakes.
+- [W115](bug-w115-a-question-ahead-holds-up-pages.md): the questions that are asked ahead for the routes held up other pages, and were asked every 10 s in a storm.
+- [W116](bug-w116-questions-ahead-use-up-anothers.md): the questions about one late page used up those of another.
+- [W117](bug-w117-a-jump-of-time-forgets-the-askers.md): a jump of the cluster's time made a new leader forget who had asked for namesakes.
 - [W90](bug-w90-rules-wait-for-a-revived-catalog.md): rules waited for a revived catalog that failed again before a partition was back.
 - [W91](bug-w91-a-reset-partition-repeats-old-pages.md) **(open)**: a partition that is reset repeats old pages.
 - [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) **(open)**: a merged gap holds the readers of each of its metrics for the holes of all, and they miss a breach.

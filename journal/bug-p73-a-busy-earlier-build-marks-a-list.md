@@ -24,4 +24,4 @@ Beside a dead node, a list takes 4 s to be marked while an earlier build replays
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found nothing by reading. Only lists use it, so it holds back no page, and a replica that is applying never counts towards a majority.

@@ -19,8 +19,8 @@ If a group's windows are over a minute apart, a page also counts as late if it w
 
 ## What it cost
 
-A tenant's watermark is normally over 10 s behind, so most pages of such groups count as late. Each that fires for longer than a turn costs a question and a log entry, as W23's page says.
+A tenant's watermark is normally over 10 s behind, so most pages of such groups count as late. Those that fire for longer than a turn share a question and a log entry, at most once a minute, as W23's page says.
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found that pages which are on time then led to questions that held up other pages, and to many questions in a storm. That is [W115](bug-w115-a-question-ahead-holds-up-pages.md).

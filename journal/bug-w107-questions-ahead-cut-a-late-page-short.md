@@ -15,7 +15,7 @@ The questions ahead shared their pause with the question before a resolution. An
 
 ## The fix
 
-Once they have been given up, the questions ahead have a pause of their own. And an answer which shows that a checked page's turn is yet to come takes the mark back.
+The questions ahead have a pause of their own. And an answer which shows that a checked page's turn is yet to come takes the mark back.
 
 ## The tests
 
@@ -27,4 +27,4 @@ Where questions hang for good, a late page's resolution is more often 3 s later.
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found that the two kinds of question still shared their count of failures, which is [W116](bug-w116-questions-ahead-use-up-anothers.md). By reading, the mark cannot be set and taken back in a loop, since one needs the turn to be over and the other needs it not to be.

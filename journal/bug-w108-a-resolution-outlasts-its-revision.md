@@ -31,4 +31,4 @@ would then have gone on firing until it had one, so we did not keep it.
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found nothing by reading. The timer holds back no page or resolution, and remembers only what it saw in its last round.

@@ -11,11 +11,11 @@ An asker was dated by the later of the node's clock and the cluster's time, and 
 
 ## The fix
 
-An asker is dated by the cluster's time, by which it is also read. As for delays, the node's clock counts only while the partitions' clocks stand still.
+At first an asker was dated by the cluster's time, by which it was also read. Since [W117](bug-w117-a-jump-of-time-forgets-the-askers.md), no date ends an asker, and the leader removes it by its monotonic clock.
 
 ## The tests
 
-`TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes`, in `internal/ruler`, fails without the fix. It looks at the rule state, and sends no resolution.
+`TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes`, in `internal/ruler`, failed without the first fix. It looks at the rule state, and sends no resolution.
 
 ## What it cost
 
@@ -23,4 +23,4 @@ Nothing that we know of.
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader broke it with a jump of the cluster's own time, which is [W117](bug-w117-a-jump-of-time-forgets-the-askers.md).

@@ -18,7 +18,7 @@ At first, one question that failed meant the defaults. Now a question that gets 
 From cluster version 7, a leader that posts through another node reads the status through that one too. And the routes are read for the very plan that is then sent: a page that came due during the commit between them was resolved without a question.
 
 That minute made an alert outlast its silence. A breach of an hour, whose first page was half an hour late, was left firing after its end until the questions were given up, though it had long had its turn.
-So the routes are now also asked for as soon as a late page that still fires has been shown for a whole turn, and once a minute after that until there is an answer. When it ends, it is asked about once more, but waits for no answer that does not come.
+So the routes are now also asked for within a minute after a late page that still fires has been shown for a whole turn, as often as before a resolution, and once a minute after that until there is an answer. When it ends, it is asked about once more, but waits for no answer that does not come.
 From cluster version 8 the rule state marks such a page as `checked`, so that a new leader does not wait either. An answer that shows a longer turn takes the mark back.
 
 ## The tests
@@ -37,8 +37,9 @@ Its neighbour with a new leader fails without the mark in the rule state. `TestA
 One more request, at most once a minute for each tenant, partition and Alertmanager, and only for such a resolution. One slow route makes the late resolutions of all routes later, though never by more than the alert fired.
 Where the question is never answered, such a resolution can be a minute later. A question that hangs holds up its tenant's other pages from that partition for 3 s. The relay is a new method between nodes, `notify.status`.
 
-Asking ahead costs one more question and one log entry for the late pages that reach their turn together, and none for pages that came on time. It is done only while there is nothing to send.
-Where questions hang for good, one holds up the tenant's other pages for 3 s in every minute, for as long as a late page fires. The last question also makes that page's resolution 3 s later.
+Asking ahead costs one more question and one log entry a minute at most, for each tenant, partition and Alertmanager that answers, while late pages reach their turn. It is begun only while there is nothing to send, and holds up no page.
+Where questions hang for good, one is asked in every minute for as long as a late page fires, and the pages that reach their turn together take an entry. The last question makes that page's resolution 3 s later.
+Such a page gets only that one question when it ends. So if the status has failed from its turn until then, and a long turn is not over, it is cut short though the status might have been back within a minute.
 
 ## What failed first
 
@@ -54,6 +55,7 @@ A question that hung then took its time from the next post, which is [W89](bug-w
 Another showed that the further questions can make an alert outlast its silence, which led to asking ahead.
 A third found that this missed groups with a long interval, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md), and that it could cut a page short, which is [W107](bug-w107-questions-ahead-cut-a-late-page-short.md).
 They agree with both arguments below. The second shows that a choice must be made, and not that a minute is the best one.
+A fourth compared the result with the dispatcher from before the questions ahead. It was worse in two ways, which are [W115](bug-w115-a-question-ahead-holds-up-pages.md) and [W116](bug-w116-questions-ahead-use-up-anothers.md). With those fixed they would keep it: only a status that has failed for over a minute can still make it lose a page that it used not to lose.
 
 ## What is left
 
@@ -63,8 +65,8 @@ No fix is possible for that. Take the test's breach, and a proxy that passes onl
 In the other it has the default intervals, and a silence that covered the whole breach ends 7 minutes after the alert arrives. So the alert must be resolved before the turn that follows within 5 minutes, or it pages falsely.
 Tidemark gets the same answers in both. Only whoever runs the proxy can tell them apart, by letting `/api/v2/status` through, or by answering it with `{"config": {"original": "route: {group_interval: 15m}"}}`.
 
-The minute of further questions is the same choice on a smaller scale. It is left only for a late page that ends before its turn is over, or within a minute and a half after that.
+The minute of further questions is the same choice on a smaller scale. It is left only for a late page that ends before its turn is over, or within about two minutes after that.
 `TestAPageThatBeganLateDoesNotOutlastASilenceThatEndsJustAfterItsTurn` is marked as expected to fail. In its history no question has been answered so far, and the alert must be resolved before its silence ends.
 In another, the Alertmanager has `group_interval: 15m` and will say so half a minute later, so the page is lost if it is resolved now. An earlier answer would not settle it either, since the Alertmanager may have restarted and forgotten the page.
 The questions were kept: without them one failed question loses a page for good, while this needs a silence that ends in that very time as well.
-Until the cluster is finalized at version 8, a new leader also begins that minute afresh.
+Until the cluster is finalized at version 8, a new leader also begins that minute afresh, and so does every such resolution if no question ahead was answered.

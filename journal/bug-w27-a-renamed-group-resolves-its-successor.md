@@ -34,7 +34,7 @@ That left a race. A successor's page that was opened just after the question cou
 
 The successor could still fail to know whom to ask, if its leader changed or it was made during that one request, and a catalog lagged or had forgotten the old group. Two more rules close that:
 
-- From cluster version 8, the entry that confirms an answer also says which partition has asked. For its first 15 s, a new leader asks those that did so within a minute, whatever its catalog says.
+- From cluster version 8, the entry that confirms an answer also says which partition has asked. For its first 15 s, a new leader asks those that did so lately, whatever its catalog says. A leader removes an asker once it has seen it for 15 s.
 - Once another destination has the resolution, and had first taken the page over nine minutes ago, a resolution no longer relies on the catalog's revision. It asks every partition of its tenant, so a successor has heard of it wherever that is made.
 
 The old group still evaluates its windows and pages for them, so W19 stays fixed.
@@ -56,7 +56,7 @@ While it waits for a node that is silent, other pages of its tenant from the sam
 The ordering adds two fields to that method, at cluster version 7. While a group is edited or deleted, a new page of a rule that has a namesake in another group takes the same call and entry. It is up to 15 s later if the other partition has no leader or a new one,
 and the pages that share its request 2 s. A deleted rule's revision stays up to 10 minutes longer after a change of leader, or while one of several destinations is down.
 
-The askers are a new operation in the log and a new field in the snapshot. If a leader changes within a minute of being asked, that tenant's new pages there take one more call in its first 15 s, and wait for that long at most.
+The askers are a new operation in the log and a new field in the snapshot. If a leader changes within about 15 s of being asked, that tenant's new pages there take one more call in its first 15 s, and wait for that long at most.
 While one destination stays down with a deleted rule's alert firing there, each try, every 5 s, takes a call and an entry in each of the tenant's partitions. That resolution also waits while any of them has no leader, as the tenant's rules do.
 Each partition with such an alert asks by itself, so that is up to 64 entries in 5 s for a tenant with 8 partitions, and 4,096 for one with 64. Only an administrator sets a tenant's partitions and Alertmanagers.
 
@@ -75,7 +75,7 @@ They broke it with a long `group_interval`, which is [W33](bug-w33-a-namesake-cu
 The ordering let later pages keep an earlier one waiting for longer than 15 s, which is [W88](bug-w88-later-pages-keep-an-earlier-one-waiting.md).
 Once, by hand, a firing alert's group was renamed eight times while three real nodes were upgraded from version 6 one by one, and finalized. Each deletion resolved it once, and each successor paged within about 3 s and was not ended. No request was slow in that run.
 Another reader broke the last two rules, with an alert that had long fired and with a clock that was ahead. Those are [W108](bug-w108-a-resolution-outlasts-its-revision.md) and [W109](bug-w109-a-wrong-clock-forgets-the-askers.md).
-The askers are bounded by one for each tenant and partition, whatever their dates. That reader agrees with the argument below.
+The askers are bounded by one for each tenant and partition, whatever their dates. That reader agrees with the argument below. A jump of the cluster's time still ended them early, which is [W117](bug-w117-a-jump-of-time-forgets-the-askers.md).
 
 ## What is left
 

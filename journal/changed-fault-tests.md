@@ -1455,6 +1455,12 @@ It now evaluates one every ten seconds, as a group that has caught up does, beca
 A second reader does not agree that the old test was wrong. Its history is that of a group with an interval of an hour, and it still failed with the fix, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md).
 The new test is stricter for short intervals, but did not cover that. So the old one is back beside it, unchanged but for its name, as `TestALatePageOfAGroupWithALongIntervalDoesNotOutlastItsSilence`.
 
+## Askers without an age
+
+With the fix of [W117](bug-w117-a-jump-of-time-forgets-the-askers.md), no date ends an asker. So `TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns` no longer demands that one is gone after a minute. It demands that a much later date removes no other asker, and that `over` removes only the one that it names.
+That askers do go is now shown by `TestAnAskerIsForgottenOnceItsLastResolutionCanNoLongerBeOnItsWay`. `TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes` reads them by the new method, and
+the body of `TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf` has become a helper. Both assert what they did. This has had no second reader.
+
 ## A page with a later start
 
 The second checker's judge counted a page as missed in [one run of `recover`](failures-without-a-cause.md#a-page-with-the-start-of-a-later-spell). A split kept the pager from flushing an alert's first spell, the second spell replaced it, and the receiver was paged once, with the later start.

@@ -64,7 +64,11 @@ func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant s
 	s.askers.addPlaces(places, r.ID(), tenant, opening, s.cfg.Clock.Mono())
 	if s.cfg.Clock.Mono()-r.ledSince < notify.LongestOnItsWay {
 		// These have asked an earlier leader.
-		addPlaces(places, r.Rules().Askers(tenant, s.time.now()), opening...)
+		for _, asker := range r.Rules().Askers() {
+			if asker.Tenant == tenant {
+				addPlaces(places, []model.Partition{asker.From}, opening...)
+			}
+		}
 	}
 	return s.askForNamesakes(ctx, namesakesRequest{Tenant: tenant, To: to, Resolving: true}, places)
 }
@@ -232,11 +236,11 @@ func resolvedFor(page *rulestate.Page, now int64, least time.Duration) bool {
 	})
 }
 
-// A releaseTimer knows since when this leader has seen that a page's resolutions no longer rely on its revision. One that
-// was begun just before that still does, so the revision is kept until it has arrived.
-type releaseTimer struct {
+// A releaseTimer tells when this leader has seen something in every round for as long as a resolution can be on its way.
+// It keeps a revision until the resolutions that still relied on it have arrived, and an asker until its own have.
+type releaseTimer[K comparable] struct {
 	// since is filled in each round, from before.
-	since, before map[partitionPage]time.Duration
+	since, before map[K]time.Duration
 }
 
 type partitionPage struct {
@@ -244,20 +248,44 @@ type partitionPage struct {
 	id        uint64
 }
 
-func (t *releaseTimer) beginRound() { t.before, t.since = t.since, map[partitionPage]time.Duration{} }
+func (t *releaseTimer[K]) beginRound() { t.before, t.since = t.since, map[K]time.Duration{} }
 
-func (t *releaseTimer) isOver(page partitionPage, mono time.Duration) bool {
-	since, ok := t.before[page]
+func (t *releaseTimer[K]) isOver(key K, mono time.Duration) bool {
+	since, ok := t.before[key]
 	if !ok {
 		since = mono
 	}
-	t.since[page] = since
+	t.since[key] = since
 	return mono-since >= notify.LongestOnItsWay
+}
+
+type partitionAsker struct {
+	partition model.Partition
+	rulestate.Asker
+}
+
+// forgetAskers is one round of removing, from the partitions that this node leads, the askers whose resolutions are no longer on their way.
+func (s *Scheduler) forgetAskers(timer *releaseTimer[partitionAsker]) {
+	timer.beginRound()
+	replicas := *s.replicas.Load()
+	for _, p := range slices.Sorted(maps.Keys(replicas)) {
+		r := replicas[p]
+		var ops []rulestate.Op
+		for _, asker := range r.Rules().Askers() {
+			if r.Status().Leading && timer.isOver(partitionAsker{p, asker}, s.cfg.Clock.Mono()) {
+				asker.Over = true
+				ops = append(ops, asker)
+			}
+		}
+		if len(ops) > 0 {
+			r.ProposeRules(rulestate.Entry(ops...), func(any, error) {}) // The next round tries again.
+		}
+	}
 }
 
 // stillShown returns the groups that have lost a rule, and of whose last pages some may yet be resolved. The catalog must
 // keep their superseded revisions, since it is by those that other groups know where to ask. A page that needs nothing more is discarded.
-func (s *Scheduler) stillShown(r Replica, tenant string, timer *releaseTimer) map[uint64]bool {
+func (s *Scheduler) stillShown(r Replica, tenant string, timer *releaseTimer[partitionPage]) map[uint64]bool {
 	groups := map[uint64]bool{}
 	now, mono := s.Now(), s.cfg.Clock.Mono()
 	for _, page := range r.Rules().Pages(tenant) {

@@ -3,6 +3,7 @@ package ruler
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
 )
 
 const highLoad = `interval: 10s, rules: [{alert: High, expr: load > 5}]}`
@@ -251,8 +253,9 @@ func TestASuccessorPagesThoughTheOldGroupsPartitionHasNoLeader(t *testing.T) {
 	})
 }
 
-// The successor's leader changes while the resolution is on its way, to a node whose catalog lacks the old group's deletion.
-func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(t *testing.T) {
+// moveWhileLeaderChanges changes the successor's leader while the resolution is on its way, to a node whose catalog lacks
+// the old group's deletion. At that moment, all clocks jump forward by some time.
+func moveWhileLeaderChanges(t *testing.T, jump time.Duration) {
 	for deleted := 101; deleted < 130; deleted += 3 {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a", "http://b")
@@ -267,11 +270,23 @@ func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(
 			w.delete("old")
 			pages += w.runTo(deleted + 2)
 			w.elect(1, 2, false)
+			for _, n := range w.nodes {
+				n.clock.step.Store(int64(jump))
+			}
+			w.ahead.Store(jump.Milliseconds())
 			_, later, fired := strings.Cut(pages+w.runTo(300), `b: High{host="a"} fires from 1`)
 			require.True(t, fired, "deleted at %d s", deleted)
 			assert.NotContains(t, later, `b: High{host="a"} resolved`, "deleted at %d s: the successor's page is ended", deleted)
 		})
 	}
+}
+
+func TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf(t *testing.T) {
+	moveWhileLeaderChanges(t, 0)
+}
+
+func TestASuccessorsPageDoesNotOvertakeAResolutionWhenAllClocksJumpForward(t *testing.T) {
+	moveWhileLeaderChanges(t, 90*time.Second)
 }
 
 // One Alertmanager comes back after the catalog has forgotten the old group, at every moment around the successor's first page.
@@ -387,6 +402,21 @@ func TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes(t *testing.
 		w.elect(1, 2, false)
 		w.runTo(102)
 		ask(2, "other")
-		assert.NotEmpty(t, w.nodes[2].replicas[1].Rules().Askers("acme", time.Now().UnixMilli()))
+		assert.True(t, slices.ContainsFunc(w.nodes[2].replicas[1].Rules().Askers(), func(a rulestate.Asker) bool { return a.Tenant == "acme" }))
+	})
+}
+
+func TestAnAskerIsForgottenOnceItsLastResolutionCanNoLongerBeOnItsWay(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		for _, at := range []int{100, 110} {
+			w.runTo(at)
+			_, err := w.nodes[1].scheduler.serveNamesakes(t.Context(), 0, namesakesRequest{Partition: 1, Tenant: "acme", From: new(model.Partition(0))})
+			require.NoError(t, err)
+		}
+		w.runTo(124)
+		assert.Len(t, w.nodes[2].replicas[1].Rules().Askers(), 1)
+		w.runTo(128)
+		assert.Empty(t, w.nodes[2].replicas[1].Rules().Askers())
 	})
 }

@@ -180,10 +180,13 @@ func (s *step) withdraw(ctx context.Context, state *rulestate.Group) error {
 	return nil
 }
 
-// finishRevisions has the catalog forget the superseded revisions that this node's groups have finished, until ctx ends.
+// finishRevisions has the catalog forget the superseded revisions that this node's groups have finished, and the
+// partitions their old askers, until ctx ends.
 func (s *Scheduler) finishRevisions(ctx context.Context) {
-	var timer releaseTimer
+	var timer releaseTimer[partitionPage]
+	var askers releaseTimer[partitionAsker]
 	for clock.Sleep(ctx, finishEvery) {
+		s.forgetAskers(&askers)
 		timer.beginRound()
 		finished := map[string][]*catalog.RuleGroup{}
 		gaps := map[uint64]map[rulestate.RuleKey]rulestate.Gap{}

@@ -2,41 +2,37 @@ package rulestate
 
 import (
 	"slices"
-	"time"
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate/rulestatepb"
 )
 
-// askerMemory is how long an Asker is kept. A resolution is on its way for far less, which leaves room for clocks that differ.
-const askerMemory = time.Minute
-
 // An Asker is a partition that has asked this one for a tenant's pages, because it was about to resolve some with the same labels.
-// It is in the state so that the next leader knows of it too. As an Op it is kept, and those that are much older are forgotten.
+// It is in the state so that the next leader knows of it too. As an Op it replaces an earlier one of the same tenant and partition.
 type Asker struct {
 	Tenant string
 	From   model.Partition
-	At     int64
+	// At only tells one question from the next. Nothing is timed by it, since the cluster's time may jump.
+	At int64
+	// Over has the Op remove this very asker instead, and leave a later one.
+	Over bool
 }
 
 func (a Asker) apply(s *State) bool {
-	s.askers = slices.DeleteFunc(s.askers, func(old Asker) bool { return (old.Tenant == a.Tenant && old.From == a.From) || old.outdated(a.At) })
-	s.askers = append(s.askers, a)
+	s.askers = slices.DeleteFunc(s.askers, func(old Asker) bool {
+		return old.Tenant == a.Tenant && old.From == a.From && (!a.Over || old.At == a.At)
+	})
+	if !a.Over {
+		s.askers = append(s.askers, a)
+	}
 	return true
 }
 
-func (a Asker) outdated(now int64) bool { return now-a.At > askerMemory.Milliseconds() }
-
-// Askers returns the partitions that have lately asked about a tenant.
-func (s *State) Askers(tenant string, now int64) (partitions []model.Partition) {
+// Askers returns the partitions that have lately asked, about any tenant.
+func (s *State) Askers() []Asker {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, a := range s.askers {
-		if a.Tenant == tenant && !a.outdated(now) {
-			partitions = append(partitions, a.From)
-		}
-	}
-	return partitions
+	return slices.Clone(s.askers)
 }
 
 func (a Asker) toProto() *rulestatepb.Op {
@@ -44,9 +40,9 @@ func (a Asker) toProto() *rulestatepb.Op {
 }
 
 func (a Asker) message() *rulestatepb.Asker {
-	return &rulestatepb.Asker{Tenant: a.Tenant, From: uint32(a.From), At: a.At}
+	return &rulestatepb.Asker{Tenant: a.Tenant, From: uint32(a.From), At: a.At, Over: a.Over}
 }
 
 func askerFromProto(m *rulestatepb.Asker) Asker {
-	return Asker{Tenant: m.GetTenant(), From: model.Partition(m.GetFrom()), At: m.GetAt()}
+	return Asker{Tenant: m.GetTenant(), From: model.Partition(m.GetFrom()), At: m.GetAt(), Over: m.GetOver()}
 }

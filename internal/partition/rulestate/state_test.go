@@ -84,17 +84,15 @@ func TestARestoredStateCarriesOnAlike(t *testing.T) {
 }
 
 func TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns(t *testing.T) {
-	minute := askerMemory.Milliseconds()
 	s, err := Restore(stateAfter(t, define, fire, deliver, Deliver{Tenant: "acme", To: 7, Checked: []uint64{1}},
-		Asker{"acme", 1, 100}, Asker{"acme", 2, 200}, Asker{"other", 3, 200}, Asker{"acme", 2, 150 + minute}).Snapshot())
+		Asker{"acme", 1, 100, false}, Asker{"acme", 2, 200, false}, Asker{"other", 3, 200, false}, Asker{"acme", 2, 1e9, false},
+		Asker{"acme", 1, 100, true}, Asker{"acme", 2, 200, true}).Snapshot())
 	require.NoError(t, err)
 	require.Equal(t, []Delivery{{To: 7, At: 120, Checked: true}}, s.Pages("acme")[0].Deliveries)
-	require.Equal(t, []model.Partition{2}, s.Askers("acme", 0))
-	require.Empty(t, s.Askers("acme", 200+2*minute))
+	require.Equal(t, []Asker{{"other", 3, 200, false}, {"acme", 2, 1e9, false}}, s.Askers())
 
 	s.DeleteTenant("acme", 9)
-	require.Empty(t, s.Askers("acme", 0))
-	require.Equal(t, []model.Partition{3}, s.Askers("other", 0))
+	require.Equal(t, []Asker{{"other", 3, 200, false}}, s.Askers())
 }
 
 func TestNoRemovedGroupPassesForOneThatNeverRan(t *testing.T) {

@@ -138,6 +138,7 @@ func (d *Dispatcher) dispatch(ctx context.Context) time.Duration {
 			if !ok {
 				continue
 			}
+			state.takeAnswerAhead()
 			p := state.planFor(pages, d.Client.destinationID(destination), now, mono)
 			repeat := state.repeatAt <= mono && len(state.dueRepeats(r.destination, p, stillRepeated, mono)) > 0
 			for _, at := range state.askAgainAt {
@@ -202,7 +203,7 @@ func (d *Dispatcher) finish(r route, state *routeState, repeated bool, err error
 	}
 	state.backoff = min(max(2*state.backoff, minBackoff), maxBackoff)
 	state.retryAt = d.Clock.Mono() + state.backoff
-	state.learnAt, state.unanswered = 0, 0 // A destination that was down could not show its routes either.
+	state.learnAt, state.unanswered, state.unansweredAhead = 0, 0, 0 // A destination that was down could not show its routes either.
 }
 
 // deliver sends what is due on a route, batch by batch. Each batch follows a

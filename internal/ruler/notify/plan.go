@@ -62,11 +62,13 @@ type shownTimer struct {
 	// is cut short only if it had already had its turn at the last answer.
 	unanswered   int
 	unknownUntil time.Duration
-	// checkAt is when the pages that still fire are next asked about, once the questions have been given up.
-	checkAt time.Duration
-	// answeredAt is when that answer came, if answered.
+	// answeredAt is when that answer was asked for, if answered.
 	answeredAt time.Duration
 	answered   bool
+	// The questions about pages that still fire are counted apart. The next is due at checkAt, and answerAhead is set while one is open.
+	unansweredAhead int
+	checkAt         time.Duration
+	answerAhead     <-chan routesAnswer
 	// started is when the destination last started, if knowsStart.
 	started    time.Duration
 	knowsStart bool
@@ -128,7 +130,7 @@ func (h *shownTimer) planFor(pages []*rulestate.Page, to uint64, now int64, mono
 			if hadTurn && !checked {
 				p.unchecked = append(p.unchecked, page)
 			}
-			if hadTurn && (checked || h.unanswered >= statusTries) && !delivery.Checked {
+			if hadTurn && (checked || h.unansweredAhead >= statusTries) && !delivery.Checked {
 				p.newlyChecked = append(p.newlyChecked, page)
 			}
 		case left <= 0 || checked || (hadTurn && delivery.Checked) || ahead[string(page.Labels)] >= bound:

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
@@ -158,22 +159,32 @@ func (d *Dispatcher) cutShort(r route, page *rulestate.Page, endsAt int64) bool 
 	return d.Now()-delivery.At+turnSlack.Milliseconds() < endsAt-page.StartsAt
 }
 
-func (d *Dispatcher) mayAsk(r route, state *routeState) bool {
-	return !IsPager(r.destination) && d.Clock.Mono() >= state.learnAt
-}
-
 // learnRoutes reads an outside Alertmanager's routes if one of some resolved pages is about to be cut short there, and they have
 // not been read lately. It reports whether it has asked.
 func (d *Dispatcher) learnRoutes(ctx context.Context, r route, state *routeState, resolved []*rulestate.Page) (asked bool) {
-	if !d.mayAsk(r, state) || !slices.ContainsFunc(resolved, func(page *rulestate.Page) bool { return d.cutShort(r, page, page.EndsAt) }) {
+	mono := d.Clock.Mono()
+	cutShort := func(page *rulestate.Page) bool { return d.cutShort(r, page, page.EndsAt) }
+	if IsPager(r.destination) || mono < state.learnAt || !slices.ContainsFunc(resolved, cutShort) {
 		return false
 	}
-	d.askForRoutes(ctx, r, state)
+	state.learnAt = mono + repeatEvery
+	answer := d.askForRoutes(ctx, r)
+	if answer.err != nil {
+		if state.unanswered++; state.unanswered < statusTries {
+			state.learnAt = mono + turnSlack
+			state.unknownUntil = state.learnAt
+		}
+		return true
+	}
+	state.learn(answer)
+	if !answer.Hidden && answer.Uptime > 0 {
+		state.learnAt = mono + turnSlack
+	}
 	return true
 }
 
-// checkAhead returns the task, if one is due, that spares the late pages which still fire a wait for the routes when they end.
-// It asks for the routes, or records for later leaders what has come of that. Pages that came on time need neither.
+// checkAhead spares the late pages which still fire a wait for the routes when they end. It asks for the routes, beside the route's
+// tasks so that no page waits for the answer. It returns the task, if one is due, that records what has come of that.
 func (d *Dispatcher) checkAhead(ctx context.Context, r route, state *routeState, p plan) func() error {
 	to := d.Client.destinationID(r.destination)
 	late := func(page *rulestate.Page) bool {
@@ -191,40 +202,70 @@ func (d *Dispatcher) checkAhead(ctx context.Context, r route, state *routeState,
 			op.Checked = append(op.Checked, page.ID)
 		}
 	}
-	switch {
-	case len(op.Checked)+len(op.Unchecked) > 0:
+	if len(op.Checked)+len(op.Unchecked) > 0 {
 		return func() error { return d.Log.Commit(ctx, op) }
-	case d.mayAsk(r, state) && d.Clock.Mono() >= state.checkAt && slices.ContainsFunc(p.unchecked, late):
-		return func() error {
-			d.askForRoutes(ctx, r, state)
-			if state.unanswered >= statusTries {
-				state.checkAt, state.learnAt = state.learnAt, 0 // A page that ends before then is still asked about.
-			}
-			return nil
-		}
+	}
+	if !IsPager(r.destination) && state.answerAhead == nil && d.Clock.Mono() >= state.checkAt && slices.ContainsFunc(p.unchecked, late) {
+		state.answerAhead = d.askAhead(ctx, r)
 	}
 	return nil
 }
 
-// askForRoutes asks once. An Alertmanager that hides its routes is taken to have what it last showed, or the defaults.
-func (d *Dispatcher) askForRoutes(ctx context.Context, r route, state *routeState) {
-	mono := d.Clock.Mono()
-	state.learnAt = mono + repeatEvery
-	status, err := d.Client.statusByAnyNode(ctx, r.destination, r.tenant)
-	if err != nil {
-		if state.unanswered++; state.unanswered < statusTries {
-			state.learnAt = mono + turnSlack
-			state.unknownUntil = state.learnAt
+// askAhead asks for the routes in the background, and wakes the dispatcher when the result can be received.
+func (d *Dispatcher) askAhead(ctx context.Context, r route) <-chan routesAnswer {
+	result := make(chan routesAnswer, 1)
+	d.tasks.Go(func() {
+		answer := routesAnswer{asked: d.Clock.Mono(), err: errUnanswered}
+		// The Guard reports a crash, and the question is asked again.
+		_ = d.Guard.Run(ctx, crashguard.Work{Kind: "delivery", Tenant: r.tenant, Name: "routes"}, func(context.Context) error {
+			answer = d.askForRoutes(ctx, r)
+			return nil
+		})
+		result <- answer
+		d.Wake()
+	})
+	return result
+}
+
+// takeAnswerAhead takes in the result of a question ahead, if one has come. A failure uses up none of a resolution's own questions.
+func (h *shownTimer) takeAnswerAhead() {
+	select {
+	case answer := <-h.answerAhead:
+		h.answerAhead, h.checkAt = nil, answer.asked+repeatEvery
+		if answer.err == nil {
+			h.learn(answer)
+		} else if h.unansweredAhead++; h.unansweredAhead < statusTries {
+			h.checkAt = answer.asked + turnSlack
 		}
+	default:
+	}
+}
+
+// A routesAnswer is the result of one question for the routes.
+type routesAnswer struct {
+	statusReply
+	asked, arrived time.Duration
+	err            error
+}
+
+func (d *Dispatcher) askForRoutes(ctx context.Context, r route) routesAnswer {
+	asked := d.Clock.Mono()
+	status, err := d.Client.statusByAnyNode(ctx, r.destination, r.tenant)
+	return routesAnswer{status, asked, d.Clock.Mono(), err}
+}
+
+// learn takes in an answer, unless a later question has been answered. An Alertmanager that hides its routes is taken to have
+// what it last showed, or the defaults.
+func (h *shownTimer) learn(answer routesAnswer) {
+	if h.answered && answer.asked < h.answeredAt {
 		return
 	}
-	state.unanswered, state.answeredAt, state.answered = 0, mono, true
-	if status.Hidden {
+	h.unanswered, h.unansweredAhead, h.answeredAt, h.answered = 0, 0, answer.asked, true
+	if answer.Hidden {
 		return
 	}
-	state.longestTurn = status.LongestWait + turnSlack
-	if status.Uptime > 0 {
-		state.started, state.knowsStart = d.Clock.Mono()-status.Uptime, true
-		state.learnAt = mono + turnSlack
+	h.longestTurn = answer.LongestWait + turnSlack
+	if answer.Uptime > 0 {
+		h.started, h.knowsStart = answer.arrived-answer.Uptime, true
 	}
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -412,11 +414,13 @@ func openLatePage(t *testing.T, r *recorder) {
 		rulestate.Advance{Group: 1, Revision: 1, Window: start, Next: start + 1, Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}}})
 }
 
-func lead(ctx context.Context, r *recorder, a http.RoundTripper) {
-	NewDispatcher(DispatcherConfig{
+func lead(ctx context.Context, r *recorder, a http.RoundTripper) { dispatcherOf(r, a).Run(ctx) }
+
+func dispatcherOf(r *recorder, a http.RoundTripper) *Dispatcher {
+	return NewDispatcher(DispatcherConfig{
 		Client: clientOf(a), State: r.state, Log: r, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 		Now: func() int64 { return time.Now().UnixMilli() }, Expr: func(rulestate.RuleID) string { return "" },
-	}).Run(ctx)
+	})
 }
 
 // The leader changes just before the breach ends.
@@ -494,5 +498,91 @@ func TestALatePageGetsALongTurnFromANewLeaderThoughItsQuestionsWereOnceGivenUp(t
 		defer r.mu.Unlock()
 		require.NotEmpty(t, r.resolved)
 		require.Greater(t, r.resolved[0], 45*time.Minute, "it is resolved before its group's turn")
+	})
+}
+
+// fireOther has sendPage's group open a page of another alert, in its next window.
+func fireOther(t *testing.T, r *recorder, labels model.Labels, firedAt time.Time) {
+	alert := rulestate.Alert{Labels: labels, FiredAt: firedAt.UnixMilli()}
+	_ = r.Commit(t.Context(), rulestate.Advance{
+		Group: 1, Revision: 1, Window: r.state.Group(1).Next, Next: time.Now().UnixMilli(), Changes: []rulestate.Change{{Rule: 1, Put: []rulestate.Alert{alert}}},
+	})
+}
+
+// A late page has had its turn, and another alert begins to fire at each second of the questions about it.
+func TestAQuestionAheadThatHangsKeepsNoPageWaiting(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		a := &questioned{configured: configured{recorder: r}, until: time.Hour}
+		openLatePage(t, r)
+		d := dispatcherOf(r, a)
+		go d.Run(t.Context())
+		time.Sleep(maxShown)
+		for i := range 180 {
+			fireOther(t, r, model.FromStrings("alertname", "B", "host", strconv.Itoa(i)), time.Now())
+			d.Wake()
+			time.Sleep(time.Second)
+			pages := r.state.Pages("t")
+			require.Len(t, pages, i+2)
+			require.NotEmpty(t, pages[i+1].Deliveries, "a page that was opened %d s after the turn still waits", i)
+		}
+		require.NotZero(t, a.questions.Load())
+	})
+}
+
+// One late page still fires, and the questions about it have been given up. Another, which was over before it was sent,
+// comes due half a minute before the status is back.
+func TestALatePageGetsItsOwnQuestionsThoughThoseAboutAnotherWereGivenUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		const sent = 5 * time.Minute
+		openLatePage(t, r)
+		go lead(t.Context(), r, overloaded{configured{r, "route: {group_interval: 15m}"}, sent + maxShown + 30*time.Second, http.StatusServiceUnavailable})
+		time.Sleep(sent)
+		other := model.FromStrings("alertname", "B")
+		fireOther(t, r, other, r.began.Add(-30*time.Minute))
+		_ = r.Commit(t.Context(), rulestate.Advance{
+			Group: 1, Revision: 1, Window: r.state.Group(1).Next, Next: time.Now().UnixMilli() + 1, Changes: []rulestate.Change{{Rule: 1, Drop: []model.Labels{other}}},
+		})
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Greater(t, r.resolved[0]-sent, 15*time.Minute, "it is resolved before its group's turn")
+	})
+}
+
+// A counted Alertmanager counts the questions for its status.
+type counted struct {
+	http.RoundTripper
+	questions atomic.Int64
+}
+
+func (a *counted) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost {
+		a.questions.Add(1)
+	}
+	return a.RoundTripper.RoundTrip(r)
+}
+
+// Groups with a long interval open five alerts in every 5 s, for ten minutes, and all go on firing.
+func TestAStormOfPagesCostsOneQuestionAMinute(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		a := &counted{RoundTripper: restarted{r, time.Hour}}
+		go lead(t.Context(), r, a)
+		for group := range uint64(120) {
+			due := time.Now().Add(-20 * time.Second).UnixMilli()
+			alerts := make([]rulestate.Alert, 5)
+			for i := range alerts {
+				alerts[i] = rulestate.Alert{Labels: model.FromStrings("alertname", fmt.Sprint(group, "/", i)), FiredAt: due}
+			}
+			_ = r.Commit(t.Context(), rulestate.Define{Group: group + 1, Tenant: "t", Revision: 1, At: due, Next: due, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: group + 1, Revision: 1, Window: due, Next: due + time.Hour.Milliseconds(), Changes: []rulestate.Change{{Rule: 1, Put: alerts}}})
+			time.Sleep(5 * time.Second)
+		}
+		time.Sleep(10 * time.Minute)
+		assert.InDelta(t, 10, a.questions.Load(), 2)
 	})
 }

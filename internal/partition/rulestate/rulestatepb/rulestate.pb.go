@@ -1453,6 +1453,7 @@ type Asker struct {
 	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	At            int64                  `protobuf:"varint,3,opt,name=at,proto3" json:"at,omitempty"`
+	Over          bool                   `protobuf:"varint,4,opt,name=over,proto3" json:"over,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1506,6 +1507,13 @@ func (x *Asker) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *Asker) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
 }
 
 // Announce notes that one of Tidemark's own alerts fires, or that it is over. It needs cluster version 3.
@@ -2564,11 +2572,12 @@ const file_internal_partition_rulestate_rulestatepb_rulestate_proto_rawDesc = ""
 	"\tunchecked\x18\a \x03(\x04R\tunchecked\";\n" +
 	"\x05Stamp\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\bexternal\x18\x02 \x01(\fR\bexternal\"C\n" +
+	"\bexternal\x18\x02 \x01(\fR\bexternal\"W\n" +
 	"\x05Asker\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"d\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04over\x18\x04 \x01(\bR\x04over\"d\n" +
 	"\bAnnounce\x12D\n" +
 	"\fannouncement\x18\x01 \x01(\v2 .tidemark.rulestate.AnnouncementR\fannouncement\x12\x12\n" +
 	"\x04over\x18\x02 \x01(\bR\x04over\"\x9a\x01\n" +
