@@ -40,6 +40,7 @@ While such a partition lacks a block, its deletions stay in its state with their
 A second reader tried to make it give a point twice, and to give a deleted tenant's points to a new one of the same name. It did neither: see `TestASalvageAfterADoubtGivesAPointThatBothLogsTookOnce` and `TestASalvageAfterADoubtGivesNothingToATenantThatWasMadeAgain`. No salvage was run on real nodes.
 The serial number was at first recorded at every cluster version, which caused [D62](bug-d62-a-doubt-that-an-older-release-misread.md).
 Another second reader saw both tests of a kept deletion fail without that rule. By reading, a block that is lost for good holds deletions only until it is given up or expires.
+A leader that had yet to adopt its list could still salvage nothing, which is [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md).
 
 ## What failed first
 

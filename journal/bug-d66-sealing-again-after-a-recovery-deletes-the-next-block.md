@@ -21,3 +21,11 @@ A list that takes a new ID has no predecessors if the bucket shows that some log
 ## What it cost
 
 Nothing. With a listing that did not lag, the old ID's objects stayed before too.
+
+## How it was attacked
+
+Another second reader played 4,000 random histories in one process, with a program that was not kept. They had merges, changes of leader, stale saves, lagging listings, a `latest` that was set back or unreadable, failing reads, buckets that refuse what is missing, lost blocks, a finalized upgrade, and up to two recoveries. The points of each block were inferred from its times.
+Where the bucket had lost no block and sealing went on, no log lost a point of its own. Without a recovery, no replaced block stayed. The histories found three ways in which sealing stops: [D70](bug-d70-a-refused-block-stops-sealing.md), [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md) and [D72](bug-d72-no-salvage-from-a-list-of-another-id.md). With the first two fixed, 22 histories still ended without sealing, each with the error of a wrong bucket or of blocks that both lists lack. In 13 of them the bucket had lost a block. Of the other nine, five were read: in four a list of another ID had replaced the blocks, as in D72, and one had two recoveries and a leader that went back to blocks which the first had deleted.
+One history, which began at cluster version 7, lost a point of a log that had been given up. That log came from a recovery, had just taken a new ID, and was replaced in a second recovery before it had saved a list under that ID. Its earlier list was hidden by a later one of the same ID. A recovery does not keep what was never saved under a list's last ID.
+
+The first reader had suspected that blocks which a salvage names for the next version of the logged ID could be collected after a recovery to just that logged list. They are, if the recovered replica has its own files of those points, and has sealed them again. Otherwise they stay: see `TestARecoveryToJustBeforeASalvageKeepsTheOnlyCopyOfTheSalvagedPoints`.

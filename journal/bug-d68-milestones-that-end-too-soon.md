@@ -22,8 +22,12 @@ So milestones can begin too early only in a save that also sets `latest` back ov
 
 ## The tests
 
-`TestAStaleLeaderDoesNotBeginMilestonesBehindALaterList` and `TestALeaderThatHasYetToHearOfTheClusterVersionDoesNotTakeAFailedReadForAnIDWithoutMilestones` in `internal/shard` fail without the fix. No test shows the order of the two reads.
+`TestAStaleLeaderDoesNotBeginMilestonesBehindALaterList` and `TestALeaderThatHasYetToHearOfTheClusterVersionDoesNotTakeAFailedReadForAnIDWithoutMilestones` in `internal/shard` fail without the fix. `TestMilestonesDoNotBeginBehindAListThatWasSavedWhileThePointerWasRead` fails if the cluster version is read after `latest`.
 
 ## What it cost
 
 Before version 8, one more read of each save must get an answer.
+
+## How it was attacked
+
+A second reader took three real nodes with a folder for a bucket from the release of cluster version 7 to this one, back, forward again, and finalized the upgrade. There was no milestone before that last step. After each step, the restore of either release brought back every point from the bucket. A bucket that refuses what is missing did not stop a save in the [random histories](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md#how-it-was-attacked).

@@ -1423,7 +1423,7 @@ The fix of [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) adds objects t
 With milestones an unreadable `latest` leaves no doubt. So the tests of a doubt in `unreadable_pointer_test.go` now set the cluster version for every replica, where they set it for one or for none. Those that use `missAMergeInDoubt` run at version 7. Those that use `goBackWithoutThePointer`, `salvageWithoutThePointer` or `saveAsAStaleLeader`, and were not marked, run at versions 7 and 8. No demand has changed.
 
 A second reader agrees. Both checks leave out only the names that the last list must keep, so a milestone or a block that is left behind still fails them. Each test that was moved to version 7 needs a doubt, and those of `missAMergeInDoubt` also pass at version 8, except the one that demands that a deletion waits. `TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade` only shares a helper now.
-With the fix of [D69](bug-d69-an-unread-milestone-counts-as-absent.md), the restore's test of milestones moved into a helper and gained a second bucket. It demands the same.
+With the fix of [D69](bug-d69-an-unread-milestone-counts-as-absent.md), the restore's test of milestones moved into a helper and gained a second bucket. It demands the same. Another second reader agrees: the objects, the empty listing and both demands are unchanged, and the first bucket answers as the old one did.
 
 ## A restart beside a dead node, and a list
 

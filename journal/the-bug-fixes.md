@@ -115,6 +115,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
+| [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) | After a recovery, blocks that a list of another ID has replaced stay missing, and can stop sealing | Salvaging from a list that names this one's ID as a predecessor. It was found too late for such a change to be attacked |
 
 ### Remainders that no test shows
 

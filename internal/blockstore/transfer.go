@@ -242,7 +242,7 @@ func (b *Block) ConfirmUpload(ctx context.Context) error {
 	case errors.Is(err, fs.ErrNotExist):
 		return fmt.Errorf("%w: %s; check that every node has the same --bucket", ErrNotInBucket, b.Name)
 	case err != nil:
-		return fmt.Errorf("%w: looking for %s in the bucket: %v", ErrUnavailable, b.Name, err)
+		return fmt.Errorf("%w: looking for %s in the bucket: %w", ErrUnavailable, b.Name, err)
 	}
 	b.uploaded.Store(true)
 	return nil

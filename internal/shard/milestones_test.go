@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
+	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,8 +14,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
 // goBackBehindAStalePointer has the second replica's log go back by three versions, while the pointer names its own list and the
@@ -252,4 +256,200 @@ func TestABusyBucketIsNotTakenForOneThatRefusesWhatIsMissing(t *testing.T) {
 	b.busy = true
 	_, err := r[1].Garbage(t.Context())
 	require.ErrorIs(t, err, errPointerUnreadable)
+}
+
+func TestALogThatHasGoneBackSealsAgainThoughTheBucketRefusesWhatIsMissing(t *testing.T) {
+	old := loseAnUnadoptedList(t, release.Milestones, &laggingBucket{Bucket: secretiveBucket{emptyBucket()}})
+	keepTrying(t, old)
+	requireEveryBlock(t, old)
+}
+
+func TestALeaderWaitsForABlockThatIsListedAndMayNotBeRead(t *testing.T) {
+	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: ".block", err: refusal(http.StatusForbidden)}
+	r := replicasOn(t, flaky, flaky)
+	sealPeriod(t, 1, r...)
+	logged := r[1].logged
+	flaky.failing.Store(true)
+	_, err := lead(t, r[1], r[0])
+	require.ErrorIs(t, err, blockstore.ErrUnavailable)
+	require.Same(t, logged, r[1].logged)
+}
+
+func TestALeaderThatHadYetToAdoptItsListSalvagesAllItsBlocksAfterADoubt(t *testing.T) {
+	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
+		b := &badSector{Bucket: emptyBucket()}
+		lagging := &laggingBucket{Bucket: b}
+		old := loseAnUnadoptedList(t, version, lagging)
+		b.bad.Store(true)
+		for range maxPointerFailures + 1 {
+			if old.logged.ID == old.served.ID {
+				_, _ = lead(t, old)
+			}
+		}
+		require.NotEqual(t, old.served.ID, old.logged.ID)
+		lagging.frozen = nil
+		keepTrying(t, old)
+		requireEveryBlock(t, old)
+		require.Len(t, survivor{Shard: old.Shard}.times(t, "red", "kept"), 3)
+	}
+}
+
+// loseAnUnadoptedList returns an old replica that serves one block, has logged a second, and has a third period to seal. The lost
+// replicas have merged and deleted both blocks. The listing has yet to show anything of that but the deletion.
+func loseAnUnadoptedList(t *testing.T, version release.Version, lagging *laggingBucket) bucketUser {
+	r := replicasOn(t, lagging, lagging)
+	runAt(version, r...)
+	original, old := r[0], r[1]
+	endPeriodOf := func(period uint64, r ...bucketUser) {
+		for _, each := range r {
+			appendNamed(each.Shard, "red", longAgo+int64(period), "kept")
+			each.Cut(period)
+		}
+	}
+	for period := uint64(1); period <= 2; period++ {
+		require.NoError(t, old.Adopt(t.Context()))
+		endPeriodOf(period, r...)
+		_, err := lead(t, r...)
+		require.NoError(t, err)
+	}
+	replaceAndDelete(t, original, 0, 1)
+	lagging.frozen = map[string][]string{blockstore.PartitionFolder(0, 0): nil}
+	old.served.blocks[0].bytes.DropLocal()
+	endPeriodOf(3, old)
+	return old
+}
+
+// Finalizing the upgrade must not come between a leader's reading of the pointer and its writing of the first milestones.
+func TestMilestonesDoNotBeginBehindAListThatWasSavedWhileThePointerWasRead(t *testing.T) {
+	b := &slowRead{Bucket: emptyBucket()}
+	r := replicasOn(t, b, b)
+	runAt(release.Milestones-1, r...)
+	stale, leader := r[0], r[1]
+	sealPeriod(t, 1, r...)
+	require.NoError(t, stale.SaveList(t.Context(), nil))
+	require.NoError(t, leader.Adopt(t.Context()))
+	sealPeriod(t, 2, leader)
+	b.meanwhile = func() {
+		require.NoError(t, leader.SaveList(t.Context(), nil))
+		runAt(release.Milestones, r...)
+	}
+	require.NoError(t, stale.SaveList(t.Context(), nil))
+	require.Nil(t, b.meanwhile)
+	objects, err := stale.blocks.Objects(t.Context())
+	require.NoError(t, err)
+	require.NotContains(t, objects, stale.served.FirstMilestone())
+}
+
+// A slowRead calls a function once, between reading the pointer and answering.
+type slowRead struct {
+	bucket.Bucket
+	meanwhile func()
+}
+
+func (b *slowRead) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, err := b.Bucket.Get(ctx, name, offset, length)
+	if err != nil || b.meanwhile == nil || path.Base(name) != block.LatestListPointer {
+		return body, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(body)
+	meanwhile := b.meanwhile
+	b.meanwhile = nil
+	meanwhile()
+	return io.NopCloser(bytes.NewReader(data)), err
+}
+
+// A leader has gone back beyond a merge, and the next one salvages its own older blocks from the merged one. It names the copies for
+// the next version of the logged ID. The log is then recovered from a replica that lacks only that last list.
+func TestARecoveryToJustBeforeASalvageKeepsTheOnlyCopyOfTheSalvagedPoints(t *testing.T) {
+	for _, hasOwnFiles := range []bool{false, true} {
+		shared := emptyBucket()
+		r := replicasOn(t, shared, shared, shared)
+		first, salvager, old := r[0], r[1], r[2]
+		for period := uint64(1); period <= 2; period++ {
+			for _, each := range r {
+				appendNamed(each.Shard, "red", longAgo+int64(period), "kept")
+				each.Cut(period)
+			}
+			_, err := lead(t, r...)
+			require.NoError(t, err)
+		}
+		require.NoError(t, salvager.Adopt(t.Context()))
+		if !hasOwnFiles {
+			require.NoError(t, old.Adopt(t.Context()))
+		}
+		replaced := mergeAt(t, r, 0, 1)
+		saveAndCollect(t, first)
+		empty := &block.List{ID: 7, Version: first.logged.Version + 1, InBucket: true, Predecessors: first.logged.Lineage()}
+		require.NoError(t, publishTo(t, r)(t.Context(), empty.Encode()))
+
+		_, err := lead(t, salvager)
+		require.NoError(t, err)
+		copied := salvager.served.Blocks[0]
+		require.NotContains(t, replaced, copied.Name)
+		require.False(t, salvager.served.HasBuilt(copied))
+		saveAndCollect(t, salvager)
+
+		for range 5 {
+			_, _ = lead(t, old)
+			saveAndCollect(t, old)
+		}
+		if hasOwnFiles {
+			require.Len(t, survivor{Shard: old.Shard}.times(t, "red", "kept"), 2)
+			_, err = old.Garbage(t.Context())
+			require.NoError(t, err, "the recovered log has sealed those points again")
+		} else {
+			kept, err := old.blocks.HasObject(t.Context(), copied.Ref)
+			require.NoError(t, err)
+			require.True(t, kept, "the only copy of the salvaged points")
+		}
+	}
+}
+
+func saveAndCollect(t *testing.T, leader bucketUser) {
+	require.NoError(t, leader.SaveList(t.Context(), nil))
+	garbage, _ := leader.Garbage(t.Context()) // It fails while the bucket lacks a block.
+	for _, name := range garbage {
+		require.NoError(t, leader.DeleteGarbage(t.Context(), name))
+	}
+}
+
+func TestALogThatHasGoneBackSalvagesFromAListOfAnotherID(t *testing.T) {
+	if knownbug.Open(t, "D72", "the bucket lacks 2 of the partition's blocks") {
+		return
+	}
+	_, err := loseBlocksToAnotherID(t).Garbage(t.Context())
+	require.NoError(t, err)
+}
+
+func TestSealingGoesOnOnceBlocksThatAListOfAnotherIDHasReplacedAreGivenUp(t *testing.T) {
+	old := loseBlocksToAnotherID(t)
+	for _, m := range old.served.Blocks {
+		require.NoError(t, old.GiveUp(t.Context(), m.Name, publishTo(t, []bucketUser{old})))
+	}
+	keepTrying(t, old)
+	requireEveryBlock(t, old)
+}
+
+// loseBlocksToAnotherID returns an old replica that has tried to seal its third period. The lost replicas had merged both its
+// blocks, taken a new ID, and collected the lists of the old one. Nothing lags.
+func loseBlocksToAnotherID(t *testing.T) bucketUser {
+	shared := emptyBucket()
+	original := replicasOn(t, shared)[0]
+	r := []bucketUser{original}
+	sealPeriod(t, 1, r...)
+	sealPeriod(t, 2, r...)
+	require.NoError(t, original.SaveList(t.Context(), nil))
+	state, err := original.blocks.ReadRecord(t.Context(), original.served.ObjectName())
+	require.NoError(t, err)
+	blocks, dir := newBlockStore(t, vfstest.NewMemory(), shared)
+	old := bucketUser{Shard: openShard(t, New(Config{Blocks: blocks}), 0, dir, state)}
+	mergeAt(t, r, 0, 1)
+	c, logged := original.newCompaction(t.Context(), start, publishTo(t, r))
+	require.NoError(t, c.fork(c.lineage(logged)))
+	saveAndCollect(t, original)
+
+	endPeriod(3, start+10, old)
+	keepTrying(t, old)
+	return old
 }

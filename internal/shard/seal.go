@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
@@ -69,7 +70,7 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 	case behind && err == nil && c.served.InBucket:
 		// An earlier leader went back to a list that is older than the served one, and did not seal again.
 		err = c.fork(c.lineage(logged))
-	case behind && logged.InBucket && err != nil && !errors.Is(err, blockstore.ErrNotInBucket):
+	case behind && logged.InBucket && err != nil && !c.lacksBlockOf(logged, err):
 		return false, err
 	case behind && logged.InBucket:
 		err = c.sealAgain(logged)
@@ -87,6 +88,16 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		}
 	}
 	return err == nil, sh.reportDamage(err)
+}
+
+// lacksBlockOf reports whether the logged list could not be adopted because the bucket lacks one of its blocks. Some buckets refuse
+// to read what is missing, and then the listing must lack the block too.
+func (c *compaction) lacksBlockOf(logged *block.List, failure error) bool {
+	if !bucket.MayHideAbsence(failure) {
+		return errors.Is(failure, blockstore.ErrNotInBucket)
+	}
+	objects, err := c.listBucket(c.ctx)
+	return err == nil && slices.ContainsFunc(logged.Blocks, func(m *block.Meta) bool { return !c.served.Names(m.Name) && !slices.Contains(objects, m.Name) })
 }
 
 func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer) (*compaction, *block.List) {
@@ -253,10 +264,17 @@ func (c *compaction) sealAgain(logged *block.List) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
-		return c.rescue(logged)
+	if !slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
+		return c.publish(nil)
 	}
-	return c.publish(nil)
+	err := c.rescue(logged)
+	if errors.Is(err, errWrongBucket) && c.served.ID != logged.ID {
+		// The log may have left the served list's ID in doubt, and a later list of that ID has replaced every block.
+		if published, err := c.salvage(c.lineage(logged)); published || err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // lineage returns the predecessors for a list that takes the logged one's place under a new ID.
