@@ -27,4 +27,5 @@ A page may wait for a minute after its turn to be asked about. If the status sto
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found no fault. They ran 600 random histories with slow, failing and hanging questions and changes of leader under the race detector.
+They added `TestADispatcherStopsAtOnceThoughAQuestionAheadHangs`, which fails if the question outlives its leader. By reading, an answer belongs to the state of one tenant and URL, so it cannot be taken for another destination's.

@@ -25,4 +25,4 @@ The mark needs cluster version 8. Until then, a late page whose Alertmanager nev
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader read the fix and found no fault in it. Their comparison with the dispatcher from before the questions ahead had only one page in each history, and is on [W23's page](bug-w23-a-long-group-interval-outside.md#how-it-was-attacked).

@@ -27,4 +27,4 @@ While no leader lasts for 15 s, the askers stay, one at most for each tenant and
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader found no fault by reading. They saw the first test fail when an asker is given an age again, and the second when the leader removes none.

@@ -1459,7 +1459,10 @@ The new test is stricter for short intervals, but did not cover that. So the old
 
 With the fix of [W117](bug-w117-a-jump-of-time-forgets-the-askers.md), no date ends an asker. So `TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns` no longer demands that one is gone after a minute. It demands that a much later date removes no other asker, and that `over` removes only the one that it names.
 That askers do go is now shown by `TestAnAskerIsForgottenOnceItsLastResolutionCanNoLongerBeOnItsWay`. `TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes` reads them by the new method, and
-the body of `TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf` has become a helper. Both assert what they did. This has had no second reader.
+the body of `TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf` has become a helper. Both assert what they did.
+
+A second reader agrees with all three. The old demand, that a date ends an asker, was the bug itself. The snapshot test fails if a later date removes another asker, and if `over` removes a later question. The test of forgetting fails if the leader removes none.
+The test of the clock that is ahead no longer passes a date, but neither does the code that reads the askers. The helper's body is unchanged when the jump is zero.
 
 ## A page with a later start
 

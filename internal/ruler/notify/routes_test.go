@@ -478,6 +478,41 @@ func TestALatePageIsAskedAboutWhenItEndsThoughAQuestionAheadHasJustFailed(t *tes
 	}
 }
 
+// The status fails from before the page's turn until half a minute after the breach ends.
+func TestALatePageOutlastsALongGroupIntervalThoughItsStatusIsBackOnlyAfterItsEnd(t *testing.T) {
+	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
+		return
+	}
+	const lasts = 10 * time.Minute
+	a := &questioned{configured: configured{config: "route: {group_interval: 15m}"}, until: lasts + 30*time.Second}
+	require.GreaterOrEqual(t, lasts+resolvedAfter(t, 30*time.Minute, lasts, a), 15*time.Minute, "it is resolved before its group's turn")
+}
+
+// The first leader has read the routes. The status fails from the second one's first question until half a minute after the breach ends.
+func TestALatePageOutlastsALongGroupIntervalThatOnlyAnEarlierLeaderHasRead(t *testing.T) {
+	if knownbug.Open(t, "W23", "it is resolved before its group's turn") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		r := &recorder{state: rulestate.New(), began: time.Now()}
+		a := configured{r, "route: {group_interval: 15m}"}
+		openLatePage(t, r)
+		go func() {
+			first, cancel := context.WithTimeout(t.Context(), 8*time.Minute)
+			defer cancel()
+			lead(first, r, a)
+			lead(t.Context(), r, overloaded{a, 10*time.Minute + 30*time.Second, 0})
+		}()
+		evaluateUntil(t, r, r.began.Add(10*time.Minute))
+		time.Sleep(time.Hour)
+
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		require.NotEmpty(t, r.resolved)
+		require.Greater(t, r.resolved[0], 15*time.Minute, "it is resolved before its group's turn")
+	})
+}
+
 // The questions ahead are given up, and a later answer shows a long turn. The leader changes while the page is left firing,
 // and the new one's first question fails.
 func TestALatePageGetsALongTurnFromANewLeaderThoughItsQuestionsWereOnceGivenUp(t *testing.T) {
@@ -585,4 +620,24 @@ func TestAStormOfPagesCostsOneQuestionAMinute(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		assert.InDelta(t, 10, a.questions.Load(), 2)
 	})
+}
+
+// The leader stops at each second around the first questions ahead, which hang.
+func TestADispatcherStopsAtOnceThoughAQuestionAheadHangs(t *testing.T) {
+	for stop := maxShown; stop < maxShown+2*turnSlack; stop += time.Second {
+		bubble.Test(t, func(t *testing.T) {
+			r := &recorder{state: rulestate.New(), began: time.Now()}
+			openLatePage(t, r)
+			go evaluateUntil(t, r, r.began.Add(time.Minute/2+maxShown))
+			ctx, cancel := context.WithTimeout(t.Context(), stop)
+			defer cancel()
+			a := &questioned{configured: configured{recorder: r}, until: time.Hour}
+			lead(ctx, r, a)
+			assert.Equal(t, stop, time.Since(r.began))
+			if stop > maxShown+turnSlack {
+				assert.NotZero(t, a.questions.Load())
+			}
+			time.Sleep(time.Minute)
+		})
+	}
 }
