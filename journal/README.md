@@ -467,6 +467,9 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W97](bug-w97-a-recorder-that-has-gone-holds-a-reader.md): a recorder that had since gone held a reader that was behind, which missed a breach.
 - [W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md): a window that had waited asked for a group that was gone, and its rule failed.
 - [W99](bug-w99-results-stand-still-under-an-old-catalog.md): a rule's results stood still under a leader that had not learnt of the finalization, and a reader missed a breach.
+- [W111](bug-w111-a-later-recorder-holds-a-reader.md): a recorder that was made much later, and had gone, held a reader that was behind.
+- [W112](bug-w112-a-pause-in-a-slow-successors-input.md): a pause in the input of a slow successor paged, once its group had been made faster.
+- [W113](bug-w113-a-finished-revision-takes-its-interval.md) **(open)**: a reader that looks back misjudges a successor whose revision has been finished.
 - [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
 - [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 

@@ -29,6 +29,7 @@ Early evaluation does not ask, and leaves such windows to the usual one.
 ## What is left
 
 Until the upgrade is finalized, an alert can page up to five minutes too soon if all the series of the old rule were left out, another rule records the same metric, and the successor fails. The older nodes could not read what tells that from a rule that was only dropped.
+At any version, a reader that looks back can misjudge a successor whose group has been edited, which is [W113](bug-w113-a-finished-revision-takes-its-interval.md).
 
 ## The tests
 

@@ -13,7 +13,7 @@ The reader evaluated the slow group's rules together, by a function that gives u
 
 Each rule is evaluated by itself, in the form that it had at the time. The windows are counted only from the group's latest edit.
 Before that edit the group may have had a window, so the reader is held only for a series that the rule gives both at the gap's end and at the time that is read.
-A series that the rule no longer gives has really ended, and its absence may then page before the slow rule's next window.
+At first that was so after any edit. Since [W112](bug-w112-a-pause-in-a-slow-successors-input.md) it is only so if the group did have a window.
 
 ## The tests
 
@@ -26,3 +26,7 @@ In the five minutes after such a gap, a window from before a recorder's latest e
 ## What failed first
 
 The rules were evaluated in their newest form. An edit that gave a rule other series then held a reader that was behind, and a breach never paged.
+
+## How it was attacked
+
+This page said that a series which the rule no longer gives has really ended, so that its absence may page before the slow rule's next window. A second reader showed that such a page can be false, since the series may be back by that window. That is [W112](bug-w112-a-pause-in-a-slow-successors-input.md).

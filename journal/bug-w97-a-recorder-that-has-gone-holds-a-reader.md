@@ -24,3 +24,7 @@ The same queries as W96.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader found that a recorder which was made much later still held the reader once it had gone, which is [W111](bug-w111-a-later-recorder-holds-a-reader.md).

@@ -24,3 +24,8 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader looked for other panics, by reading only, and found none. Each group that is looked up comes from the graph of the same catalog, and has a revision. A step of a deleted tenant ends before its window.
+An empty answer to `alert.recordings` reads as rules without results, and an answer to `alert.gaps` may name a group that the catalog lacks.

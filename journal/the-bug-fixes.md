@@ -116,6 +116,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 | [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) | After a recovery, blocks that a list of another ID has replaced stay missing, and can stop sealing | Salvaging from a list that names this one's ID as a predecessor. It was found too late for such a change to be attacked |
+| [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has been edited since | Keeping a group's earlier intervals in the rule state. It is a new format, and the bug was found too late to have one attacked |
 
 ### Remainders that no test shows
 

@@ -46,6 +46,9 @@ func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rul
 	seen := map[rulestate.RuleKey]bool{}
 	isNew := func(key rulestate.RuleKey) bool { return !seen[key] }
 	listed := s.tenantGroups.entries[id].revisions
+	if listed[0].CreatedAt > at {
+		return nil
+	}
 	for i, source := range slices.Backward(listed) {
 		if (i > 0 && listed[i-1].EndedAt > at) || !slices.ContainsFunc(flowOf(s.cfg.Processors, source).RecordersOf(metric), isNew) {
 			continue
@@ -63,10 +66,30 @@ func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rul
 	return recorders
 }
 
+// hadWindow implements rules.Successors.HadWindow.
+func (s *step) hadWindow(id uint64, after, before int64) (had, known bool) {
+	listed := s.tenantGroups.entries[id].revisions
+	from := max(after+1, listed[0].CreatedAt)
+	if listed[0].UpdatedAt > from {
+		return false, false
+	}
+	for _, source := range listed {
+		g := rules.Group{Interval: flowOf(s.cfg.Processors, source).Interval}
+		if g.Interval == 0 {
+			return false, false // The revision is not valid.
+		}
+		if window := g.WindowFrom(id, from); !source.Superseded() || window < source.EndedAt {
+			return window < before, true
+		}
+		from = max(from, source.EndedAt)
+	}
+	return false, true
+}
+
 // successors returns what the step's window needs to know of the rules that may take over from others.
 func (s *step) successors() rules.Successors {
 	return rules.Successors{
-		Of: s.recordingsOf, Recorders: s.recordersOf, Graph: s.tenantGroups.graph(), Lateness: s.tenant.Settings.Lateness(),
+		Of: s.recordingsOf, Recorders: s.recordersOf, HadWindow: s.hadWindow, Graph: s.tenantGroups.graph(), Lateness: s.tenant.Settings.Lateness(),
 		EditedAt: func(id uint64) int64 { return s.tenantGroups.entries[id].source.UpdatedAt },
 	}
 }

@@ -374,3 +374,106 @@ func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testi
 		assert.Contains(t, w.runTo(600), "Busy", "a missed page")
 	})
 }
+
+// The later recorder begins after the breach, and is gone again by the time that the reader catches up.
+func TestARecorderThatWasMadeMuchLaterAndHasLeftHoldsNoReader(t *testing.T) {
+	for name, leave := range map[string]func(*world){
+		"its group is deleted": func(w *world) { w.delete("new") },
+		"its group is edited":  func(w *world) { w.load(`{name: new, interval: 20s, rules: [`+wholeRecorder+`]}`, 0) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				w := worldWithoutY(t, "50-900=1", recorderOfOther, busyAlert)
+				w.elect(1, 9, false)
+				w.delete("g")
+				w.runTo(420)
+				w.fail("headroom", false)
+				w.load(`{name: new, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+				w.runTo(500)
+				leave(w)
+				w.runTo(600)
+				w.elect(1, 1, false)
+				assert.Contains(t, w.runTo(900), "Busy", "a missed page")
+			})
+		})
+	}
+}
+
+// pagesAfterAPause returns those for the absence of host y, which has no load for a while between two windows of the slow group. With room its series
+// goes on through that time. The slow group is made faster after the second window, and the reader comes to the pause only then.
+func pagesAfterAPause(t *testing.T, full, behind bool, offset, others string) string {
+	w := newWorld(t, "http://a")
+	w.send(`other{host="z"} 0-1200=1`)
+	w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+	w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+	w.load(`{name: others, interval: 20s, rules: [`+others+`]}`, 0)
+	w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(load`+offset+`) unless count(each{host="y"}`+offset+`)', for: 30s}]}`, 1)
+	w.runTo(40)
+	window := int((w.nodes[0].replicas[0].state.Group(2).Next - w.epoch) / 1000)
+	w.send(fmt.Sprintf(`load{host="y"} %d-%d=1 %[2]d-%d=0 %[3]d-1200=1`, window+25, window+130, window+220))
+	w.runTo(window + 25)
+	w.fail("headroom", full)
+	pages := w.runTo(window + 90)
+	if behind {
+		w.elect(1, 9, false)
+	}
+	w.delete("g")
+	pages += w.runTo(window + 130)
+	w.fail("headroom", false)
+	pages += w.runTo(window + 330)
+	w.load(`{name: slow, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+	pages += w.runTo(window + 420)
+	w.elect(1, 1, false)
+	return pages + w.runTo(window+800)
+}
+
+func TestAReaderThatIsBehindWaitsForARecorderThatWasSlowThoughItsInputPaused(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			assert.NotContains(t, pagesAfterAPause(t, full, true, "", recorderOfOther), "False", "a false page when full is %v", full)
+		})
+	}
+}
+
+func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsInputPaused(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			assert.NotContains(t, pagesAfterAPause(t, full, false, " offset 6m", wholeRecorder), "False", "a false page when full is %v", full)
+		})
+	}
+}
+
+func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsMetricIsShared(t *testing.T) {
+	if knownbug.Open(t, "W113", "a false page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		assert.NotContains(t, pagesAfterAPause(t, true, false, " offset 6m", recorderOfOther), "False", "a false page")
+	})
+}
+
+// pagesAfterAnEditedSuccessor returns those of a reader that looks back at a breach. The metric's only series has ended with the gap.
+// The named group takes over, has windows all along, and is edited before the reader gets there.
+func pagesAfterAnEditedSuccessor(t *testing.T, others, successor string) string {
+	w := worldWithoutY(t, "50-230=1 230-900=0", others, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
+	w.load(`{name: `+successor+`, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+	w.delete("g")
+	w.runTo(500)
+	w.load(`{name: `+successor+`, interval: 10s, rules: [`+recorderOfY+`]}`, 0)
+	return w.runTo(890)
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterAnEditOfANewSuccessorWhoseSeriesHasEnded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		assert.Contains(t, pagesAfterAnEditedSuccessor(t, wholeRecorder, "new"), "Busy", "a missed page")
+	})
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded(t *testing.T) {
+	if knownbug.Open(t, "W113", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		assert.Contains(t, pagesAfterAnEditedSuccessor(t, recorderOfNone, "others"), "Busy", "a missed page")
+	})
+}

@@ -48,6 +48,8 @@ type Successors struct {
 	Recorders func(group uint64, metric string, at int64) []*Rule
 	// EditedAt returns when such a group's newest revision was made.
 	EditedAt func(group uint64) int64
+	// HadWindow reports whether such a group had a window between two times. That is not known once the catalog has finished a revision of that time.
+	HadWindow func(group uint64, after, before int64) (had, known bool)
 	// Graph has the groups that those functions know. A window that has waited has an older one.
 	Graph *Graph
 	// Lateness is how long after a rule has left another may be made, and still be handed its series.
@@ -92,7 +94,9 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 			case known.windowAfter(d.end, f.Interval) >= at:
 			case retired || known.windowAfter(w.successors.EditedAt(id), f.Interval) >= at:
 				// The state has neither the results of a rule that is gone, nor the interval from before an edit.
-				d.lasting = true
+				if d.lasting, err = w.mayHaveEnded(ctx, store, d, r.Results); err != nil {
+					return false, err
+				}
 			default:
 				continue
 			}
@@ -102,6 +106,22 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 		}
 	}
 	return false, nil
+}
+
+// mayHaveEnded reports whether a debt's group is taken to have had a window between its two times. If the catalog no longer
+// knows, a metric without any series is the only sign that it had none.
+func (w *Window) mayHaveEnded(ctx context.Context, store Store, d debt, results rulestate.Results) (bool, error) {
+	if results.From > d.end {
+		return true, nil // Its rule's first result was in such a window.
+	}
+	if had, known := w.successors.HadWindow(d.group, d.end, d.at); known {
+		return had, nil
+	}
+	stored, err := newestOf(ctx, store, d.metric, d.at)
+	if err != nil && !isFault(err) {
+		return false, err
+	}
+	return len(stored) > 0, nil
 }
 
 // windowAfter returns the first window after a time, of a group with the given interval.
