@@ -207,6 +207,35 @@ func TestNoReaderPagesForAGapThatNoSurvivorOfARecoveryHas(t *testing.T) {
 	}
 }
 
+// The partition forgets two holes of one metric, from 300 s to 900 s and at 2,400 s. The breach is between them, and its reader is behind.
+func TestABreachBetweenTwoForgottenGapsPagesAfterARecovery(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		w.send(`costly{host="a"} 0-2000=1 2000-2300=9 2300-3000=1`)
+		w.loadSlowly("reader", `{alert: High, expr: sum(holed) > 5}`)
+		saved := w.copyOfCatalog()
+		w.loadSlowly("g", holedRecorder)
+		w.makeHole(300)
+		w.load(`{name: new, interval: 2m, rules: [`+holedRecorder+`]}`, 0)
+		w.delete("g")
+		w.runTo(1800)
+		w.elect(1, 9, false)
+		w.runTo(2500)
+		at, version := w.epoch+2_400_000, w.RulesVersion()
+		hole := rulestate.Change{Rule: 1, Gap: rulestate.Gap{From: at, To: at, Cause: at, Metric: "holed"}}
+		for _, n := range w.nodes {
+			n.replicas[0].state.Apply(rulestate.Entry(
+				rulestate.Define{Group: 98, Tenant: w.tenant.ID, Catalog: version, Revision: 1, Next: 1, Rules: []rulestate.RuleKey{1}},
+				rulestate.Advance{Group: 98, Revision: 1, Window: 1, Next: 2, Changes: []rulestate.Change{hole}},
+				rulestate.Remove{Group: 98, Catalog: version, Expect: 2, FormerGaps: true}))
+		}
+		w.fillFormerGaps(version)
+		w.reviveCatalog(saved)
+		w.elect(1, 1, false)
+		assert.Contains(t, w.runTo(2900), "High", "a missed page")
+	})
+}
+
 // The hole lasts from 300 s to 900 s. Its gap is merged with one of another metric, from 1,900 s to 2,400 s, and the breach is in that time.
 func TestABreachPagesThoughAnOlderGapOfItsMetricIsMergedWithAnother(t *testing.T) {
 	if knownbug.Open(t, "W92", "a missed page") {

@@ -90,6 +90,7 @@ type Catalog interface {
 	FinishRuleRevisions(ctx context.Context, finish catalog.FinishRevisions) error
 	DroppedGaps(tenant string) []catalog.DroppedGap
 	GapsAwaited() []model.Partition
+	RevivedFrom() uint64
 	RulesVersion() uint64
 }
 
