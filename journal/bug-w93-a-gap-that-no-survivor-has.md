@@ -15,14 +15,22 @@ The gap was in two places, the catalog and the partition, and both have lost it.
 
 The survivors have just what they would if a sender had written the metric and really missed those points, for which the page is owed. A partition that has forgotten gaps knows that it has, but not of which tenants, metrics or times.
 
-It could keep more, but any bound only moves the limit, since gaps do not expire. Beyond it, a false page can only be traded for lost ones. The partition knows the catalog version up to which it has forgotten, so it could tell when a revived copy is too old.
-But it would then have to hold the readers of every metric, also of those that senders write, and in all of its tenants, for one tenant's edits. A summary of the forgotten gaps for each tenant would lose fewer pages, as the merged gaps of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) do. That is a new format, and was not built.
-Two other ways to lose such a gap were mended, a long name and a large group that is removed before the handover. W57's page has them.
+It could keep more, but gaps do not expire and its room must have a bound. So beyond any bound it keeps two histories alike, of which one has a hole in some metric at some time and the other has none.
+The stored points can be the same too, since a series that was left out leaves none. A count that is too low there must not page in the first, and is owed a page in the second. A false page can only be traded for a lost one.
 
-## The test
+## What was tried
 
-`TestNoReaderPagesForAGapThatNoSurvivorOfARecoveryHas`, in `internal/ruler`, has both cases and is marked as expected to fail.
+We built that trade. A partition merged each gap that it forgot into one span for its tenant and metric, and beyond 64 metrics into one for all of the tenant's. A revived catalog kept the version of its copy, and got only the spans with a gap that it might lack.
+The commit is "rulestate: try summarizing each tenant's forgotten gaps for a revived catalog (W93)", and the next takes it back.
+
+In the simulated world the forgotten gap then paged no more. But a breach between two forgotten holes of one metric never paged, which it does without the summary. Beyond its 64 metrics the summary would also hold the readers of what senders write.
+The merged gaps of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) make that trade, but in a cluster that has had no fault. Here it would follow a recovery, after which an operator can silence the alerts with long ranges, and cannot get back a page that never came.
+So we stopped there. The attempt had neither its place in the snapshots nor a cluster version, and ran on no real node.
+
+## The tests
+
+`TestNoReaderPagesForAGapThatNoSurvivorOfARecoveryHas`, in `internal/ruler`, has both cases and is marked as expected to fail. `TestABreachBetweenTwoForgottenGapsPagesAfterARecovery` is the other side, and misses its page with the summary.
 
 ## How it was attacked
 
-A second reader agreed that nothing can be done for a partition that has lost its state. For the bound of 2,048, the argument shows only that no fix is complete. The summary would rule out the false page there, so that half is unbuilt rather than impossible.
+A second reader agreed that nothing can be done for a partition that has lost its state. For the bound of 2,048 they held that a summary was unbuilt rather than impossible, and a third reader then made the attempt above.

@@ -1517,7 +1517,9 @@ The test that went demanded what the marked one does, for more offsets and more 
 
 ## Deleting a held group before an upgrade is finalized
 
-With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable. This has yet to have a second reader.
+With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable.
+
+A second reader agrees. The old case demanded the very answer that lost the pages. The new test has the same held group, for the group and for its namespace, and also checks that a refused deletion leaves the group and that a taken one removes it. The eight other cases are unchanged.
 
 ## A host that is silent through a run of restarts
 

@@ -61,7 +61,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
 | [W54](bug-w54-an-overwritten-label-delays-a-resolution.md) | A hole with another series in it, and one without | Resolving at once. That ended a true page |
 | [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | Which of its metrics had a hole at which time, once a tenant has more gaps than the catalog has room for | Forgetting the oldest, as before version 7. That paged falsely |
-| [W93](bug-w93-a-gap-that-no-survivor-has.md) | A recorder's hole of which no survivor of a recovery knows, and points that a sender really missed | |
+| [W93](bug-w93-a-gap-that-no-survivor-has.md) | A recorder's hole of which no survivor of a recovery knows, and points that a sender really missed | A summary of each tenant's forgotten gaps. It lost the page of a breach between two of them |
 | [K10](bug-k10-slow-clock-alone.md) | A slow node, and a fast sender | |
 | [K19](bug-k19-wrong-date-that-nobody-contradicts.md) | A date that leaps for everybody, and a long stop | |
 | [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md) | A client that has stepped and means the present, and one that plans a silence for that time | |

@@ -19,9 +19,8 @@ import (
 const methodGaps rpc.Method = "alert.gaps"
 
 type gapsRequest struct {
-	Partition   model.Partition `json:"partition"`
-	Tenant      string          `json:"tenant"`
-	RevivedFrom uint64          `json:"revived_from"`
+	Partition model.Partition `json:"partition"`
+	Tenant    string          `json:"tenant"`
 }
 
 // ruleGaps are the gaps of one recording rule.
@@ -52,7 +51,7 @@ func (s *step) askForLostGaps(ctx context.Context, p model.Partition) (lost []ca
 	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
 	defer cancel()
 	answer, ok := scatter.First(ctx, s.cfg.Catalog.Replicas(p), 0, func(ctx context.Context, node rpc.NodeID) ([]ruleGaps, error) {
-		return rpc.CallJSON[[]ruleGaps](ctx, s.cfg.Network, node, rpc.Read, methodGaps, gapsRequest{p, s.tenantID, s.cfg.Catalog.RevivedFrom()})
+		return rpc.CallJSON[[]ruleGaps](ctx, s.cfg.Network, node, rpc.Read, methodGaps, gapsRequest{p, s.tenantID})
 	})
 	if !ok {
 		return nil, false
@@ -78,7 +77,7 @@ func (s *Scheduler) serveGaps(ctx context.Context, _ rpc.NodeID, request gapsReq
 		return nil, err
 	}
 	// A gap that leaves its group meanwhile is found among the former ones.
-	for _, f := range slices.Concat(namedGaps(r.Rules()), r.Rules().AllFormerGaps(), r.Rules().SummariesAfter(request.RevivedFrom)) {
+	for _, f := range append(namedGaps(r.Rules()), r.Rules().AllFormerGaps()...) {
 		if f.Tenant == request.Tenant && f.Gap.Metric != "" && !s.isOfWrongDate(f.Gap.End()) {
 			answer = append(answer, ruleGaps{f.Rule.Group, f.Rule.Key, partsOf(f.Gap)})
 		}

@@ -104,7 +104,6 @@ func (w *world) copyOfCatalog() catalog.Snapshot {
 func (w *world) reviveCatalog(from catalog.Snapshot) {
 	from.Versions.Current, from.InitialCluster.Cluster.Partitions = release.FormerGaps, partitions
 	s := from.Restarted(1)
-	w.revivedFrom.Store(from.Version)
 	w.mu.Lock()
 	w.awaited = s.GapsAwaited
 	w.version, w.groups, w.superseded, w.dropped = s.Version, s.RuleGroups[w.tenant.ID], s.Superseded[w.tenant.ID], s.Tenants[w.tenant.ID].DroppedGaps

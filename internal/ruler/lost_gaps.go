@@ -78,7 +78,6 @@ func (s *Scheduler) handOverLostGaps(ctx context.Context) {
 		if slices.Contains(awaited, p) {
 			// Until the handover, groups keep the gaps of rules that the catalog lacks.
 			lost = slices.DeleteFunc(namedGaps(r.Rules()), s.isListed)
-			lost = append(lost, r.Rules().SummariesAfter(s.cfg.Catalog.RevivedFrom())...)
 		}
 		if s.handOver(ctx, r.Rules(), lost) == nil && slices.Contains(awaited, p) {
 			handed = append(handed, p)

@@ -90,7 +90,6 @@ type Catalog interface {
 	FinishRuleRevisions(ctx context.Context, finish catalog.FinishRevisions) error
 	DroppedGaps(tenant string) []catalog.DroppedGap
 	GapsAwaited() []model.Partition
-	RevivedFrom() uint64
 	RulesVersion() uint64
 }
 

@@ -39,13 +39,12 @@ const (
 
 // A world is three real schedulers and all that they depend on, simulated, for one tenant.
 type world struct {
-	revivedFrom atomic.Uint64
-	stateBytes  int
-	t           *testing.T
-	epoch       int64
-	tenant      *tenant.Tenant
-	nodes       [nodes]*node
-	pager       tenantPager
+	stateBytes int
+	t          *testing.T
+	epoch      int64
+	tenant     *tenant.Tenant
+	nodes      [nodes]*node
+	pager      tenantPager
 
 	mu         sync.Mutex
 	groups     []*catalog.RuleGroup
@@ -312,8 +311,6 @@ func (w *world) FinishRuleRevisions(_ context.Context, finish catalog.FinishRevi
 	w.dropped = slices.Concat(w.dropped, finish.Gaps)
 	return nil
 }
-
-func (w *world) RevivedFrom() uint64 { return w.revivedFrom.Load() }
 
 func (w *world) GapsAwaited() []model.Partition {
 	w.mu.Lock()

@@ -128,8 +128,3 @@ func gapBytes(gaps ...DroppedGap) (bytes int) {
 	}
 	return bytes
 }
-
-// RevivedFrom returns the version of the copy that was last revived.
-func (c *Catalog) RevivedFrom() uint64 {
-	return read(c, func(s *state) uint64 { return s.RevivedFrom })
-}

@@ -127,9 +127,6 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted.Superseded = s.supersededAfterRestart()
 	restarted.UnconfirmedRetentions = s.Versions.Current >= release.UnconfirmedRetentions
 	restarted.GapsAwaited = s.gapsAwaitedAfterRestart()
-	if s.Versions.Current >= release.AskedGaps {
-		restarted.RevivedFrom = s.Version
-	}
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {
 		groups = slices.Clone(groups)

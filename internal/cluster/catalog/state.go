@@ -52,8 +52,6 @@ type Snapshot struct {
 	UnconfirmedRetentions bool `json:"unconfirmed_retentions,omitempty"`
 	// GapsAwaited, from release.FormerGaps on, are the partitions that have yet to hand a revived catalog the gaps which it lacks. It is immutable.
 	GapsAwaited []model.Partition `json:"gaps_awaited,omitempty"`
-	// RevivedFrom is the version of the copy that was last revived.
-	RevivedFrom uint64 `json:"revived_from,omitempty"`
 	// Versions says which formats the nodes may write. It has nothing to do with Version, which counts changes.
 	Versions Versions `json:"cluster_version"`
 }

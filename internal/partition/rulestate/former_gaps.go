@@ -60,7 +60,6 @@ func (s *State) rememberGaps(before, after *Group, catalog uint64) {
 	all := s.allFormerGaps()
 	for _, f := range all[:max(0, len(all)-MaxFormerGaps)] {
 		s.forgetFormerGap(f.Rule)
-		s.summarize(f)
 		s.gapsForgottenAt = max(s.gapsForgottenAt, f.Catalog)
 	}
 }
@@ -109,51 +108,4 @@ func (s *State) formerGapsToProto() []*rulestatepb.FormerGap {
 
 func formerGapFromProto(m *rulestatepb.FormerGap) FormerGap {
 	return FormerGap{Rule: RuleID{m.Group, RuleKey(m.Rule)}, Tenant: m.Tenant, Gap: gapFromProto(m.Gap), Catalog: m.Catalog}
-}
-
-const (
-	// maxSummarized bounds the metrics that a tenant's summary tells apart.
-	maxSummarized = 64
-	// EveryMetric is the name of a summary that stands for all others.
-	EveryMetric = "\xff"
-)
-
-// summarize merges a forgotten gap into the one span that its tenant has for its metric.
-func (s *State) summarize(f FormerGap) {
-	if f.Gap.Metric == "" {
-		return
-	}
-	spans := s.summaries[f.Tenant]
-	if spans == nil {
-		spans = map[string]FormerGap{}
-		s.summaries[f.Tenant] = spans
-	}
-	name := f.Gap.Metric
-	if _, known := spans[name]; !known && len(spans) >= maxSummarized {
-		name = EveryMetric
-	}
-	sum, known := spans[name]
-	if !known {
-		sum = FormerGap{Tenant: f.Tenant, Gap: Gap{From: f.Gap.From, Metric: name}}
-	}
-	sum.Rule.Group, sum.Catalog = max(sum.Rule.Group, f.Rule.Group), max(sum.Catalog, f.Catalog)
-	for gap := range f.Gap.All {
-		g := &sum.Gap
-		g.From, g.To, g.Cause, g.Interval = min(g.From, gap.From), max(g.To, gap.End()), max(g.Cause, gap.Cause), max(g.Interval, gap.Interval)
-	}
-	spans[name] = sum
-}
-
-// SummariesAfter returns the spans with a forgotten gap that a copy of the catalog may lack, given its version.
-func (s *State) SummariesAfter(version uint64) (all []FormerGap) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, spans := range s.summaries {
-		for _, f := range spans {
-			if f.Catalog > version {
-				all = append(all, f)
-			}
-		}
-	}
-	return all
 }

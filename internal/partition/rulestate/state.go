@@ -214,8 +214,6 @@ type State struct {
 	// formerGaps are by group and rule. See former_gaps.go.
 	formerGaps      map[uint64]map[RuleKey]FormerGap
 	gapsForgottenAt uint64
-	// summaries are by tenant and metric.
-	summaries map[string]map[string]FormerGap
 }
 
 // New returns an empty rule state.
@@ -223,7 +221,6 @@ func New() *State {
 	return &State{
 		groups: map[uint64]*Group{}, ahead: map[uint64]*Ahead{}, formerGaps: map[uint64]map[RuleKey]FormerGap{},
 		outbox: outbox{pages: map[string]map[uint64]*Page{}}, announcements: map[string]Announcement{},
-		summaries: map[string]map[string]FormerGap{},
 	}
 }
 
@@ -270,7 +267,6 @@ func (s *State) DeleteTenant(tenant string, catalog uint64) {
 	}
 	maps.DeleteFunc(s.announcements, func(_ string, a Announcement) bool { return a.Tenant == tenant })
 	delete(s.outbox.pages, tenant)
-	delete(s.summaries, tenant)
 	s.askers = slices.DeleteFunc(s.askers, func(a Asker) bool { return a.Tenant == tenant })
 	for _, f := range s.allFormerGaps() {
 		if f.Tenant == tenant {

@@ -271,7 +271,6 @@ func (l *life) RuleRevisions(id string) []*catalog.RuleGroup                    
 func (l *life) RuleRevisionsAt(p model.Partition) []*catalog.RuleGroup             { return l.RuleGroupsAt(p) }
 func (l *life) FinishRuleRevisions(context.Context, catalog.FinishRevisions) error { return nil }
 func (l *life) GapsAwaited() []model.Partition                                     { return nil }
-func (l *life) RevivedFrom() uint64                                                { return 0 }
 func (l *life) DroppedGaps(string) []catalog.DroppedGap                            { return nil }
 
 func (w *world) describe() (text string) {
