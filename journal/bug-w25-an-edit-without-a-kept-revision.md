@@ -87,4 +87,5 @@ A third saw both tests for a group that never ran fail without its fix. They wro
 A fourth read the list of removals and the refusal, and marked the tests of a deletion and of a forgotten removal. The refusal stops no write, query or alert, which is what an upgrade promises, and an edit could already get 503.
 But a group that is too slow ever to catch up counts as catching up, so the edit that would cure it is refused until the upgrade is finalized. It can still be deleted, now by force, and sent again, and the refusal says so. They ran no node of 0.1.0.
 
-The refusal of deletions came after that, and has not been attacked.
+A fifth attacked the refusal of deletions, on one real node with a folder of 0.1.0, and found no fault. `tidemark rules apply` deleted a group that was on time. While an upload hung it stopped at the deletion with the refusal.
+The namespace got 503 too, a missing group 404, and a forced deletion 202. A tenant whose groups were held could still be deleted. An upload that is cut off goes on holding for its retry, and the refusal lasts as long. They ran no node of 0.1.0.

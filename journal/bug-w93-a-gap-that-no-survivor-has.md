@@ -24,7 +24,7 @@ We built that trade. A partition merged each gap that it forgot into one span fo
 The commit is "rulestate: try summarizing each tenant's forgotten gaps for a revived catalog (W93)", and the next takes it back.
 
 In the simulated world the forgotten gap then paged no more. But a breach between two forgotten holes of one metric never paged, which it does without the summary. Beyond its 64 metrics the summary would also hold the readers of what senders write.
-The merged gaps of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) make that trade, but in a cluster that has had no fault. Here it would follow a recovery, after which an operator can silence the alerts with long ranges, and cannot get back a page that never came.
+The merged gaps of [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) make that trade, since nothing warns an operator of them. Here it would follow a recovery, after which the operator can silence the alerts with long ranges, and cannot get back a page that never came.
 So we stopped there. The attempt had neither its place in the snapshots nor a cluster version, and ran on no real node.
 
 ## The tests
