@@ -32,7 +32,7 @@ All other windows have the old limit. The change is [on the list](changed-fault-
 
 ## The tests
 
-`longRestarts` has six forged records. One is just within the new limit. The others must still fail: one is 2 s later, and in the rest the host is back, had stopped long before, stopped only afterwards, or a horizon has passed between two restarts.
+`longRestarts` has seven forged records. One is just within the new limit. The others must still fail: one is 2 s later, and in the rest the host is back, had stopped long before, stopped only afterwards or with an earlier run, or a horizon has passed between two restarts.
 
 Two of the failed records were judged again, and the new check finds nothing in them. One is that of a whole run, which kept every other promise.
 The same command was then played once more with the new check, and kept every promise. Its slowest window was 197 s late.
@@ -43,8 +43,8 @@ Nothing in Tidemark. An operator who wants quicker aggregates during an upgrade 
 
 ## What failed first
 
-Nothing.
+At first a host that had stopped with any earlier restart, however long ago, excused its tenant in every later run of restarts. Now it must have stopped with a restart of the same run.
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader found that, and tightened the check. [Their verdict](changed-fault-tests.md#a-host-that-is-silent-through-a-run-of-restarts) is that the old limit was wrong for these windows.

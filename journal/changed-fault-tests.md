@@ -1524,4 +1524,15 @@ A second reader agrees. The old case demanded the very answer that lost the page
 ## A host that is silent through a run of restarts
 
 `disturbed` demanded that no window be more than a horizon and one evaluation late in a rolling restart, however long that went on. For a tenant with a host that stopped with a restart, that demands the false page of [F14](bug-f14-failure-at-every-try.md) ([C57](bug-c57-late-pages-in-a-long-upgrade.md)).
-For such a tenant alone, the same time now counts from the last restart in a row that found the host silent. Every other window has the old limit, and the old forgeries are unchanged. So are the seeds, the load and the timing. No second reader has checked this yet.
+For such a tenant alone, the same time now counts from the last restart in a row that found the host silent. Every other window has the old limit, and the old forgeries are unchanged. So are the seeds, the load and the timing.
+
+A second reader finds that **the old limit was wrong, and that the new one was too loose.** They tightened it.
+
+- The log of such a host is that of a live sender whose every try meets a restart. The brief lets an alert be delayed, and never lets it fire on late data, so no limit that ignores the later restarts can be kept.
+- No frozen promise is broken. G17 is about writes. R16 gives a dead host one horizon, or ten minutes after a node is lost, and these windows took 197 s at most. At 18c2b0d the guides said that a new failure prolongs earlier troubles, and that with one fault after another pages are later than their targets.
+- But at 18c2b0d the guide to operating also said "about 25 seconds for each node", and `disturbed` allowed one evaluation. Those went with the fix of F14, and this is more of the same cost.
+- The excuse covers all of the tenant's racks. That is needed, since a silent sender may hold a new series of any aggregate.
+- It also covered a host that had stopped with an earlier run of restarts, and had long been given up. It no longer does. The forgery "the host stopped with an earlier run of restarts" got past the check before, and is caught now.
+- No run of CI is judged differently. This limit applies only at true speed, and CI plays its rolling restarts five times as fast.
+
+The tightened check finds nothing in one of the failed records, whose slowest window was 192 s late. The tightening only takes an excuse away, and has had no reader of its own.

@@ -282,7 +282,7 @@ func wrongRestarts() []forgery {
 }
 
 // longRestarts have nodes restart for 5 s each, at some seconds after the last scrape of a host that is then silent for
-// over 140 s. The first window of that host's rack to be due after the first restart comes at some second too.
+// over 140 s. The first window of that host's rack to be due after the first restart in the list comes at some second too.
 func longRestarts() []forgery {
 	restarting := func(comes time.Duration, restarts ...time.Duration) func(*story) {
 		return func(s *story) {
@@ -316,6 +316,7 @@ func longRestarts() []forgery {
 		{"the host had stopped long before the first", restarting(226, 63, 100), breaks(check.Disturbed)},
 		{"the host stopped after the first", restarting(226, -40, 10, 55, 100), breaks(check.Disturbed)},
 		{"a horizon has passed between two", restarting(226, -5, 130), breaks(check.Disturbed)},
+		{"the host stopped with an earlier run of restarts", restarting(258, 95, 135, -5), breaks(check.Disturbed)},
 	}
 }
 

@@ -33,22 +33,35 @@ func (fs *faults) noteRestart(f record.Fault, now time.Duration) {
 // owedInRestarts returns the time by which a tenant's window must have been evaluated.
 func (c *Checker) owedInRestarts(tenant int, window int64) time.Duration {
 	due := c.w.Offset(window) + c.w.Lateness
-	from := due
-	for _, r := range c.faults.restarts {
-		if r.began < from+c.w.Horizon && c.hasStrandedHost(tenant, due, r.began) {
+	from, run := due, c.runOfRestarts(due)
+	for _, r := range run {
+		if c.hasStrandedHost(tenant, run, due, r.began) {
 			from = max(from, cmp.Or(r.ended, c.now))
 		}
 	}
 	return from + c.w.Horizon + c.w.Interval + heartbeatAndDelivery
 }
 
-// hasStrandedHost reports whether one of a tenant's hosts has been silent until a time, ever since it stopped with a restart that began before another.
-func (c *Checker) hasStrandedHost(tenant int, before, until time.Duration) bool {
+// runOfRestarts returns the last restarts in a row that began before a time. Each began within a horizon of the end of the one before.
+func (c *Checker) runOfRestarts(before time.Duration) (run []restart) {
+	for _, r := range c.faults.restarts {
+		switch {
+		case len(run) > 0 && r.began < cmp.Or(run[len(run)-1].ended, c.now)+c.w.Horizon:
+			run = append(run, r)
+		case r.began < before:
+			run = []restart{r}
+		}
+	}
+	return run
+}
+
+// hasStrandedHost reports whether one of a tenant's hosts has been silent until a time, ever since it stopped with a restart of the run that began before another.
+func (c *Checker) hasStrandedHost(tenant int, run []restart, before, until time.Duration) bool {
 	for _, rack := range c.w.Tenants[tenant].Racks {
 		for host := c.w.Racks[rack].From; host < c.w.Racks[rack].To; host++ {
 			last, silent := c.w.SilentSince(host, c.w.Clock(until))
 			stopped := c.w.Offset(last)
-			if silent && slices.ContainsFunc(c.faults.restarts, func(r restart) bool {
+			if silent && slices.ContainsFunc(run, func(r restart) bool {
 				return r.began < before && r.began-stoppedBefore <= stopped && stopped <= cmp.Or(r.ended, c.now)+stoppedAfter
 			}) {
 				return true
