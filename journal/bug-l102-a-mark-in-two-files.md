@@ -29,4 +29,4 @@ The node tried again to remove the file whenever it saved its peers file. A proc
 
 ## How it was attacked
 
-A second reader found those two by reading, and mended them. They saw the first in the test of one node's files, and ran no restored process. Both changes can only keep a disk that would have been discarded. They have had no reader of their own.
+A second reader found those two by reading, and mended them. They saw the first in the test of one node's files, and ran no restored process. Both changes can only keep a disk that would have been discarded. A third reader found nothing more, and ran the tests with real processes of restored first nodes and of copies of running disks. All passed.

@@ -33,7 +33,8 @@ At first a leader remembered the last 64. If more senders than that were refused
 
 ## How it was attacked
 
-A second reader found that, on a fake clock, and mended it. Their change has had no reader of its own. The list stayed within its bound through 4,000 refusals.
+A second reader found that, on a fake clock, and mended it. The list stayed within its bound through 4,000 refusals.
+A third reader read that change. If the older half is full of writes that never come again, over 32 senders that retry in turn go unrecognised until it has aged, which takes ten minutes. They are refused meanwhile, and nothing is lost.
 
 The rest they only read. Only a tenant that has deleted series gets a list, and a refusal walks no other tenant's. The longer wait holds no lock, and the places for deletions are counted for each tenant. So a sender can slow only its own tenant's deletions, to 9 s each, until half an hour after its last refusal.
 Senders that share a timestamp can make a pause look too short, but that never shortens a wait that has begun.
