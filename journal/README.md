@@ -329,6 +329,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) **(open)**: a short-lived pod that met only one node is awaited as if it knew no other.
 - [F36](bug-f36-short-outages-held-every-tenant-for-good.md): short outages in a row, which a tenant can feign, held every tenant for good.
 - [F43](bug-f43-a-second-restart-ended-a-run.md): a node that restarted twice in a row ended the wait for a sender, though other nodes went on restarting.
+- [F44](bug-f44-a-crash-loop-held-a-dead-host-again.md): one node in a crash loop held a dead host's page again, after the fix of F43.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.
 - [F16](bug-f16-direct-writer-after-a-start.md): one direct writer hid an outage of the load balancer after a restart of the cluster.
 - [H1](bug-h1-open-roll-silenced-others.md): an open roll silenced other hosts.

@@ -15,7 +15,7 @@ Together, these cut every run at a node that ended twice. A sender was then awai
 
 ## The fix
 
-From cluster version 8, a new loss may count from the time of any of the latest losses that are all still in their last horizon (`State.lastSilentSince`). Those hold what it would hold, so it brings nothing back.
+From cluster version 8, the loss of another node may count from the time of any of the latest losses that are all still in their last horizon (`State.lastSilentSince`). Those hold what it would hold, so it brings nothing back.
 Replicas of both releases must keep the same state, so the earlier rule applies until an upgrade is finalized.
 
 ## The tests
@@ -31,8 +31,11 @@ A host that dies in such a run pages a horizon after its last restart, as it doe
 
 ## What failed first
 
-Nothing.
+At first a further loss of the same node could go on with the run too, which was [F44](bug-f44-a-crash-loop-held-a-dead-host-again.md).
 
 ## How it was attacked
 
-No second reader has attacked it.
+A second reader found F44. They also played 1,500 random histories of stops, kills, pauses and outages on a fake clock, and the tenant's watermark never went back.
+In about 120 of them, with the fix or without it, a later failure made a silent series wait again. In those that were looked at, it never waited from before the tenant's watermark, so that costs only time.
+
+For the meeting with [F36](bug-f36-short-outages-held-every-tenant-for-good.md), 16 histories had such a run and then 90 minutes of short outages. If no node restarted meanwhile, the dead host was given up during the outages. If two nodes restarted every few minutes, it was awaited to the end, and given up within 200 s of it.

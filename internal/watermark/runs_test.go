@@ -3,6 +3,7 @@ package watermark
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +41,24 @@ func TestOneProcessThatKeepsEndingDoesNotCarryOnARun(t *testing.T) {
 	require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited for as long as a node keeps ending")
 	s.restart(3, 30)
 	require.Greater(t, markOfASilentRoamer(s), 100.0, "a wait that had ended is back")
+}
+
+// Only node 2 fails. Every third time, the leader does not learn at once that its process has ended.
+func TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen(t *testing.T) {
+	seen := []string{"lose 2", "wait 1", "gone 2", "wait 2", "start 2", "wait 27"}
+	for name, unseen := range map[string][]string{
+		"it is back too soon": {"lose 2", "wait 3", "start 2", "wait 27"},
+		"it hangs first":      {"lose 2", "wait 12", "gone 2", "wait 2", "start 2", "wait 16"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioAt(t, release.UnbrokenRuns)
+			s.playAll("roam 1 1 20")
+			for range 3 {
+				s.playAll(slices.Concat(seen, seen, unseen)...)
+			}
+			require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited for as long as a node keeps ending")
+		})
+	}
 }
 
 func TestRestartsInAnyOrderBringBackNoWait(t *testing.T) {

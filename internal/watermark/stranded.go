@@ -48,7 +48,7 @@ func (s *State) recordStranded(of *loss, shard Shard) {
 		if n := c.count(tenant, includesIdle); n.All > 0 {
 			l.rolls[tenant] = &roll{
 				series: n.All, missing: n.All, includesIdle: includesIdle, sticky: n.Sticky > 0 && of.kind != restarted,
-				silentSince: max(n.Oldest, s.lastSilentSince(tenant)), horizonFrom: never, cleanStopEnd: never,
+				silentSince: max(n.Oldest, s.lastSilentSince(tenant, l.address)), horizonFrom: never, cleanStopEnd: never,
 			}
 		}
 	}
@@ -202,7 +202,8 @@ func (l *loss) continuesARun() bool {
 //
 // Nothing is revived by that of a roll which is still in its last horizon, as are all after it. It is earlier
 // if one process has ended twice in a row, which must not end the run sooner than if it had stayed away.
-func (s *State) lastSilentSince(tenant string) int64 {
+// Only the loss of another address goes back to it, or one node in a crash loop could keep the run going for ever.
+func (s *State) lastSilentSince(tenant string, lost uint32) int64 {
 	t := Terms{Tenant: tenant, Horizon: s.longHorizons[tenant]}
 	var last *roll
 	for _, l := range slices.Backward(s.losses) {
@@ -210,7 +211,10 @@ func (s *State) lastSilentSince(tenant string) int64 {
 		if r == nil || !l.joinsRuns() {
 			continue
 		}
-		if last != nil && (s.version < release.UnbrokenRuns || !r.closed || !r.holds(t, s.Clock())) {
+		if last == nil && (s.version < release.UnbrokenRuns || l.address == lost) {
+			return r.silentSince
+		}
+		if last != nil && (!r.closed || !r.holds(t, s.Clock())) {
 			break
 		}
 		if last == nil || r.silentSince < last.silentSince {

@@ -1,0 +1,32 @@
+# F44: one node in a crash loop held a dead host's page again
+
+The fix of [F43](bug-f43-a-second-restart-ended-a-run.md) brought back a part of [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md). It was never in a release.
+
+## How it showed
+
+A second reader played crash loops on a fake clock. One node failed every 30 s, no other node failed, and a host died as that began. At every third failure the leader did not learn at once that the process had ended, because the node hung first or was back too soon.
+The host was still awaited after half an hour. Without the fix of F43 it was given up.
+
+## The cause
+
+A node's second end in a row stops a run only if the leader has seen both ends. That used to be final. The fix of F43 let any later loss go on with the run, though it was meant for the loss of another node. So each end that went unseen undid the stop.
+
+## The fix
+
+Only the loss of another address goes on with such a run (`State.lastSilentSince`). One node's failures alone are judged as at version 7.
+
+## The tests
+
+`TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen` fails without the fix, in both of its cases. The tests of F43 pass unchanged. No real crash loop was played.
+
+## What it cost
+
+Nothing.
+
+## What failed first
+
+Nothing.
+
+## How it was attacked
+
+It has had no reader of its own.
