@@ -328,6 +328,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F34](bug-f34-an-outage-in-the-last-horizon.md): an outage just after a node was gone used up the last horizon of senders that roam.
 - [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) **(open)**: a short-lived pod that met only one node is awaited as if it knew no other.
 - [F36](bug-f36-short-outages-held-every-tenant-for-good.md): short outages in a row, which a tenant can feign, held every tenant for good.
+- [F37](bug-f37-handing-on-losses-gave-up-a-sender.md): handing on old losses gave up a sender that a long failure kept waiting.
+- [F38](bug-f38-restarts-among-feigned-outages.md) **(open)**: restarts among feigned outages kept a dead host from paging.
 - [F43](bug-f43-a-second-restart-ended-a-run.md): a node that restarted twice in a row ended the wait for a sender, though other nodes went on restarting.
 - [F44](bug-f44-a-crash-loop-held-a-dead-host-again.md): one node in a crash loop held a dead host's page again, after the fix of F43.
 - [F15](bug-f15-series-not-tied-to-their-sender.md) **(open)**: series were not tied to the failing sender that held them. What is left is a request that names nobody.

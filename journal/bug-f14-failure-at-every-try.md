@@ -61,6 +61,8 @@ One with a horizon of over an hour has its partitions keep such losses for up to
 
 From version 8, a tick that may record a loss takes about 10 bytes and the name for each of the partition's tenants. A node that leads a partition with losses reads the list of tenants once a second. That was not timed.
 With 5,000 tenants in one partition, such a tick had 94 kB. On an overloaded machine it took 53 ms to apply beside 3 losses, and 436 ms beside 60, of which a third were outages.
+The time grows with the tenants times the losses that hold them, and about equals that of reading each tenant's watermark once. A second reader took out some needless look-ups. With 5,000 tenants and a restart each minute, such a tick then took 10 ms of processor time beside 80 losses, down from 76 ms.
+A feigned outage alone does not make that walk. The worst case needs both: with an outage every 16 s, a restart every 10 s, and 500 tenants that all had silent series, a tick took 146 ms beside 784 losses, and 438 ms at most. The log kept up, using under 1% of its time. Ten times the tenants should pause the partition's writes for seconds at each restart, which was not played.
 Short outages that follow each other within a horizon now make aggregates and absences up to an hour and ten horizons late, where that was an hour. That is so for a false sign too, as in [H19](bug-h19-a-tenant-that-feigns-an-outage.md). A release ends it.
 A pod that ends with an outage, or after it, is stranded by a node that is lost while the outage still holds. And in a run of over 450 restarts, a tenant keeps the ceiling of its first silent sender until those of the 200 or so restarts after that have got through too.
 

@@ -15,7 +15,7 @@ Each also took over the time from which the one before it watched for silent ser
 ## The fix
 
 From version 8 an outage stops holding a tenant an hour and ten of that tenant's horizons after its last sign, which is 75 minutes by default (`chain` in `watermark/unreachable.go`). That time stands still from the start of an outage of over 3 minutes, of one that is going on, and of a loss in which no intake served, for as long as those hold. So it ends only chains of short ones.
-It goes by the tenant's own horizon, since a partition keeps its losses for the longest of any tenant. A short outage hands its ceiling on to no other outage, and a new one watches no series from before the chain's start.
+It goes by the tenant's own horizon, since a partition keeps its losses for the longest of any tenant. A short outage hands its ceiling on to another only [within a bound](bug-f37-handing-on-losses-gave-up-a-sender.md), and a new one watches no series from before the chain's start.
 
 ## The tests
 
@@ -33,3 +33,7 @@ Nothing. To narrow the chain to tenants with silent series was not built, since 
 ## How it was attacked
 
 By its author, with the random histories that [F14](bug-f14-failure-at-every-try.md#how-it-was-attacked) tells of.
+
+A second reader found that it dropped young outages when losses were handed on, which is part of [F37](bug-f37-handing-on-losses-gave-up-a-sender.md), and that a restart each hour brought the bug back, which is [F38](bug-f38-restarts-among-feigned-outages.md).
+With both fixed, they played 240 random histories of 170 minutes at versions 7 and 8 side by side, most of them chains of outages. No watermark of version 8 was ahead of version 7's, for the tenant or for a silent series. Nor did it forget an awaited series that version 7 kept.
+By reading, the chain adds nothing to snapshots, since it follows from the losses, and every new rule that the log applies needs version 8.

@@ -1490,8 +1490,11 @@ The tests of `heartbeat/ingress` ([F25](bug-f25-strangers-kept-a-load-balancer-f
 
 A second reader agrees with all of these. The two tests of long horizons keep their stories and their demands, and version 7 cannot meet those without replicas drifting apart. The bound on routes is the only one left for the test of writers to check.
 
-That reader made two changes, which have yet to be checked. `TestASenderIsAwaitedThroughShortOutagesInARow` demanded a wait of 150 minutes with the default horizon, and now demands 70. The rest is still demanded by the marked `TestASenderIsAwaitedThroughHoursOfShortOutages`, since to meet it lost a page ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)).
+That reader made two changes. `TestASenderIsAwaitedThroughShortOutagesInARow` demanded a wait of 150 minutes with the default horizon, and now demands 70. The rest is still demanded by the marked `TestASenderIsAwaitedThroughHoursOfShortOutages`, since to meet it lost a page ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)).
 And three stories of the simulation had dropped some tenants' rules so that their seeds would replay. The cause is [mended](bug-p14-sender-keeps-to-a-cut-off-node.md#how-it-was-attacked), and they keep all rules now.
+
+A further reader agrees with both. The old demand of 150 minutes and the dead host's page have the same log, so no program can meet both. The marked test keeps its story and its demand for the watermark, which never goes back. The shorter one still goes past version 7's hour, and the case with a long horizon is unchanged. The three stories only gained rules to check, and passed and replayed in two runs each.
+That reader changed one call in `TestLeavingOutLikeLossesChangesNoResult`, for a method that moved. It demands the same.
 
 ## Earlier builds and a list
 

@@ -51,6 +51,7 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [L56](bug-l56-rules-page-for-lost-points.md) | Points that a recovery lost, and a host that stopped | Two ways to withhold alerts. Both lost real pages |
 | [K8](bug-k8-a-new-cluster-is-swallowed.md) | A new cluster at two old addresses, and replacements | |
 | [F14](bug-f14-failure-at-every-try.md) | Restarts that a sender which was never seen meets, and ones that nobody meets. A sender that always meets one node's crash or a short outage, and a dead host | Waiting through one node's crashes, and through any number of short outages. Both lost the page for a dead host |
+| [F38](bug-f38-restarts-among-feigned-outages.md) | A sender whose every try meets a restart or a short outage, and a dead host among frequent restarts and feigned outages | |
 | [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) | A sender that keeps to a node which has ended, or seems so to all, and a host that died with it | Waiting in both. That lost pages |
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |

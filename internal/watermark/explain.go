@@ -178,8 +178,10 @@ func (s *State) explainLosses(t Terms) (causes []Cause) {
 		accompanies := previous != nil && l.accompanies(previous)
 		previous = l
 		if accompanies {
+			ordinary := &causes[len(causes)-1]
+			ordinary.Ceiling = min(ordinary.Ceiling, c.Ceiling)
 			if l.hasOpenRoll(t.Tenant) {
-				causes[len(causes)-1].Detail = c.Detail
+				ordinary.Detail = c.Detail
 			}
 			continue
 		}

@@ -301,3 +301,51 @@ func TestASenderThatMeetsANewFailureAtEveryTryIsAwaited(t *testing.T) {
 	s.playAll("start 1", "wait 60", "start 2", "wait 60", "start 3", "wait 60", "start 1", "wait 60", "start 2", "wait 60")
 	assert.Negative(t, relative(s.state.MarkFor(s.terms)), "given up while failures go on")
 }
+
+// A host dies, and somebody keeps feigning outages. Now and then a node restarts.
+func TestRareRestartsAmongShortOutagesKeepNoDeadHostFromPagingForGood(t *testing.T) {
+	s := playRestartsAmongShortOutages(t, 30)
+	assert.Greater(t, markOfASilentRoamer(s), 600.0, "the host has not paged")
+	assert.False(t, s.state.Expected()("acme", 1, zero), "the shard still keeps its series")
+}
+
+// The log is that of a sender whose every try meets a restart or an outage, which is owed the wait.
+func TestFrequentRestartsAmongShortOutagesKeepNoDeadHostFromPagingForGood(t *testing.T) {
+	if knownbug.Open(t, "F38", "the host has not paged") {
+		return
+	}
+	assert.Greater(t, markOfASilentRoamer(playRestartsAmongShortOutages(t, 5)), 600.0, "the host has not paged")
+}
+
+// playRestartsAmongShortOutages has an outage in each of 200 minutes, and a restart every so many.
+func playRestartsAmongShortOutages(t *testing.T, apart int) *scenario {
+	s := newHurriedScenario(t)
+	s.playAll("roam 1 1 20")
+	for i := 1; i <= 200; i++ {
+		s.playAll("unreachable 1", "wait 1", "reachable 1", "wait 59", "roam 1 2 20")
+		if i%apart == 0 {
+			s.playAll("start 2")
+		}
+		if i <= 70 {
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %d minutes", i)
+		}
+	}
+	return s
+}
+
+// A sender's tries meet a run of restarts, a few short outages or a long one, and so on for hours.
+func TestAKnownSenderIsAwaitedThroughHoursOfRestartsAndOutagesInTurn(t *testing.T) {
+	for _, c := range []struct{ outages, length int }{{8, 10}, {1, 5000}} {
+		s := newHurriedScenario(t)
+		s.playAll("roam 1 1 20")
+		for s.now < zero+240*minute {
+			for i := range 15 {
+				s.playAll(fmt.Sprint("start ", 2+i%2), "wait 60", "roam 1 2 20")
+			}
+			for range c.outages {
+				s.playAll("unreachable 1", fmt.Sprint("wait ", c.length), "reachable 1", "wait 60", "roam 1 2 20")
+			}
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %.0f s", relative(s.now))
+		}
+	}
+}

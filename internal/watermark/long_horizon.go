@@ -43,13 +43,20 @@ func (s *State) noteLongHorizons(l *loss) {
 	for tenant, horizon := range s.longHorizons {
 		h := longHorizon{horizon: horizon, since: l.since}
 		for _, earlier := range s.losses {
-			if r := earlier.rolls[tenant]; r != nil && l.mayTakeOver(earlier) && min(earlier.last, r.horizonFrom) > l.clock-h.horizon {
+			if earlier.last <= l.clock-horizon || !l.mayTakeOver(earlier) {
+				continue
+			}
+			if r := earlier.rolls[tenant]; r != nil && r.horizonFrom > l.clock-horizon {
 				h.since = min(h.since, earlier.sinceFor(tenant))
 			}
 		}
 		l.longHorizons[tenant] = h
 	}
 }
+
+// longestBridgeFor bounds how long short outages in a row may join two losses into a run. Without it, outages
+// that a tenant feigns and a restart each hour would make a run that never ends.
+func longestBridgeFor(horizon int64) int64 { return longestChain + 2*horizon }
 
 // takeOverOutages has a new loss take over each tenant's series from the outages that still hold it,
 // and from the losses of stranded series that those extend. It returns them by tenant.
@@ -59,17 +66,23 @@ func (s *State) takeOverOutages(l *loss) (taken map[string][]*loss) {
 	}
 	taken = map[string][]*loss{}
 	for tenant, h := range l.longHorizons {
-		for o, later := range s.lossesHolding(Terms{Tenant: tenant, Horizon: h.horizon}) {
+		t := Terms{Tenant: tenant, Horizon: h.horizon}
+		bridge := chain{asOf: s.Clock(), clock: s.Clock()}
+		var losses []*loss
+		for o, later := range s.lossesHolding(t) {
+			bridge = bridge.with(o)
 			switch {
 			case o.kind == unreachable:
 				h.since = min(h.since, o.clock-Recent)
-			case len(taken[tenant]) > 0 && o.joinsRuns() && later.awaitsRoamers && l.mayTakeOver(o):
+			case len(losses) > 0 && o.joinsRuns() && later.awaitsRoamers && l.mayTakeOver(o) && o.holds(t, bridge.asOf-longestBridgeFor(t.Horizon)):
 				h.since = min(h.since, o.sinceFor(tenant))
+				bridge.asOf = min(bridge.asOf, o.clock)
 			default:
 				continue
 			}
-			taken[tenant] = append(taken[tenant], o)
+			losses = append(losses, o)
 		}
+		taken[tenant] = losses
 		l.longHorizons[tenant] = h
 	}
 	return taken

@@ -216,20 +216,20 @@ func (es extenders) with(l *loss, t Terms, clock int64) extenders {
 }
 
 // extendsUntil returns for how long a loss may keep an earlier one from expiring, or zero if it is unlikely to have met that one's retries.
-func (l *loss) extendsUntil(earlier *loss, t Terms) int64 {
-	sameSenders := l.address == earlier.address && l.hasStickyRoll(t.Tenant)
-	afterOutage := (earlier.total || earlier.kind == unreachable) && !l.mayEndEarly()
+func (e extender) extendsUntil(earlier *loss, t Terms) int64 {
+	sameSenders := e.address == earlier.address && e.likeness.sticky
+	afterOutage := (earlier.total || earlier.kind == unreachable) && !e.mayEndEarly()
 	switch {
-	case l.kind == unreachable && l.lasting: // No retry can get through while it holds.
+	case e.kind == unreachable && e.lasting: // No retry can get through while it holds.
 		return never
-	case earlier.kind == stranded && (l.total || (l.address == earlier.address && earlier.hasStickyRoll(t.Tenant))):
+	case earlier.kind == stranded && (e.total || (e.address == earlier.address && earlier.hasStickyRoll(t.Tenant))):
 		return never
-	case earlier.kind == stranded, l.kind == stranded:
+	case earlier.kind == stranded, e.kind == stranded:
 		return 0
-	case sameSenders && l.kind != restarted: // It is away again, and they know no other.
+	case sameSenders && e.kind != restarted: // It is away again, and they know no other.
 		return earlier.at + longestRecurrence + t.Horizon
-	case l.total: // Nobody could get through.
-		return l.at + longestChain
+	case e.total: // Nobody could get through.
+		return e.at + longestChain
 	case sameSenders, afterOutage: // Many were backing off, but each is unlikely to meet a new loss at every try.
 		return earlier.last + reachBack + t.Horizon
 	}

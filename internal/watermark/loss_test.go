@@ -147,7 +147,7 @@ func TestLeavingOutLikeLossesChangesNoResult(t *testing.T) {
 			for _, l := range slices.Backward(s.state.losses) {
 				asOf := clock
 				for _, later := range want {
-					if clock < later.extendsUntil(l, s.terms) {
+					if clock < (extender{later, likeness{sticky: later.hasStickyRoll(s.terms.Tenant)}}).extendsUntil(l, s.terms) {
 						asOf = min(asOf, later.clock)
 					}
 				}

@@ -3,6 +3,7 @@ package watermark
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,38 @@ func TestHandingOnLossesGivesUpNobodySooner(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first try meets a short failure, and later ones a long one. Meanwhile another node keeps crashing, until old losses are handed on.
+func TestHandingOnLossesGivesUpNobodyThatALongFailureKeepsWaiting(t *testing.T) {
+	shortOutage := []string{"unreachable 1", "wait 5", "reachable 1", "wait 60"}
+	for name, story := range map[string][]string{
+		"an outage, and a long one":             slices.Concat(shortOutage, []string{"unreachable 1"}),
+		"several outages, and a long one":       slices.Concat(shortOutage, shortOutage, shortOutage, []string{"unreachable 1"}),
+		"a restart, and a node that is cut off": {"start 3", "wait 60", "lose 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newHurriedScenario(t)
+			s.playAll("roam 1 1 20")
+			s.playAll(story...)
+			for range 470 {
+				s.playAll("roam 3 2 20", "start 2", "unready 2", "wait 1", "ready 2", "wait 1")
+			}
+			require.Less(t, len(s.state.losses), manyLosses)
+			s.playAll("wait 400")
+			require.Less(t, markOfASilentRoamer(s), 15.0)
+		})
+	}
+}
+
+// The tenant's horizon is 6 hours, and somebody feigns outages for so long that the first is handed on.
+func TestHandingOnShortOutagesGivesUpNobodyWithinAHorizon(t *testing.T) {
+	s := newHurriedScenario(t)
+	s.playAll("horizon 21600", "roam 1 1 20")
+	for range manyLosses + 10 {
+		s.playAll("unreachable 1", "wait 1", "reachable 1", "gap 5", "wait 1", "gap 5", "wait 1", "gap 2", "wait 1")
+	}
+	require.Less(t, len(s.state.losses), manyLosses)
+	require.Less(t, markOfASilentRoamer(s), 15.0, "given up after %.0f s", relative(s.now))
 }
