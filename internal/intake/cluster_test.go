@@ -104,6 +104,10 @@ type node struct {
 	paused atomic.Bool
 	// refusal, if set, is the text of the error with which the node answers a leader's question about a batch.
 	refusal atomic.Pointer[string]
+	// restarted has the node's calls end once their callees use the connection, as those of an earlier process do.
+	restarted atomic.Bool
+	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
+	confirmations atomic.Pointer[atomic.Int64]
 	// behind, if set, is the tenant that the node's catalog has under that name.
 	behind          atomic.Pointer[tenant.Tenant]
 	delay           atomic.Int64 // of batches on their way in
@@ -194,6 +198,19 @@ func (n *node) Handle(m rpc.Method, h rpc.Handler) {
 		}
 		return h(ctx, from, body)
 	})
+}
+
+func (n *node) Call(ctx context.Context, to rpc.NodeID, class rpc.Class, m rpc.Method, body []byte) ([]byte, error) {
+	call, reset := context.WithCancel(ctx)
+	defer reset()
+	return n.Network.Call(rpc.WhenAsked(call, func() {
+		if left := n.confirmations.Load(); left != nil && left.Add(-1) < 0 {
+			<-call.Done()
+		}
+		if rpc.Review(ctx) != nil || n.restarted.Load() {
+			reset()
+		}
+	}), to, class, m, body)
 }
 
 func (*node) Linger(time.Duration) {}

@@ -83,6 +83,22 @@ func TestAWriteOnItsWayFromAnEarlierReleaseDoesNotReachALaterTenant(t *testing.T
 	})
 }
 
+// A node that is still starting answers the leader's question in the same words as an earlier release.
+func TestBeforeFinalizingAWriteWhoseIntakeHasRestartedDoesNotReachALaterTenant(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.beginUnfinalized()
+		c.nodes[1].delay.Store(int64(400 * time.Millisecond))
+		time.AfterFunc(600*time.Millisecond, func() {
+			c.deleteTeam()
+			c.useTheNameAgain()
+			c.nodes[0].refusal.Store(new(earlierRelease))
+			c.nodes[0].restarted.Store(true)
+		})
+		c.post("team", hosts("new", 0, 1, time.Now(), 2))
+		require.Empty(t, c.stored("team"))
+	})
+}
+
 func TestBeforeFinalizingAnIntakeThatHasNotHeardOfADeletionReachesNoLaterTenant(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.beginUnfinalized()

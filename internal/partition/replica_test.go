@@ -2,6 +2,7 @@ package partition
 
 import (
 	"math"
+	"runtime"
 	"testing"
 	"time"
 
@@ -263,4 +264,18 @@ func TestALateCopyOfADeletionTakesNoLaterWrite(t *testing.T) {
 			require.Empty(t, s.write(t, point(8, "load", false, now+1)), "the series that was written after the deletion is gone")
 		})
 	}
+}
+
+// A leader looks for deletions and proposes a write in one step of the Order.
+func TestATenantsDeletionFollowsAWriteThatHasBeenChecked(t *testing.T) {
+	s := empty(t)
+	deleted := make(chan error, 1)
+	s.Deletions().TryFollow(t.Context(), func() {
+		go func() { deleted <- s.DeleteTenant(t.Context(), "team", 5) }()
+		for s.DeletedAt("team") == 0 {
+			runtime.Gosched()
+		}
+		assert.Never(t, func() bool { return len(deleted) > 0 }, 50*time.Millisecond, time.Millisecond, "the deletion went first")
+	})
+	require.NoError(t, <-deleted)
 }

@@ -22,7 +22,7 @@ func (h *AppendHandler) mustReadBack(class Class, p *batch.Batch) bool {
 // completeByReadingBack acks a batch with deltas. It holds its memory until then, which bounds how many can wait.
 func (h *AppendHandler) completeByReadingBack(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
 	if t.newSeries > 0 {
-		t.creation.Release()
+		t.endCreation()
 	}
 	ack := h.readBack(ctx, replica, t)
 	h.releaseMemory(t)

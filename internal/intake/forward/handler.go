@@ -190,8 +190,8 @@ type admittedBatch struct {
 	newSeries    int // series that it creates
 	// reserved is the memory that their labels will take, beyond what is usual.
 	reserved int64
-	// creation is held only if newSeries is not zero.
-	creation scheduler.Permit
+	// endCreation gives back the room for creating those, and may be called again. It is nil if there are none.
+	endCreation func()
 	// deltas is a copy of the batch, if it must be read back.
 	deltas  []byte
 	origins []Origin
@@ -213,9 +213,25 @@ func (h *AppendHandler) release(batches []admittedBatch) {
 	for _, t := range batches {
 		h.releaseMemory(t)
 		if t.newSeries > 0 {
-			t.creation.Release()
+			t.endCreation()
 		}
 	}
+}
+
+// lapseCreation is for batches whose sender is being asked a question. Unless the timer is stopped, they soon lose their
+// room for creating series, and go on without it. Otherwise a sender that is paused would keep that from all the others.
+func lapseCreation(batches ...admittedBatch) *time.Timer {
+	var ends []func()
+	for _, t := range batches {
+		if t.newSeries > 0 {
+			ends = append(ends, t.endCreation)
+		}
+	}
+	return time.AfterFunc(progressEvery, func() {
+		for _, end := range ends {
+			end()
+		}
+	})
 }
 
 func (h *AppendHandler) releaseMemory(t admittedBatch) {
@@ -257,12 +273,13 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			continue
 		}
 		if t.newSeries > 0 {
-			t.creation, ok = h.creation.TryAcquire(t.claim())
+			permit, ok := h.creation.TryAcquire(t.claim())
 			if !ok {
 				r.expect()
 				go h.proposeLater(ctx, replica, data, t, r)
 				continue
 			}
+			t.endCreation = sync.OnceFunc(permit.Release)
 		}
 		if len(s.serials) > 0 && s.batch.Labelled == 0 && takesSerials {
 			from := len(s.shortened)
@@ -282,13 +299,13 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 // is slow. Waiting here delays only the batch's sender, whereas a backlog in the Raft log would delay every reader of
 // the partition.
 func (h *AppendHandler) proposeLater(ctx context.Context, replica *partition.Replica, data []byte, t admittedBatch, r *reply) {
-	var err error
-	t.creation, err = h.creation.Acquire(ctx, t.claim())
+	permit, err := h.creation.Acquire(ctx, t.claim())
 	if err != nil {
 		h.releaseMemory(t)
 		r.complete([]admittedBatch{t}, *throttled(t.holder.Tenant, replica), nil)
 		return
 	}
+	t.endCreation = sync.OnceFunc(permit.Release)
 	h.propose(ctx, replica, [][]byte{data}, []admittedBatch{t}, r)
 }
 
@@ -303,6 +320,7 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 		kept[i] = slices.Clone(data) // It may lie in the message's scratch.
 	}
 	go func() {
+		defer lapseCreation(accepted...).Stop()
 		if err := replica.Deletions().Follow(ctx, func() { h.appendEntry(ctx, replica, kept, accepted, r) }); err != nil {
 			h.release(accepted)
 			r.complete(accepted, ackFor(err), nil)

@@ -34,7 +34,9 @@ func (h *AppendHandler) setAsideOvertaken(ctx context.Context, replica *partitio
 func (h *AppendHandler) proposeUnlessDeleted(ctx context.Context, replica *partition.Replica, t admittedBatch, overtakers partition.Overtakers, r *reply) {
 	// The doubt may come only from not knowing when the message was sent. After a question that is known of the next.
 	began := time.Now()
+	lapse := lapseCreation(t)
 	rpc.Ask(ctx)
+	lapse.Stop()
 	var p batch.Batch
 	var named bool
 	err := p.Decode(t.data)

@@ -36,7 +36,9 @@ func (h *AppendHandler) setAsideUnstamped(ctx context.Context, replica *partitio
 func (h *AppendHandler) proposeIfCurrent(ctx context.Context, replica *partition.Replica, t admittedBatch, r *reply) {
 	id := t.holder.Tenant
 	t.outlives = replica.DeletedAt(id)
+	lapse := lapseCreation(t)
 	generation, err := h.askGeneration(ctx, r, t.position)
+	lapse.Stop()
 	gone := h.isDeleted(replica, id)
 	current, ok := h.cfg.Tenant(id)
 	var ack *Ack
@@ -61,7 +63,9 @@ func (h *AppendHandler) askGeneration(ctx context.Context, r *reply, position in
 	question := codec.AppendCount(newResponse(r.id, binary.MaxVarintLen32), position)
 	answer, err := h.cfg.Network.Call(ctx, r.from, rpc.Control, methodGeneration, question)
 	if remote, ok := errors.AsType[*rpc.RemoteError](err); ok && strings.Contains(remote.Error(), "does not serve") {
-		return math.MaxUint64, nil
+		// A node that is starting says the same, but cannot confirm a message of the process before it.
+		rpc.Ask(ctx)
+		return math.MaxUint64, ctx.Err()
 	}
 	if err != nil {
 		return 0, err
