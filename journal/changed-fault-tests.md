@@ -1481,7 +1481,8 @@ To compare the two judges, we took each spell's firing notifications, its resolu
 A second reader got the same numbers, and agrees that the old judge asked more of that run than is promised. But those forgeries never meet the new exception, and it let through pages that were really lost.
 They made records in which the first spell's page was lost in a calm cluster before the outage, was lost though a later window had paged before the outage, or came only as a resolution. The old judge caught all three, and the new one none.
 So the exception now also needs a fault around the first spell's start, no word of that window or a later one before the outage, and no resolution of the first spell. All three are caught again, and the real record still holds.
-A page that is lost in one fault, with no other page before an outage that holds back its alert's next spell, looks the same to the receiver as one that was held back, and still passes. Nobody else has read these conditions, which only narrow the exception.
+A page that is lost in one fault, with no other page before an outage that holds back its alert's next spell, looks the same to the receiver as one that was held back, and still passes.
+Another reader agrees with these conditions. Each is joined to the old ones by "and", and in 200,000 random histories the new form excused nothing that the old one did not, and 6,440 of its 21,869. The real record holds.
 
 ## Losses that are remembered, late witnesses, and a table of checkers
 
@@ -1516,7 +1517,8 @@ The test that went demanded what the marked one does, for more offsets and more 
 
 ## A write on its way to a later tenant
 
-`TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant` lost its mark with the leader's question of [P11](bug-p11-request-outlives-tenant.md). It has the same times and demand, and also demands the 503. A marked twin plays an intake of 0.1.0. It has yet to have a second reader.
+`TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant` lost its mark with the leader's question of [P11](bug-p11-request-outlives-tenant.md). It has the same times and demand, and also demands the 503. A marked twin plays an intake of 0.1.0.
+A second reader agrees: the steps only moved into helpers, the twin keeps the old demand for what is left, and the test fails without the question.
 
 ## Deleting a held group before an upgrade is finalized
 
