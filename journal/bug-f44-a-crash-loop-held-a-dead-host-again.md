@@ -17,7 +17,7 @@ Only the loss of another address goes on with such a run (`State.lastSilentSince
 
 ## The tests
 
-`TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen` fails without the fix, in both of its cases. The tests of F43 pass unchanged. No real crash loop was played.
+`TestACrashLoopHoldsNoDeadHostThoughSomeOfItsEndsGoUnseen` fails without the fix, in both of its cases. The tests of F43 pass unchanged. The simulation of alerts passed with 120 seeds, and so did its `crash-loop`. No real crash loop was played.
 
 ## What it cost
 
