@@ -11,7 +11,7 @@ A leader goes back to the list that it serves only if the bucket says that it la
 
 ## The fix
 
-After a refusal it lists the bucket, and goes back if the listing lacks such a block too. That is safe even if the block is there, since the leader seals again from its own files, under a new ID.
+After a refusal it lists the bucket, and goes back if the listing lacks such a block too. It then seals again from its own files, under a new ID. Since [D76](bug-d76-going-back-from-a-refused-block.md), it does so only if the bucket refuses what is missing, and the listed blocks that it would go back to can be read.
 
 A refusal is still no proof that a block is lost, where points depend on that. By reading, such a bucket does not let a block be given up, and a salvage from a block that is lost too keeps failing, with the bucket's error. That is as it should be for a block that merely may not be read. The operator must let the bucket say what is missing.
 
@@ -22,3 +22,8 @@ A refusal is still no proof that a block is lost, where points depend on that. B
 ## What it cost
 
 One listing at each try of a leader whose read of a block is refused.
+
+## How it was attacked
+
+A second reader combined a refusal with a listing that lags, and broke the fix twice. In [D76](bug-d76-going-back-from-a-refused-block.md) the leader dropped the only block with some points from its list, and in [D77](bug-d77-a-refusal-hides-other-blocks.md) it passed over blocks that were there. Both are fixed.
+The fix also has `ConfirmUpload` keep the bucket's error as a cause. By reading, that makes no failure count as a missing block or as damage to the replica's own files, and only an error's text goes to another node.

@@ -22,3 +22,8 @@ Before it concludes that it has the wrong bucket, the leader tries a salvage fro
 ## What it cost
 
 One more listing at each try of a leader that does have the wrong bucket, while its two lists have different IDs.
+
+## How it was attacked
+
+A second reader looked for a way in which this salvage deletes or passes over a block with points, by reading alone, and found none. It runs only when the bucket shows no block of either list. It replaces only blocks that the later list has replaced, and the periods after the served list are sealed again from the leader's own files.
+The later list's blocks are not covered by a doubted predecessor. Before cluster version 7, the one that was sealed next is kept only while the listing shows a later list, which is [D59](bug-d59-a-block-in-doubt.md).

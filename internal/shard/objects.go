@@ -147,7 +147,7 @@ func (sh *Shard) unlistedBlocks(ctx context.Context, listed []string) (found []s
 			continue
 		}
 		has, err := sh.blocks.HasObject(ctx, m.Ref)
-		if err != nil {
+		if err != nil && !bucket.MayHideAbsence(err) {
 			break // If reads hang, each would take its whole timeout.
 		}
 		if has {
