@@ -104,9 +104,6 @@ func (c *compaction) findReplaced(shared *block.List, lastChance bool) (later *b
 		return nil, nil, fmt.Errorf("%w: %v", errBucketUnusable, err)
 	}
 	name, found := shared.LatestSuccessor(c.objects)
-	if !found && lastChance {
-		name, found = c.findHeir(shared)
-	}
 	if !found {
 		return nil, nil, nil
 	}
@@ -127,21 +124,6 @@ func (c *compaction) findReplaced(shared *block.List, lastChance bool) (later *b
 		return nil, nil, nil // The blocks stay listed, so answers that need them stay incomplete.
 	}
 	return saved.Blocks, slices.DeleteFunc(gone, func(m *block.Meta) bool { return !saved.Blocks.HasReplaced(m.Name) }), nil
-}
-
-// findHeir returns the last saved list of another ID that has followed the shared one, if a served block is not listed.
-func (c *compaction) findHeir(shared *block.List) (name string, found bool) {
-	if !slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !c.isListed(m) }) {
-		return "", false
-	}
-	follows := func(p block.Predecessor) bool { return p.ID == shared.ID && p.Version >= shared.Version }
-	for _, name := range block.LatestLists(c.objects) {
-		data, _ := c.blocks.ReadRecord(c.ctx, name)
-		if saved, err := DecodeSavedList(data); err == nil && saved.Blocks.ID != c.loggedID && slices.ContainsFunc(saved.Blocks.Predecessors, follows) {
-			return name, true
-		}
-	}
-	return "", false
 }
 
 // notSeenInBucket reads from each of some blocks, and returns those that it has not found.

@@ -145,11 +145,6 @@ func (c *compaction) step() (bool, error) {
 		if err := c.checkBucket(); errors.Is(err, errOvertaken) {
 			return true, err
 		}
-		// No name in the bucket shows that the log has gone back, if the lost replicas have collected this ID's lists.
-		salvager := *c
-		if published, err := salvager.salvage(nil); published {
-			return true, err
-		}
 	}
 	// It works on a copy, so that a failure holds up nothing else.
 	salvager := *c
