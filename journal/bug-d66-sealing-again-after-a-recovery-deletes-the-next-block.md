@@ -25,7 +25,8 @@ Nothing. With a listing that did not lag, the old ID's objects stayed before too
 ## How it was attacked
 
 Another second reader played 4,000 random histories in one process, with a program that was not kept. They had merges, changes of leader, stale saves, lagging listings, a `latest` that was set back or unreadable, failing reads, buckets that refuse what is missing, lost blocks, a finalized upgrade, and up to two recoveries. The points of each block were inferred from its times.
-Where the bucket had lost no block and sealing went on, no log lost a point of its own. Without a recovery, no replaced block stayed. The histories found three ways in which sealing stops: [D70](bug-d70-a-refused-block-stops-sealing.md), [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md) and [D72](bug-d72-no-salvage-from-a-list-of-another-id.md). With the first two fixed, 22 histories still ended without sealing, each with the error of a wrong bucket or of blocks that both lists lack. In 13 of them the bucket had lost a block. Of the other nine, five were read: in four a list of another ID had replaced the blocks, as in D72, and one had two recoveries and a leader that went back to blocks which the first had deleted.
+Where the bucket had lost no block and sealing went on, no log lost a point of its own. Without a recovery, no replaced block stayed. The histories found three ways in which sealing stops: [D70](bug-d70-a-refused-block-stops-sealing.md), [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md) and [D72](bug-d72-no-salvage-from-a-list-of-another-id.md). With the first two fixed, 22 histories still ended without sealing, each with the error of a wrong bucket or of blocks that both lists lack. In 13 of them the bucket had lost a block. Of the other nine, five were read: in four a list of another ID had replaced the blocks, as in D72, and one had two recoveries and a leader that went back to blocks which the first had deleted. A later reader rebuilt that one from this description, and what they got is D72 too: the first recovery's log had deleted the blocks under a new ID. It is the marked test `TestALogThatHasGoneBackTwiceSealsThoughItWentBackToDeletedBlocks`. The other four were never read.
 One history, which began at cluster version 7, lost a point of a log that had been given up. That log came from a recovery, had just taken a new ID, and was replaced in a second recovery before it had saved a list under that ID. Its earlier list was hidden by a later one of the same ID. A recovery does not keep what was never saved under a list's last ID.
+That reader rebuilt this one too. The point was acknowledged without the replica of the second recovery, so it is a loss that [`recover` announces and marks](../docs/backup.md#what-a-recovery-marks). A restore from the bucket misses it because the first recovery's log had sealed under the lost log's ID, which is what [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) leaves before cluster version 8. `TestNoListOfLostReplicasHidesWhatARecoveredLogHasSaved` passes at version 8, and failed when it was run at version 7.
 
 The first reader had suspected that blocks which a salvage names for the next version of the logged ID could be collected after a recovery to just that logged list. They are, if the recovered replica has its own files of those points, and has sealed them again. Otherwise they stay: see `TestARecoveryToJustBeforeASalvageKeepsTheOnlyCopyOfTheSalvagedPoints`.

@@ -94,6 +94,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays before version 8, or in a bucket that refuses what is missing, no whole fix is possible: an upload that the log never accepted can look like a lost log's block | Comparing the block's points with the log's, which would narrow it |
 | [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md) | Putting a follower's own files before another's old block. That lost the first value where the block had it | Comparing the points of the two answers |
+| [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) | Salvaging from a list that names this one's ID as a predecessor. It gave a lost series' point to a new series | A salvage that compares labels, or a predecessor's milestones that are kept for good |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
 | [C5](bug-c5-slow-replicas-taken-for-a-cut.md) | Waiting 4 s for replicas that fall silent together. The first answers in a real cut then took 4 s, and failed three fault tests that allow one | A sign from a busy node's machine that it is still there. A stall with no such sign would still be marked |
@@ -116,7 +117,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
-| [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) | After a recovery, blocks that a list of another ID has replaced stay missing, and can stop sealing | Salvaging from a list that names this one's ID as a predecessor. It was found too late for such a change to be attacked |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has been edited since | Keeping a group's earlier intervals in the rule state. It is a new format, and the bug was found too late to have one attacked |
 
 ### Remainders that no test shows
