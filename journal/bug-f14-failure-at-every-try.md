@@ -33,6 +33,7 @@ Cluster version 8 ends four more ways in which a wait was cut short:
 A sender that has never got a write through leaves no series to watch. A run of restarts with such a sender, and one without, give the same log. To wait in both would stop every tenant's aggregates and absences for as long as any node keeps crashing, with no sign that anybody is late.
 
 A sender that roams gets one horizon if every try meets the end of the same node's process. The other nodes see the same if its host has died. The first fix waited for both, and lost that page for as long as the node kept crashing, as told below.
+That horizon counts from the first of the node's ends in a row, so one try that meets its second restart can be enough. `TestASenderThatMeetsANodesSecondRestartIsAwaitedForAHorizonAfterIt` is marked as failing.
 
 A sender whose every try meets another short outage of the load balancer is given up after an hour and ten horizons. The log is the same if its host has died and a tenant feigns the outages. To wait without end kept every tenant's absences from paging, which was [F36](bug-f36-short-outages-held-every-tenant-for-good.md). `TestASenderIsAwaitedThroughHoursOfShortOutages` is marked as failing.
 

@@ -23,6 +23,7 @@ The connections that carry calls would not do, since a machine resets those that
 
 A node that has lost power, or is paused, is as silent as one that is cut off. Hosts that die with it wait until it is back or removed, or their tenant is released, and `TidemarkAlertsDelayed` says so.
 So do they if its machine comes back while the node stays down. To give up there would bring back the false pages of P14.
+A crash loop whose ends all go unseen holds them too, which is [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md).
 
 ## The tests
 

@@ -1,6 +1,6 @@
 # F43: a node that restarted twice in a row ended the wait, though others went on restarting
 
-This is [F14](bug-f14-failure-at-every-try.md) by another road. It can page for data that is only late, until the cluster is at version 8.
+This is [F14](bug-f14-failure-at-every-try.md) by another road. It can page for data that is only late. From cluster version 8 it is fixed if another node fails next. **It is still open** if the node that restarted twice is then cut off.
 
 ## How it showed
 
@@ -17,6 +17,13 @@ Together, these cut every run at a node that ended twice. A sender was then awai
 
 From cluster version 8, the loss of another node may count from the time of any of the latest losses that are all still in their last horizon (`State.lastSilentSince`). Those hold what it would hold, so it brings nothing back.
 Replicas of both releases must keep the same state, so the earlier rule applies until an upgrade is finalized.
+
+## What is left
+
+In a run that another node began, a node restarts twice and is then cut off. A sender that has met the run at each try, and now keeps to that node, is given up a horizon after the node's first restart. After one restart it is awaited until the node is back. Version 7 does the same.
+The first fix covered this, and caused [F44](bug-f44-a-crash-loop-held-a-dead-host-again.md). What has not been built is to go on with the run at any loss, and to take that back if the same node turns out to have ended again. `TestANodeThatRestartsTwiceAndIsThenCutOffDoesNotEndARun` is marked as failing.
+
+Another node's failure also comes too late once a horizon has passed since the first of the two restarts. That is part of [F14](bug-f14-failure-at-every-try.md#what-is-left).
 
 ## The tests
 

@@ -21,7 +21,7 @@ Only the loss of another address goes on with such a run (`State.lastSilentSince
 
 ## What it cost
 
-Nothing.
+A part of [F43](bug-f43-a-second-restart-ended-a-run.md#what-is-left) is open again, as it is at version 7: a node that restarts twice and is then cut off ends a run.
 
 ## What failed first
 
@@ -29,4 +29,6 @@ Nothing.
 
 ## How it was attacked
 
-It has had no reader of its own.
+A second reader played the same histories on a fake clock under three rules: that from before F43, its first fix, and this one. They found the cost above. The fix is kept, because that false page is rare and no new one, while F44 was new.
+In 200 random histories of stops, kills, hangs and cuts, this rule never gave a sender up sooner than the one from before F43. In the 50 with only one failing node, the two gave the same watermark at every second.
+A loop in which every end goes unseen holds a dead host under all three rules, which is [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md).

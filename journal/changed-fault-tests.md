@@ -1540,4 +1540,6 @@ A second reader finds that **the old limit was wrong, and that the new one was t
 - It also covered a host that had stopped with an earlier run of restarts, and had long been given up. It no longer does. The forgery "the host stopped with an earlier run of restarts" got past the check before, and is caught now.
 - No run of CI is judged differently. This limit applies only at true speed, and CI plays its rolling restarts five times as fast.
 
-The tightened check finds nothing in one of the failed records, whose slowest window was 192 s late. The same command was played once more with it, and kept every promise. The tightening only takes an excuse away, and has had no reader of its own.
+The tightened check finds nothing in one of the failed records, whose slowest window was 192 s late. The same command was played once more with it, and kept every promise.
+
+Another reader agrees with the tightening. The new forgery gets past the earlier check and is caught by this one, and the other forgeries are judged as before. By reading, a host that is excused now had stopped with a restart of the same run, as the guide says. The run is now joined by all restarts, and no longer only by those that find a host silent. But a host that is silent at a later one has been so at those between, so that excuses nothing which Tidemark does not owe. They played no real run.

@@ -87,6 +87,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [F8](bug-f8-roll-call-left-out-senders.md) | Remembering slow series for longer. It only moved the limit, and a finished job held its tenant | A tenant's word on how seldom it writes |
 | [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) | One tenant's silence as a sign. A stranger could then hold all | |
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
+| [F43](bug-f43-a-second-restart-ended-a-run.md) | Letting any loss go on with the run. One node's crash loop then held a dead host's page | Taking that back if the same node has ended again |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Noting in the catalog up to what time the pages have been delivered. That lost pages after a wrong date. For the pages of the last moments no fix is possible | A digest of the delivered pages, which the replay must match before it keeps quiet |
@@ -118,6 +119,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has been edited since | Keeping a group's earlier intervals in the rule state. It is a new format, and the bug was found too late to have one attacked |
+| [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | A dead host does not page during a crash loop whose ends all go unseen | Counting a lost node that returns as a new process as ended. It was found too late to be attacked. For a node that hangs, a live sender leaves the same log |
 
 ### Remainders that no test shows
 
