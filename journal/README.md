@@ -474,6 +474,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W111](bug-w111-a-later-recorder-holds-a-reader.md): a recorder that was made much later, and had gone, held a reader that was behind.
 - [W112](bug-w112-a-pause-in-a-slow-successors-input.md): a pause in the input of a slow successor paged, once its group had been made faster.
 - [W113](bug-w113-a-finished-revision-takes-its-interval.md) **(open)**: a reader that looks back misjudges a successor whose revision has been finished.
+- [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md): a slow recorder that was made too late, and had gone, held a reader that was behind.
+- [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) **(open)**: a slow rule that was added too late to an older group, and has gone, holds a reader.
 - [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
 - [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 

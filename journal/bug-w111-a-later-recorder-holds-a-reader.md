@@ -11,7 +11,7 @@ A rule that is made so late is handed no series, and the rule state says when it
 
 ## The fix
 
-A group has no recorders before it was made.
+At first, that a group has no recorders before it was made. [W114's fix](bug-w114-a-slow-later-recorder-holds-a-reader.md) has taken its place, and dates each rule that is gone by the catalog's revisions.
 
 ## The test
 
@@ -24,3 +24,7 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader ran 24 histories against this fix and 755861b2. A slow recorder that was made too late to be handed any series, but before the time that is read, still lost a page, which is [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md).

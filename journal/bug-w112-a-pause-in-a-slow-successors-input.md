@@ -26,3 +26,7 @@ One more query where the revision has been finished. It also brings back the los
 ## What failed first
 
 The revisions alone left the false page of the reader with an `offset`. Asking the metric without the rule's first result lost the page after every new successor that was edited.
+
+## How it was attacked
+
+A second reader read `hadWindow` and `mayHaveEnded` for a panic, and found none: a listed group has a revision, and an interval is either 0, which is checked, or at least 100 ms. The histories of [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md) passed through both, and showed no fault of theirs. Edits of a `query_offset` and wrong clocks were not tried.

@@ -46,9 +46,6 @@ func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rul
 	seen := map[rulestate.RuleKey]bool{}
 	isNew := func(key rulestate.RuleKey) bool { return !seen[key] }
 	listed := s.tenantGroups.entries[id].revisions
-	if listed[0].CreatedAt > at {
-		return nil
-	}
 	for i, source := range slices.Backward(listed) {
 		if (i > 0 && listed[i-1].EndedAt > at) || !slices.ContainsFunc(flowOf(s.cfg.Processors, source).RecordersOf(metric), isNew) {
 			continue
@@ -64,6 +61,19 @@ func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rul
 		}
 	}
 	return recorders
+}
+
+// madeAt implements rules.Successors.MadeAt.
+func (s *step) madeAt(id uint64, key rulestate.RuleKey) int64 {
+	listed := s.tenantGroups.entries[id].revisions
+	began := listed[0].CreatedAt // A revision that has been finished may have had the rule.
+	for _, source := range listed {
+		if flowOf(s.cfg.Processors, source).HasRecorder(key) {
+			break
+		}
+		began = source.EndedAt
+	}
+	return began
 }
 
 // hadWindow implements rules.Successors.HadWindow.
@@ -89,7 +99,7 @@ func (s *step) hadWindow(id uint64, after, before int64) (had, known bool) {
 // successors returns what the step's window needs to know of the rules that may take over from others.
 func (s *step) successors() rules.Successors {
 	return rules.Successors{
-		Of: s.recordingsOf, Recorders: s.recordersOf, HadWindow: s.hadWindow, Graph: s.tenantGroups.graph(), Lateness: s.tenant.Settings.Lateness(),
+		Of: s.recordingsOf, Recorders: s.recordersOf, MadeAt: s.madeAt, HadWindow: s.hadWindow, Graph: s.tenantGroups.graph(), Lateness: s.tenant.Settings.Lateness(),
 		EditedAt: func(id uint64) int64 { return s.tenantGroups.entries[id].source.UpdatedAt },
 	}
 }

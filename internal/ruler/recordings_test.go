@@ -399,6 +399,59 @@ func TestARecorderThatWasMadeMuchLaterAndHasLeftHoldsNoReader(t *testing.T) {
 	}
 }
 
+// pagesAfterALateRecorder returns those of a reader that is behind. The named group gets a slow recorder just before the breach,
+// too late to be handed any series, and has lost it again by the time that the reader catches up.
+func pagesAfterALateRecorder(w *world, name string, leave func()) string {
+	w.elect(1, 9, false)
+	w.delete("g")
+	w.runTo(330)
+	w.fail("headroom", false)
+	w.load(`{name: `+name+`, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+	w.runTo(500)
+	leave()
+	w.runTo(600)
+	w.elect(1, 1, false)
+	return w.runTo(890)
+}
+
+func TestASlowRecorderThatWasMadeTooLateAndHasLeftHoldsNoReader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithoutY(t, "50-900=1", recorderOfOther, busyAlert)
+		pages := pagesAfterALateRecorder(w, "new", func() { w.load(`{name: new, interval: 5m, rules: [`+wholeRecorder+`]}`, 0) })
+		assert.Contains(t, pages, "Busy", "a missed page")
+	})
+}
+
+func TestASlowRecorderThatWasAddedTooLateToAnOlderGroupAndHasLeftHoldsNoReader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithoutY(t, "50-900=1", recorderOfOther, busyAlert)
+		w.load(`{name: old, interval: 5m, rules: [`+wholeRecorder+`]}`, 0)
+		assert.Contains(t, pagesAfterALateRecorder(w, "old", func() { w.delete("old") }), "Busy", "a missed page")
+	})
+}
+
+// The reader falls behind only once the catalog has finished the revision that lacked the rule.
+func TestASlowRecorderThatWasAddedTooLateHoldsNoReaderThoughTheRevisionBeforeIsFinished(t *testing.T) {
+	if knownbug.Open(t, "W120", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithoutY(t, "50-900=1", recorderOfOther, busyAlert)
+		w.load(`{name: old, interval: 5m, rules: [`+wholeRecorder+`]}`, 0)
+		w.delete("g")
+		w.runTo(290)
+		w.fail("headroom", false)
+		w.load(`{name: old, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+		w.runTo(335)
+		w.elect(1, 9, false)
+		w.runTo(500)
+		w.delete("old")
+		w.runTo(600)
+		w.elect(1, 1, false)
+		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
+	})
+}
+
 // pagesAfterAPause returns those for the absence of host y, which has no load for a while between two windows of the slow group. With room its series
 // goes on through that time. The slow group is made faster after the second window, and the reader comes to the pause only then.
 func pagesAfterAPause(t *testing.T, full, behind bool, offset, others string) string {

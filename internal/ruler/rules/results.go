@@ -46,6 +46,8 @@ type Successors struct {
 	Of func(ctx context.Context, group uint64) (Recordings, error)
 	// Recorders returns the rules by which such a group has recorded a metric, each in its newest form as of a time.
 	Recorders func(group uint64, metric string, at int64) []*Rule
+	// MadeAt returns the earliest time at which such a group may have had one of its recording rules.
+	MadeAt func(group uint64, key rulestate.RuleKey) int64
 	// EditedAt returns when such a group's newest revision was made.
 	EditedAt func(group uint64) int64
 	// HadWindow reports whether such a group had a window between two times. That is not known once the catalog has finished a revision of that time.
@@ -85,6 +87,9 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 				r.Since = known.Last // The group has yet to come to the revision that adds it.
 			}
 			retired := !defined && ceases
+			if retired {
+				r.Since = w.successors.MadeAt(id, key)
+			}
 			d := debt{group: id, metric: name, end: o.gap.End(), at: at, madeBy: madeBy}
 			switch {
 			case r.Since > madeBy:
