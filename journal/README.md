@@ -757,6 +757,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [P73](bug-p73-a-busy-earlier-build-marks-a-list.md): during an upgrade, a busy replica of an earlier build had a list marked needlessly.
 - [P77](bug-p77-a-paused-intake-keeps-the-room-for-new-series.md): a paused intake kept the others from creating a tenant's series.
 - [P78](bug-p78-a-starting-node-passed-for-an-earlier-release.md): during an upgrade, a starting node passed for an earlier release, and its old batch reached a later tenant.
+- [P79](bug-p79-a-late-answer-vouched-for-a-starting-node.md): during an upgrade, a late answer vouched for a starting node, and its old batch reached a later tenant.
 - [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md): a request with a bad point got one needless 503 as a resharding settled.
 - [P35](bug-p35-an-isolated-node-had-a-relay.md): the story `grow` took a node for cut off that still had a relay.
 - [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md): a quota owner that took over again within a minute granted series beyond `max_series`.

@@ -25,4 +25,9 @@ A timer for each question, and a few allocations for each batch that has new ser
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader saw the test's three cases fail without the timer, and found no new bug. All runs were on a simulated clock, and none with real processes.
+
+- Six requests of 10,000 new series each met answers that took 0, 195, 200, 205, 700 and 3,000 ms, to the question of the tenant and to that of whether they were still awaited. Afterwards no room was held and nothing waited for any. No point was stored twice, and at least as many series were stored as were acknowledged. The three delays around the timer also ran under the race detector.
+- With `max_series` at 20,000, the same runs stored 20,000 at most. That limit is applied before a batch is sent, and does not depend on the room.
+- By reading, a slow network does not end the pacing. A batch must still get the room, and keeps it for the 200 ms. After a change of leader, only the messages that come before a connection's first answer are asked about.
+- A slow answer does let a tenant grow further before the node refuses it, since the memory promised to a new series fades in about a second. A node of 1 GiB began 70% full, with 1,000 bytes counted for each series, and the tenant sent 50,000 a second. With prompt answers it stopped at 75%. With answers that took 700 ms it stopped at 80%, with the timer or without. With 3 s it stopped at 81%, against 73% without the timer, when every request failed. Four times the load reached 78% at most.

@@ -12,7 +12,7 @@ A leader believes a sender that "does not serve" the question. A node gives the 
 
 ## The fix
 
-After that error the leader also asks, on the connection that brought the batch, whether it is still awaited. Only the process that sent it can say so, and a process of this release serves the question before it sends anything. An intake of 0.1.0 cannot be asked that either, and is believed as before.
+After that error the leader also asks (twice, since [P79](bug-p79-a-late-answer-vouched-for-a-starting-node.md)), on the connection that brought the batch, whether it is still awaited. Only the process that sent it can say so, and a process of this release serves the question before it sends anything. An intake of 0.1.0 cannot be asked that either, and is believed as before.
 
 ## The tests
 
@@ -20,8 +20,8 @@ After that error the leader also asks, on the connection that brought the batch,
 
 ## What it cost
 
-One more round trip for such a batch from a build between 0.1.0 and this one.
+One more round trip, and another for P79, for such a batch from a build between 0.1.0 and this one.
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader saw the test fail without the fix, and found that the answer to an earlier question could pass for the confirmation. That is [P79](bug-p79-a-late-answer-vouched-for-a-starting-node.md).

@@ -106,6 +106,8 @@ type node struct {
 	refusal atomic.Pointer[string]
 	// restarted has the node's calls end once their callees use the connection, as those of an earlier process do.
 	restarted atomic.Bool
+	// restarting has the node restart once it has confirmed one more call. That confirmation is slow to arrive.
+	restarting atomic.Bool
 	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
 	confirmations atomic.Pointer[atomic.Int64]
 	// behind, if set, is the tenant that the node's catalog has under that name.
@@ -185,6 +187,9 @@ func (n *node) Handle(m rpc.Method, h rpc.Handler) {
 			return nil, ctx.Err()
 		}
 		if text := n.refusal.Load(); text != nil && m == "forward.generation" {
+			if n.restarting.Load() {
+				time.Sleep(50 * time.Millisecond)
+			}
 			return nil, errors.New(*text)
 		}
 		if m == "forward.append" {
@@ -209,6 +214,9 @@ func (n *node) Call(ctx context.Context, to rpc.NodeID, class rpc.Class, m rpc.M
 		}
 		if rpc.Review(ctx) != nil || n.restarted.Load() {
 			reset()
+		} else if n.restarting.Load() {
+			n.restarted.Store(true)
+			time.Sleep(100 * time.Millisecond)
 		}
 	}), to, class, m, body)
 }

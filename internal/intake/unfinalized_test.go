@@ -5,10 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -95,6 +98,27 @@ func TestBeforeFinalizingAWriteWhoseIntakeHasRestartedDoesNotReachALaterTenant(t
 			c.nodes[0].restarted.Store(true)
 		})
 		c.post("team", hosts("new", 0, 1, time.Now(), 2))
+		require.Empty(t, c.stored("team"))
+	})
+}
+
+// A deletion in one partition has the leader ask about the message. The answer to that is the last that the intake gives
+// before it restarts, and is still on its way when the leader's other partitions hear from the starting node.
+func TestBeforeFinalizingALateAnswerOfAnIntakeThatHasRestartedLetsNoWriteReachALaterTenant(t *testing.T) {
+	simulate(t, func(t *testing.T, c *cluster) {
+		c.beginUnfinalized()
+		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
+		team, _ := c.Tenant("team")
+		c.nodes[1].delay.Store(int64(400 * time.Millisecond))
+		time.AfterFunc(600*time.Millisecond, func() {
+			c.deleteTeam()
+			c.useTheNameAgain()
+			deletion := shard.Deletion{ID: 1, Tenant: "other", Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}}}
+			assert.NoError(t, c.leader(team.Layout.Partitions()[0]).DeleteSeries(t.Context(), deletion))
+			c.nodes[0].restarting.Store(true)
+			c.nodes[0].refusal.Store(new(earlierRelease))
+		})
+		c.post("team", hosts("new", 0, 60, time.Now(), 2))
 		require.Empty(t, c.stored("team"))
 	})
 }

@@ -63,7 +63,9 @@ func (h *AppendHandler) askGeneration(ctx context.Context, r *reply, position in
 	question := codec.AppendCount(newResponse(r.id, binary.MaxVarintLen32), position)
 	answer, err := h.cfg.Network.Call(ctx, r.from, rpc.Control, methodGeneration, question)
 	if remote, ok := errors.AsType[*rpc.RemoteError](err); ok && strings.Contains(remote.Error(), "does not serve") {
-		// A node that is starting says the same, but cannot confirm a message of the process before it.
+		// A node that is starting says the same, but cannot confirm a message of the process before it. The first answer
+		// may be to a question that was already open, from when that process still ran.
+		rpc.Ask(ctx)
 		rpc.Ask(ctx)
 		return math.MaxUint64, ctx.Err()
 	}
