@@ -12,7 +12,7 @@ After an edit the reader took it that the group may have had a window, and so th
 ## The fix
 
 A group's windows follow from its ID and its interval, so the reader works them out from the revisions in the catalog. If there was none since the gap's end, it is held for all that the rule gave then.
-The catalog may have finished the revision of that time. The rule's first result can still show a window. Otherwise the reader goes by whether the metric has any series, as it did before cluster version 8. That errs both ways, which is [W113](bug-w113-a-finished-revision-takes-its-interval.md).
+The catalog may have finished the revision of that time. The rule's first result can still show a window, and so can the intervals that the group's state keeps since W113's fix. Otherwise the reader goes by whether the metric has any series, as it did before cluster version 8. That errs both ways, which is [W113](bug-w113-a-finished-revision-takes-its-interval.md).
 
 ## The tests
 
@@ -21,7 +21,7 @@ The catalog may have finished the revision of that time. The rule's first result
 
 ## What it cost
 
-One more query where the revision has been finished. It also brings back the lost page of W113, which 755861b2 had and W96's fix had mended by accepting the false one.
+One more query where the revision has been finished. It also brought back, until that was narrowed, the lost page of W113, which 755861b2 had and W96's fix had mended by accepting the false one.
 
 ## What failed first
 

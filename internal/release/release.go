@@ -197,6 +197,8 @@ const (
 	FailedRecorders Version = 7
 	// KnownResults has a recording rule and its gaps say when it has had results, so that readers know whether a moved rule's successor has taken over.
 	KnownResults Version = 8
+	// KnownPaces has a group's state keep its earlier intervals, so that a reader that looks back knows when it had windows.
+	KnownPaces Version = 8
 	// JoinedSpells has a pager judge an alert that several late pages share by the whole time for which they fired.
 	JoinedSpells Version = 4
 	// RecordedRecoveries has a partition's log say that it has been recovered, so that answers are marked for what it may have lost.

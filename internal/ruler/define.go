@@ -20,6 +20,9 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 	if s.cfg.allows(release.AlertNames) {
 		op.Names = g.Names()
 	}
+	if s.cfg.allows(release.KnownPaces) {
+		op.Paces = s.paces(state, op.Next)
+	}
 	if state != nil {
 		op.Expect = state.Next
 		if finishing := s.rulesInForce(); finishing != g {
@@ -30,6 +33,25 @@ func (s *step) define(ctx context.Context, state *rulestate.Group) error {
 		}
 	}
 	return s.commit(ctx, op)
+}
+
+// paces returns a rulestate.Define's Paces, given its first window. A group that has none yet is known by the revision that it leaves.
+func (s *step) paces(state *rulestate.Group, first int64) rulestate.Paces {
+	next := rulestate.Pace{First: first, Interval: s.work.group.Interval.Milliseconds()}
+	if state == nil {
+		return rulestate.Paces{next}
+	}
+	next.After = state.Last
+	paces := state.Paces
+	for _, left := range s.listed {
+		if len(paces) > 0 || left.Revision != state.Revision {
+			continue
+		}
+		if g := (rules.Group{Interval: flowOf(s.cfg.Processors, left).Interval}); g.Interval > 0 {
+			paces = rulestate.Paces{{After: left.UpdatedAt, First: g.WindowFrom(s.id, left.UpdatedAt+1), Interval: g.Interval.Milliseconds()}}
+		}
+	}
+	return paces.With(next)
 }
 
 // definedAt is when the step's revision was made. The node that took it may have had a clock that was ahead.

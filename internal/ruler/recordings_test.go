@@ -221,6 +221,7 @@ func TestNoResultsAreKeptBeforeTheUpgradeIsFinalized(t *testing.T) {
 		assert.NotZero(t, rule.Gap)
 		assert.Zero(t, rule.Gap.Result, "a node of the last release cannot decode that")
 		assert.Zero(t, rule.Results, "a node of the last release cannot decode that")
+		assert.Empty(t, w.nodes[0].replicas[0].state.Group(1).Paces, "a node of the last release cannot decode that")
 		w.load(`{name: new, interval: 20s, rules: [`+failingRecorder+`]}`, 0)
 		w.delete("g")
 		assert.NotContains(t, pages+w.runTo(480), "False", "a false page")
@@ -497,9 +498,6 @@ func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsInputPaused(t *
 }
 
 func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsMetricIsShared(t *testing.T) {
-	if knownbug.Open(t, "W113", "a false page") {
-		return
-	}
 	bubble.Test(t, func(t *testing.T) {
 		assert.NotContains(t, pagesAfterAPause(t, true, false, " offset 6m", recorderOfOther), "False", "a false page")
 	})
@@ -523,10 +521,63 @@ func TestAReaderWithAnOffsetGoesOnAfterAnEditOfANewSuccessorWhoseSeriesHasEnded(
 }
 
 func TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		assert.Contains(t, pagesAfterAnEditedSuccessor(t, recorderOfNone, "others"), "Busy", "a missed page")
+	})
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterManyEditsOfASuccessorsInterval(t *testing.T) {
 	if knownbug.Open(t, "W113", "a missed page") {
 		return
 	}
 	bubble.Test(t, func(t *testing.T) {
-		assert.Contains(t, pagesAfterAnEditedSuccessor(t, recorderOfNone, "others"), "Busy", "a missed page")
+		w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
+		w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+		w.delete("g")
+		for i := range 9 {
+			w.runTo(420 + 20*i)
+			w.load(fmt.Sprintf(`{name: others, interval: %ds, rules: [%s]}`, 2+i, recorderOfY), 0)
+		}
+		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
+	})
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterASuccessorHasBeenMadeSlow(t *testing.T) {
+	if knownbug.Open(t, "W113", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
+		w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+		w.delete("g")
+		w.runTo(500)
+		w.load(`{name: others, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+		assert.Contains(t, w.runTo(1200), "Busy", "a missed page")
+	})
+}
+
+func TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		synctest.Wait()
+		var version atomic.Int64
+		version.Store(int64(release.KnownPaces - 1))
+		for _, n := range w.nodes {
+			n.scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(version.Load()) }
+		}
+		w.send(`load{host="y"} 0-900=1`)
+		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+		w.runTo(200)
+		window := w.nodes[0].replicas[0].state.Group(1).Last
+		version.Store(int64(release.KnownPaces))
+		w.load(`{name: g, interval: 7s, rules: [`+recorderOfY+`]}`, 0)
+		w.runTo(300)
+		w.restart(0)
+		w.runTo(320)
+		for before, want := range map[int64]bool{window: false, window + 1: true} {
+			had, known := w.nodes[0].replicas[0].state.Group(1).Paces.HadWindow(window-20_000, before)
+			assert.True(t, known)
+			assert.Equal(t, want, had)
+		}
 	})
 }

@@ -44,6 +44,7 @@ func (d *decoder) op(op *rulestatepb.Op) Op {
 			Group: m.Group, Tenant: m.Tenant, Catalog: m.Catalog, Revision: m.Revision, At: m.At, Expect: m.Expect, Next: m.Next, Delay: m.Delay,
 			Rules: codec.Convert(m.Rules, func(key uint64) RuleKey { return RuleKey(key) }), Names: m.Names,
 			KeepGaps: codec.Convert(m.KeepGaps, func(key uint64) RuleKey { return RuleKey(key) }), FormerGaps: m.FormerGaps,
+			Paces: codec.Convert(m.Paces, paceFromProto),
 		}
 	case *rulestatepb.Op_Advance:
 		m := op.Advance
@@ -87,6 +88,7 @@ func (d Define) toProto() *rulestatepb.Op {
 		Group: d.Group, Tenant: d.Tenant, Catalog: d.Catalog, Revision: d.Revision, At: d.At, Expect: d.Expect, Next: d.Next, Delay: d.Delay,
 		Rules: codec.Convert(d.Rules, func(key RuleKey) uint64 { return uint64(key) }), Names: d.Names,
 		KeepGaps: codec.Convert(d.KeepGaps, func(key RuleKey) uint64 { return uint64(key) }), FormerGaps: d.FormerGaps,
+		Paces: codec.Convert(d.Paces, Pace.toProto),
 	}}}
 }
 

@@ -37,6 +37,8 @@ type Define struct {
 	KeepGaps []RuleKey
 	// FormerGaps has the state remember the gaps that are not kept, and give back to KeepGaps those that it remembers.
 	FormerGaps bool
+	// Paces replace the group's.
+	Paces Paces
 }
 
 func (d Define) apply(s *State) bool {
@@ -88,7 +90,7 @@ func (d Define) apply(s *State) bool {
 	g.Revision = d.Revision
 	g.Next = d.Next
 	s.forgetAhead(&g)
-	g.Delay = d.Delay
+	g.Delay, g.Paces = d.Delay, d.Paces
 	before := g
 	g.Rules = rules
 	if d.FormerGaps {
@@ -221,7 +223,7 @@ func (w Rewind) apply(s *State) bool {
 	if w.Remember {
 		g.Left, g.SetBack = g.Next, g.Last-w.At
 	}
-	g.Next = w.Next
+	g.Next, g.Paces = w.Next, nil
 	delete(s.ahead, g.ID)
 	g.Last = min(g.Last, w.At-1)
 	g.Rules = slices.Clone(g.Rules)

@@ -65,7 +65,7 @@ func Restore(snapshot []byte) (*State, error) {
 func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 	return &rulestatepb.Group{
 		Id: id, Tenant: g.Tenant, Revision: g.Revision, First: g.First, Last: g.Last, Next: g.Next, Delay: g.Delay,
-		Left: g.Left, SetBack: g.SetBack,
+		Left: g.Left, SetBack: g.SetBack, Paces: codec.Convert(g.Paces, Pace.toProto),
 		Rules: codec.Convert(g.Rules, Rule.toProto), Ahead: s.ahead[id].toProto(),
 	}
 }
@@ -73,7 +73,7 @@ func (s *State) groupToProto(id uint64, g *Group) *rulestatepb.Group {
 func (d *decoder) group(m *rulestatepb.Group) *Group {
 	g := &Group{
 		ID: m.Id, Tenant: m.Tenant, Revision: m.Revision, First: m.First, Last: m.Last, Next: m.Next, Delay: m.Delay,
-		Left: m.Left, SetBack: m.SetBack,
+		Left: m.Left, SetBack: m.SetBack, Paces: codec.Convert(m.Paces, paceFromProto),
 		Rules: codec.Convert(m.Rules, d.rule),
 	}
 	if !slices.IsSortedFunc(g.Rules, byKey) {

@@ -41,6 +41,8 @@ type Group struct {
 	Delay int64
 	// Left is what Next was before the last Rewind that was to be remembered, and SetBack how far that set Last back.
 	Left, SetBack int64
+	// Paces are known from release.KnownPaces on.
+	Paces Paces
 	// Rules are sorted by key.
 	Rules []Rule
 }

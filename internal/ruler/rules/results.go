@@ -21,6 +21,7 @@ type Recordings struct {
 	// Last is the group's last window.
 	Last  int64                           `json:"last"`
 	Rules map[rulestate.RuleKey]Recording `json:"rules"`
+	Paces rulestate.Paces                 `json:"paces,omitempty"`
 }
 
 // A Recording has those fields of a rulestate.Rule.
@@ -31,7 +32,7 @@ type Recording struct {
 
 // RecordingsOf leaves out the rules that are known to be alerting rules, and those that are retired.
 func RecordingsOf(state *rulestate.Group) Recordings {
-	all := Recordings{Last: state.Last, Rules: map[rulestate.RuleKey]Recording{}}
+	all := Recordings{Last: state.Last, Paces: state.Paces, Rules: map[rulestate.RuleKey]Recording{}}
 	for _, r := range state.Rules {
 		if r.Name == 0 && !r.Retired {
 			all.Rules[r.Key] = Recording{r.Since, r.Results}
@@ -99,7 +100,7 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 			case known.windowAfter(d.end, f.Interval) >= at:
 			case retired || known.windowAfter(w.successors.EditedAt(id), f.Interval) >= at:
 				// The state has neither the results of a rule that is gone, nor the interval from before an edit.
-				if d.lasting, err = w.mayHaveEnded(ctx, store, d, r.Results); err != nil {
+				if d.lasting, err = w.mayHaveEnded(ctx, store, d, r.Results, known.Paces); err != nil {
 					return false, err
 				}
 			default:
@@ -113,13 +114,17 @@ func (w *Window) awaitsSuccessor(ctx context.Context, store Store, o ShortOutput
 	return false, nil
 }
 
-// mayHaveEnded reports whether a debt's group is taken to have had a window between its two times. If the catalog no longer
+// mayHaveEnded reports whether a debt's group is taken to have had a window between its two times. If neither the catalog nor its state
 // knows, a metric without any series is the only sign that it had none.
-func (w *Window) mayHaveEnded(ctx context.Context, store Store, d debt, results rulestate.Results) (bool, error) {
+func (w *Window) mayHaveEnded(ctx context.Context, store Store, d debt, results rulestate.Results, paces rulestate.Paces) (bool, error) {
 	if results.From > d.end {
 		return true, nil // Its rule's first result was in such a window.
 	}
 	if had, known := w.successors.HadWindow(d.group, d.end, d.at); known {
+		return had, nil
+	}
+	// A rule that is gone has no results to show that it was there for that window.
+	if had, known := paces.HadWindow(d.end, d.at); known && results.From != 0 {
 		return had, nil
 	}
 	stored, err := newestOf(ctx, store, d.metric, d.at)
