@@ -66,7 +66,7 @@ func (s *step) recordersOf(id uint64, metric string, at int64) (recorders []*rul
 // madeAt implements rules.Successors.MadeAt.
 func (s *step) madeAt(id uint64, key rulestate.RuleKey) int64 {
 	listed := s.tenantGroups.entries[id].revisions
-	began := listed[0].UpdatedAt
+	began := listed[0].CreatedAt // A revision that has been finished may have had the rule.
 	for _, source := range listed {
 		if flowOf(s.cfg.Processors, source).HasRecorder(key) {
 			break
