@@ -11,6 +11,12 @@ When the reader catches up, a breach before that rule's first window, and within
 
 The rule's date leaves the state with the rule, and the catalog has finished the revision that lacked it. So it looks the same as a rule that was there in time to take over, and whose group was edited for another reason. The reader must wait for that one.
 
-## The test
+## What was tried
+
+Commit 0b44ff6b dated such a rule to the oldest revision that is left. That mends the marked test. But an alert with an `offset` then paged falsely for a slow successor that was there in time, was edited and has gone, so 1a63d88c took it back.
+Keeping the date of a rule that has gone would tell the two apart. It is a new format, and was not built.
+
+## The tests
 
 `TestASlowRecorderThatWasAddedTooLateHoldsNoReaderThoughTheRevisionBeforeIsFinished`, in `internal/ruler`, is marked as expected to fail.
+`TestAReaderWaitsForASlowSuccessorThatWasEditedAndHasLeft` is the other side, and fails with the attempt.

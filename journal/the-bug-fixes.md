@@ -110,6 +110,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [Q40](bug-q40-a-pair-stretches-a-burst.md) | For ranges of over 31 minutes: going by the interval at any length. It stretched a slow pair's bursts further | For the dip of slow pairs, each half's points from further off, which a resharding divides. The stretch can only be traded for Q49 |
 | [P32](bug-p32-a-pairs-rate-dips.md) | Keeping a rate among the halves' own steps, which made ratios of rates wrong ([Q52](bug-q52-a-bound-on-rates-put-ratios-off.md)). The higher of the halves' own rates, which made sums too high. Where the halves do not overlap, no fix is possible | Measuring the clocks' difference over many series |
 | [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | Going by a whole half that begins later, and deciding for each rise when it leaves the window. Some bursts were never shown. For a clock that is behind, refusing a half's last point, which lost pages. For most of it no fix is possible | |
+| [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) | Dating a rule that has gone to the oldest revision that is left. An alert that looks back then paged falsely for a slow successor that had been edited | Keeping the date of a rule that has gone |
 
 ### Nothing has been built for what is left
 
@@ -120,7 +121,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | A dead host does not page during a crash loop whose ends all go unseen | Counting a lost node that returns as a new process as ended. It was found too late to be attacked. For a node that hangs, a live sender leaves the same log |
-| [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) | A lost page in the five minutes after a moved rule's gap, if a slow rule of its series came late and has gone again | Keeping the date of a rule that has gone. It was found in the last minutes |
 
 ### Remainders that no test shows
 

@@ -453,6 +453,26 @@ func TestASlowRecorderThatWasAddedTooLateHoldsNoReaderThoughTheRevisionBeforeIsF
 	})
 }
 
+// As in the test above, the oldest revision that is left was made late. But the rule was there in time to take over.
+func TestAReaderWaitsForASlowSuccessorThatWasEditedAndHasLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithoutY(t, "50-900=1", recorderOfOther,
+			`{alert: False, expr: 'count(load{host="y"} offset 6m > 0) unless count(each{host="y"} offset 6m)', for: 30s}`)
+		w.load(`{name: old, interval: 5m, rules: [`+recorderOfY+`, {alert: High, expr: load > 9}]}`, 0)
+		w.delete("g")
+		pages := w.runTo(300)
+		w.fail("headroom", false)
+		w.load(`{name: old, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+		pages += w.runTo(560)
+		w.elect(1, 9, false)
+		pages += w.runTo(1080)
+		w.delete("old")
+		pages += w.runTo(1140)
+		w.elect(1, 1, false)
+		assert.NotContains(t, pages+w.runTo(1300), "False", "a false page")
+	})
+}
+
 // pagesAfterAPause returns those for the absence of host y, which has no load for a while between two windows of the slow group. With room its series
 // goes on through that time. The slow group is made faster after the second window, and the reader comes to the pause only then.
 func pagesAfterAPause(t *testing.T, full, behind bool, offset, others string) string {
