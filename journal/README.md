@@ -330,6 +330,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [F36](bug-f36-short-outages-held-every-tenant-for-good.md): short outages in a row, which a tenant can feign, held every tenant for good.
 - [F37](bug-f37-handing-on-losses-gave-up-a-sender.md): handing on old losses gave up a sender that a long failure kept waiting.
 - [F38](bug-f38-restarts-among-feigned-outages.md) **(open)**: restarts among feigned outages kept a dead host from paging.
+- [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) **(open)**: a new sign of an outage moves the watermark back if the retry horizon is under 14 s.
 - [F43](bug-f43-a-second-restart-ended-a-run.md) **(open)**: a node that restarted twice in a row ended the wait for a sender, though other nodes went on restarting. It still does if it is then cut off itself.
 - [F44](bug-f44-a-crash-loop-held-a-dead-host-again.md): one node in a crash loop held a dead host's page again, after the fix of F43.
 - [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) **(open)**: a crash loop whose ends all go unseen holds a dead host's page.

@@ -32,3 +32,9 @@ Nothing.
 ## How it was attacked
 
 By its author. In 60 random histories of over 600 losses, with outages and splits, a replica that had handed on its losses was never ahead of one that had not.
+
+A second reader played 116 random histories on this fix together with those of F36, F38, F43 and F44. They had restarts, crash loops, clean stops, cut-off nodes, splits, and short and long outages, and four tenants with horizons from 0 to 2 hours. Most lasted 100 to 200 minutes, and in 15 old losses were handed on.
+Each went to the code of 755861b2, and to the new code at version 7, at version 8, and with a change of version on the way. Replicas were restored from snapshots at random, and compared every 15 s to 60 s, their snapshots about every 200 s.
+At version 7 the snapshots, the watermarks and the series that a shard must keep equalled those of the old code. At version 8 no watermark of a tenant or of a series was ahead of version 7's, and the restored replica agreed.
+A tenant's watermark went back in two histories, at both versions and for an older cause, which is [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md). The histories had no releases, removals or changes of horizon, and were not played on real processes.
+The tests of `internal/watermark` and `internal/heartbeat` passed under the race detector.

@@ -33,3 +33,5 @@ Nothing.
 ## How it was attacked
 
 By its author, with the random histories that [F36](bug-f36-short-outages-held-every-tenant-for-good.md#how-it-was-attacked) tells of.
+
+A second reader played it together with the later fixes, in the random histories that [F37](bug-f37-handing-on-losses-gave-up-a-sender.md#how-it-was-attacked) tells of, and found nothing that this fix causes. Those look for a wait that ends sooner than at version 7, and not for one that lasts too long.

@@ -1496,6 +1496,7 @@ And three stories of the simulation had dropped some tenants' rules so that thei
 
 A further reader agrees with both. The old demand of 150 minutes and the dead host's page have the same log, so no program can meet both. The marked test keeps its story and its demand for the watermark, which never goes back. The shorter one still goes past version 7's hour, and the case with a long horizon is unchanged. The three stories only gained rules to check, and passed and replayed in two runs each.
 That reader changed one call in `TestLeavingOutLikeLossesChangesNoResult`, for a method that moved. It demands the same.
+Another reader agrees. The test still compares each loss with every later one, and works out by itself the one field of the likeness that the method reads. It failed for each of three faults that were put into `extenders.with`: keeping the latest of like losses, ignoring sticky rolls, and going by the kind alone.
 
 ## Earlier builds and a list
 

@@ -120,6 +120,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
+| [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
 | [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | A dead host does not page during a crash loop whose ends all go unseen | Counting a lost node that returns as a new process as ended. It was found too late to be attacked. For a node that hangs, a live sender leaves the same log |
 
 ### Remainders that no test shows

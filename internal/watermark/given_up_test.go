@@ -349,3 +349,12 @@ func TestAKnownSenderIsAwaitedThroughHoursOfRestartsAndOutagesInTurn(t *testing.
 		}
 	}
 }
+
+// The tenant's horizon has passed since the last sign of an outage, but a new sign still counts as part of that outage.
+func TestAnOutageThatIsTakenUpAgainMovesNoWatermarkBack(t *testing.T) {
+	if knownbug.Open(t, "F39", "the watermark went back") {
+		return
+	}
+	s := newScenarioAt(t, release.RememberedLosses)
+	s.playAll("horizon 10", "unreachable 1", "wait 30", "reachable 1", "wait 12", "unreachable 1", "wait 1")
+}
