@@ -47,4 +47,4 @@ At first a host that had stopped with any earlier restart, however long ago, exc
 
 ## How it was attacked
 
-A second reader found that, and tightened the check. [Their verdict](changed-fault-tests.md#a-host-that-is-silent-through-a-run-of-restarts) is that the old limit was wrong for these windows.
+A second reader found that, and tightened the check. [Their verdict](changed-fault-tests.md#a-host-that-is-silent-through-a-run-of-restarts) is that the old limit was wrong for these windows. Another reader agrees with the tightening, and played no real run.

@@ -20,3 +20,7 @@ It tries one whenever it has found a later list than the logged one. The salvage
 ## What it cost
 
 One more listing and one small read for each block, in that case alone.
+
+## How it was attacked
+
+A second reader's [random histories](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md#how-it-was-attacked) had this fix, with recoveries and lagging listings. They showed three other ways in which a recovered leader stops sealing: [D70](bug-d70-a-refused-block-stops-sealing.md), [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md) and [D72](bug-d72-no-salvage-from-a-list-of-another-id.md).

@@ -22,3 +22,7 @@ The statuses 408 and 429 never stand for absence. A restore takes another refusa
 ## What it cost
 
 A restore from such a bucket makes one more read for each that is refused.
+
+## How it was attacked
+
+A second reader's [random histories](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md#how-it-was-attacked) had this fix, with failing reads and buckets that refuse what is missing. They found [D70](bug-d70-a-refused-block-stops-sealing.md) in such a bucket. Nobody has attacked the change to a restore, apart from [reading its test](changed-fault-tests.md#milestones).

@@ -18,7 +18,7 @@ The fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md) has since 
 
 ## The tests
 
-`TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` in `ruler` fails without the fix. It also demands that such a leader and a present voter of either build confirm a list.
+`TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` in `ruler`, which has [since been replaced](changed-fault-tests.md#earlier-builds-and-a-list), failed without the fix. It also demanded that such a leader and a present voter of either build confirm a list.
 
 ## What it cost
 

@@ -18,7 +18,7 @@ The fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md) has since 
 
 ## The tests
 
-`TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` in `ruler` fails without the fix. It also demands that one more present voter confirms the list. Its answers are made by hand.
+`TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` in `ruler`, which has [since been replaced](changed-fault-tests.md#earlier-builds-and-a-list), failed without the fix. It also demanded that one more present voter confirm the list. Its answers were made by hand.
 
 ## What it cost
 

@@ -35,4 +35,4 @@ P32 is open again for an even counter whose halves overlap.
 
 ## How it was attacked
 
-Nobody else has read it. For ranges of up to 31 minutes, the rates are computed as they were before the bound. The tests of pairs with real Prometheus servers passed, and the story `pairs` held with seed 530003, both with the bound and without it.
+A second reader [agrees with taking the bound out](changed-fault-tests.md#a-pairs-wrong-clocks), and ran the tests of pairs. For ranges of up to 31 minutes, the rates are computed as they were before the bound. The tests of pairs with real Prometheus servers passed, and the story `pairs` held with seed 530003, both with the bound and without it.

@@ -24,3 +24,7 @@ Both cases of `TestAPartitionThatIsResetPagesForTheMinutesThatAWrongDateHadPasse
 ## What it cost
 
 All of W91 is open again.
+
+## How it was attacked
+
+Another reader [agrees with taking the notes out](changed-fault-tests.md#notes-of-delivered-pages-and-removed-groups), since a lost page is worse than a repeated one.

@@ -17,3 +17,7 @@ The notes were taken out, for [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-d
 ## The test
 
 Both cases of `TestAPartitionThatIsResetSendsAnOwedPageOfWhosePointsSomeAreLost`, in `internal/ruler`, fail with the notes and pass without them. The loss was shown in the simulated world only.
+
+## How it was attacked
+
+Another reader [agrees with taking the notes out](changed-fault-tests.md#notes-of-delivered-pages-and-removed-groups), since a lost page is worse than a repeated one.

@@ -80,7 +80,7 @@ The earlier breach pages, with its true start and end. They also found that a la
 A second reader checked the recovery by reading, for a partition that is before, at or beyond the revisions of the recovered copy, and for a second recovery, and found no fault. It was not run on real nodes.
 
 Another attacked the last two fixes, in the simulated world only. They saw the tests of each fail without it, and found that endless edits held a reader of `ALERTS`, which is [W82](bug-w82-endless-edits-hold-a-reader.md).
-They read the leader's memory against a recovery, a deletion and a finalization between two edits, and found no other fault. The two histories are sound, but show nothing for a cluster whose nodes are all new, so the bug is listed as not built.
+They read the leader's memory against a recovery, a deletion and a finalization between two edits, and found no other fault. The two histories are sound, but show nothing for a cluster whose nodes are all new, for which finalizing is the only cure.
 
 A third saw both tests for a group that never ran fail without its fix. They wrote a test for the pages that a reset partition repeats, which is now [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and agree that the fix should stay.
 

@@ -24,3 +24,7 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+The reader who attacked the fixes of [W96](bug-w96-a-slow-successor-is-misjudged.md) to [W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md) recorded no attack on this one.

@@ -1440,6 +1440,8 @@ The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, i
 
 A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
 
+## Notes of delivered pages, and removed groups
+
 `TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
 A second reader agrees with that, but undid the fix, so the test has its mark again. The tests of the notes went with them, as did the marked test of the last minutes, which this one covers. Those that demand an owed page are now in `reset_test.go`, without their demand that no old page is repeated.
 Another reader agrees with the undoing, since a lost page is worse than a repeated one. The two tests that moved keep their times, seeds and demands for owed pages, and the marked test keeps the other demand. Of those that went, `TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay` also demanded an owed page and a resolution, which need no notes. It is back with those demands, and passes.

@@ -7,6 +7,7 @@ The fixes were measured on the stand-in in batches.
 - [The third](#the-third-batch), of cluster version 5, left the cores, dashboard p99 and write p99 within their old ranges.
 - [The fourth](#the-fourth-batch), of cluster version 6, showed no cost without faults. [With a node paused](#with-a-node-paused), writes were slower as it woke, and one run of three was far slower.
 - [The fifth](#the-fifth-batch), of cluster version 7, showed no cost on six nodes without faults. [A single node](#on-a-single-node) takes a quarter more processor time.
+- [The sixth](#the-sixth-batch), of cluster version 8, also has costs in availability and delay, which no run without faults shows.
 
 **Each batch's fixes were measured together, not one by one,** so these runs cannot say which fix costs what.
 
@@ -216,3 +217,38 @@ We compared `5b0c127d` with `91bcbbf5` on one node, in turns:
 
 The cores went from 0.77 to 0.96, the median write from 41.4 ms to 42.1, and dashboard p99 from 26.4 ms to 28.9. No answer was wrong.
 At about 950 requests a second, that is 0.2 ms of processor time for each. Six nodes show no such rise, so the likely cause is the fix of L12, which only a node that is alone pays for. We took no profile.
+
+## The sixth batch
+
+These are the fixes after `755861b2`, of cluster version 8. Each bug's page has the details, and most of these costs were not timed.
+
+**Availability.**
+
+- Until an upgrade from 0.1.0 is finalized, editing or deleting a held rule group gets 503 ([W25](bug-w25-an-edit-without-a-kept-revision.md)). So does a write for a tenant's name that has been used before, while its leader cannot call its intake ([P11](bug-p11-request-outlives-tenant.md)).
+- Beside a dead node, lists of rules and alerts are marked in more cases while a second replica starts ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
+- More copies of a running disk wait for the operator ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md), [L100](bug-l100-a-mark-that-was-left-behind.md), [L102](bug-l102-a-mark-in-two-files.md)).
+- After a doubt, a partition finishes no deletion while it lacks a block that may yet be salvaged ([D60](bug-d60-no-salvage-after-a-new-id.md)).
+
+**Delay.**
+
+- Short outages of the load balancer in a row hold aggregates and absences for up to 75 minutes, where that was 60 ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)), and without end if nodes keep restarting too ([F38](bug-f38-restarts-among-feigned-outages.md)).
+- A host that dies in a run of restarts pages a horizon after the last, also if one node restarts twice ([F43](bug-f43-a-second-restart-ended-a-run.md)). In one long upgrade, windows were up to 197 s late ([C57](bug-c57-late-pages-in-a-long-upgrade.md)).
+- Strangers at very many addresses can make a tenant with over 4,096 routes minutes late, where they could cause a false page ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md), [H30](bug-h30-a-tenant-with-many-routes-is-late.md)).
+- After a slow write was refused, its tenant's deletions take from 3 to 9 s, for up to half an hour if the sender retries seldom. One that cannot be made gets its 503 after 19 s in place of 10 ([Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), [Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md)).
+- The readers of a recording rule that has moved in a gap wait for up to five minutes, until its successor has had a result ([W81](bug-w81-a-failing-recorder-moves.md)).
+- A late page's resolution is 3 s later where an Alertmanager's status hangs ([W23](bug-w23-a-long-group-interval-outside.md)). A tenant's new pages can wait for up to 15 s after a change of leader that follows a question about namesakes ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)).
+
+**Work.**
+
+- Each request takes about two more system calls as its headers are read ([Z36](bug-z36-reading-the-headers-lost-a-writes-date.md)). A write from an address that is not followed takes a hash and four looks into a table of 2 MiB ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
+- A leader makes one more pass over each message's batches, at about 12 ns for each ([P11](bug-p11-request-outlives-tenant.md)), and a batch with new series takes a few more allocations ([P77](bug-p77-a-paused-intake-keeps-the-room-for-new-series.md)).
+- A tick that may record a loss names every tenant. With 5,000 in a partition it had 94 kB, and took 10 ms to apply beside 80 losses. The worst case that was played took 438 ms ([F14](bug-f14-failure-at-every-try.md)).
+- A partition keeps about 25 more small objects in the bucket, and writes one or a few with each list ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md)).
+
+**Formats and protocols.** Only the last line takes effect before a cluster is finalized at version 8.
+
+- The bucket has milestones ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md)).
+- The watermark's ticks and snapshots have the longest horizon and presumed ends ([F14](bug-f14-failure-at-every-try.md), [P14](bug-p14-sender-keeps-to-a-cut-off-node.md)).
+- The rule state has rules' results, groups' earlier intervals, removed groups, askers, checked turns, and hashes for long names in gaps ([W81](bug-w81-a-failing-recorder-moves.md), [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W25](bug-w25-an-edit-without-a-kept-revision.md), [W27](bug-w27-a-renamed-group-resolves-its-successor.md), [W23](bug-w23-a-long-group-interval-outside.md), [W57](bug-w57-a-revived-catalog-forgets-a-gap.md)). The catalog's gaps have a result too.
+- Nodes have the new requests `alert.recordings` and `alert.gaps` ([W81](bug-w81-a-failing-recorder-moves.md), [W90](bug-w90-rules-wait-for-a-revived-catalog.md)).
+- They also have `forward.generation`, and new fields in `alert.progress`, which earlier builds do not serve or ignore ([P11](bug-p11-request-outlives-tenant.md), [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)).

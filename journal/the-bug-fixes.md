@@ -1,7 +1,7 @@
 # The bug fixes: what was wrong, and what still is
 
 Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../docs/promises.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
-Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 520 in all. This page is the one to read first.
+Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 570 in all. This page is the one to read first.
 
 ## The common causes
 
@@ -20,8 +20,8 @@ The fixes had a common fault too. One that ended a false page often lost a real 
 
 ## What is fixed
 
-Every bug that is not in the tables below is fixed, apart from [some narrow remainders](#remainders-that-no-test-shows). Most of those in the tables are narrower than they were.
-Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 7. [The changelog](../CHANGELOG.md) says what an operator must do.
+Every bug that is not in the tables below is fixed, apart from [some remainders](#remainders-that-no-test-shows). Many of those in the tables are narrower than they were, but [our own fixes caused or widened others](#open-bugs-that-our-own-fixes-caused-or-widened).
+Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 8. [The changelog](../CHANGELOG.md) says what an operator must do.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
 [The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
@@ -32,7 +32,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 62: 25 for which no fix is possible, 22 for which a real attempt failed, and 15 for which nothing has been built.
+There are 68: 35 for which no fix is possible, 28 for which a real attempt failed, and 5 for which nothing has been built.
 
 ### No fix is possible
 
@@ -56,7 +56,6 @@ Each page gives two histories that look the same to Tidemark and demand opposite
 | [F15](bug-f15-series-not-tied-to-their-sender.md) | An unread request with a point of this series, and one without | Three rules. Each held series that had arrived |
 | [F17](bug-f17-sender-keeps-to-a-lost-node-later.md) | A sender that keeps to a lost node later, and a dead host | |
 | [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A lone tenant that reaches no node, and one whose hosts died | |
-| [W23](bug-w23-a-long-group-interval-outside.md) | A long `group_interval`, and a silence that is about to end, while an Alertmanager does not show its status | Showing each page there for as long as it fired. That outlasted silences |
 | [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | A resolution that was lost, and one that will arrive after its timeout | |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | Being cut off, and the others being down, if the receiver keeps no silence | Keeping quiet. That lost the page for a real delay |
 | [W30](bug-w30-a-rule-with-left-out-series-goes-on.md) | Promise R12 forbids a page that is true and is owed | Making the window wait, which stopped its group |
@@ -103,7 +102,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [C34](bug-c34-a-stop-on-slow-disks.md) | A longer wait for the handover. It did not help on the slowest disks | Timeouts that follow the time of a sync |
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | Deletions that wait for the writes that intakes have under way. One stalled upload of another series then held each of its tenant's deletions for 9 s | Waiting only for decoded writes that the deletion names, which would leave slow uploads and silent intakes |
 | [W25](bug-w25-an-edit-without-a-kept-revision.md) | Before an upgrade from 0.1.0 is finalized: having a change wait for the windows before its call. It took up to 16 s, and a client with a timeout of 10 s never got it through. No fix is possible for the changes that nodes of 0.1.0 take and evaluate, nor for a group that never ran and whose partition has forgotten a removal | Keeping revisions in a file: once all nodes are new, finalizing does the same |
-| [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point |
+| [Y9](bug-y9-deltas-of-one-series.md) | Storing each delta's origin as a series. It doubled the series, and missed the usual cause | An origin beside each stored point. Anything for the time before an upgrade from 0.1.0 is finalized |
 | [D37](bug-d37-exemplars-behind-slow-commits.md) | One entry for all of a request's exemplars. On a thin link it stopped other tenants' writes | Sending entries of a MiB at once, which loses their order |
 | [Q9](bug-q9-slow-pair-counts-twice.md) | Two wider margins. Every pair paid, in memory or in time. A setting for a tenant's longest interval, which changed nothing until it was set | Learning that interval when blocks are merged |
 | [Q17](bug-q17-flaky-half-counts-extra.md) | Moving points, which made rates wrong. Skipping one, which hid a measurement | |
@@ -119,13 +118,48 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | Bug | What is left | The idea, and why it was not built |
 |---|---|---|
 | [C53](bug-c53-dashboards-as-a-node-catches-up.md) | Slow dashboards for some seconds while a node on the same cores catches up | A lower priority for the replay. By hand it halved the p99 and left some queries slow, and it would keep a partition without a spare replica for longer |
+| [W23](bug-w23-a-long-group-interval-outside.md) | A late page that is lost or outlasts its silence while an Alertmanager does not show its status. **Two cases of a lost page are worse than before its last fix, and one of them has had no attempt:** a long `group_interval` that only an earlier leader has read | Keeping that interval in the rule state. It was found too late for a new format to be attacked. For the other cases no fix is possible, since a long `group_interval` looks like a silence that is about to end. Showing each page for as long as it fired outlasted silences |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
 | [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | A dead host does not page during a crash loop whose ends all go unseen | Counting a lost node that returns as a new process as ended. It was found too late to be attacked. For a node that hangs, a live sender leaves the same log |
 
+### Open bugs that our own fixes caused or widened
+
+A fix was kept if we held the old bug to be the worse, and each page says why. These are the ones whose pages name such a cause.
+
+| Bug | The fix behind it | What is worse than before that fix |
+|---|---|---|
+| [W23](bug-w23-a-long-group-interval-outside.md) | Its own last one, which asks for an Alertmanager's routes ahead | A late page is lost in two more cases, if the status has failed for over a minute |
+| [F38](bug-f38-restarts-among-feigned-outages.md) | [F14](bug-f14-failure-at-every-try.md) | From cluster version 8, a dead host does not page while restarts and short outages go on. Version 7 pages after an hour |
+| [F43](bug-f43-a-second-restart-ended-a-run.md) | [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), which stops a run of losses at a node that ends twice | A live sender can be given up. The first fix of F43 mended that too, and was narrowed because it lost a page |
+| [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) | [W81](bug-w81-a-failing-recorder-moves.md) and those that followed it | A reader waits for a slow successor, and can lose a page where it used not to wait. Two other cases of W113 were older, and are fixed |
+| [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md), [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | [W39](bug-w39-a-long-range-sees-an-old-hole.md) and [W44](bug-w44-a-gap-is-forgotten.md) | A breach in a hole of a recorded series can go unpaged, where the hole used to page falsely |
+| [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | [W25](bug-w25-an-edit-without-a-kept-revision.md) | A reset also repeats the pages of a deleted group |
+| [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | [N14](bug-n14-nobody-reports-a-lost-partitions-groups.md) | A node that is cut off reports a delay for every tenant with rules |
+| [H30](bug-h30-a-tenant-with-many-routes-is-late.md), [H29](bug-h29-a-stranger-checks-through-the-balancer.md), [H19](bug-h19-a-tenant-that-feigns-an-outage.md) | [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md), [F26](bug-f26-a-quiet-route-was-missed-too-late.md) and [H16](bug-h16-health-checks-that-stopped.md) | Health checks can delay alerts about missing data, though nothing has failed |
+| [X6](bug-x6-handshake-flood-holds-all.md), [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | [X17](bug-x17-throttled-with-a-stranger.md) and [X33](bug-x33-new-addresses-shut-out-an-old-one.md) | A stranger's handshakes can hold every tenant, and a sender's can wait behind them |
+| [D59](bug-d59-a-block-in-doubt.md) | [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) | A block can stay in the bucket for good, or before cluster version 7 be deleted too soon |
+| [D37](bug-d37-exemplars-behind-slow-commits.md) | [D34](bug-d34-acknowledged-exemplars-were-dropped.md) | A request with many exemplars gets 503 while commits are slow |
+| [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | [Z19](bug-z19-abandoned-write.md) | Deletions can refuse a slow write |
+| [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) | [L12](bug-l12-a-node-that-began-alone.md) | A copy of a running disk waits for the operator |
+| [Q17](bug-q17-flaky-half-counts-extra.md), [Q40](bug-q40-a-pair-stretches-a-burst.md), [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | [Q6](bug-q6-pair-has-no-rate.md), [P32](bug-p32-a-pairs-rate-dips.md) and Q40 | At a change of half, a pair has an extra point, stretches a burst further, or shows it for longer |
+
 ### Remainders that no test shows
 
-Some pages admit a further case that is left. Most were found by reading or in random histories, and none has a marked test of its own.
+These pages admit a further case that has no marked test of its own, and is not counted above. Most were found by reading or in random histories.
 
+- **Until a cluster is finalized at version 8,** bugs that count as fixed remain. A moved recorder's readers can page falsely or lose a page ([W81](bug-w81-a-failing-recorder-moves.md), [W85](bug-w85-a-successor-without-series-holds-its-readers.md)). Rules wait for a revived catalog that fails again ([W90](bug-w90-rules-wait-for-a-revived-catalog.md)), and it does not get back the gap of a metric with a very long name ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md)). A recovered partition can delete a later block ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md), [D64](bug-d64-a-block-of-a-former-id.md)). Short outages in a row keep ended series in memory ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)). Before version 7, a partition that has left its ID in doubt also salvages nothing ([D60](bug-d60-no-salvage-after-a-new-id.md)). The known issues say which open bugs are wider until then.
+- **Until an upgrade from 0.1.0 is finalized,** a group that is too slow ever to catch up cannot be edited, but only deleted by force ([W25](bug-w25-an-edit-without-a-kept-revision.md)). A write for a tenant's name that has been used before gets 503 while its leader cannot call its intake ([P11](bug-p11-request-outlives-tenant.md)).
+- **Slow ticks.** With 500 tenants, an outage every 16 s and a restart every 10 s, one tick of the watermark took up to 438 ms. With thousands of tenants that should pause a partition's writes for seconds at each restart, which was not played ([F14](bug-f14-failure-at-every-try.md)).
+- **Long waits.** If hundreds of short outages are handed on, a dead host can page an hour later still ([F37](bug-f37-handing-on-losses-gave-up-a-sender.md)). A later failure can make a silent series wait again ([F43](bug-f43-a-second-restart-ended-a-run.md)).
+- **Sealing after a recovery.** Of 4,000 random histories, 22 ended without sealing. In 13 the bucket had lost a block, and five were traced to [D72](bug-d72-no-salvage-from-a-list-of-another-id.md). The other four were never read ([D66](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md)).
+- **A bucket that refuses to say that an object is missing** does not let a lost block be given up, and a salvage from one keeps failing ([D70](bug-d70-a-refused-block-stops-sealing.md)). A leader that is refused a block can wait for as long as the listing lags ([D76](bug-d76-going-back-from-a-refused-block.md)).
+- **Deletions.** After a doubt, they stay unfinished while a block that they overlap is missing ([D60](bug-d60-no-salvage-after-a-new-id.md)). Over 32 far senders that retry seldom and in turn can be refused for ten minutes during a stream of deletions ([Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md)).
+- **Moved recorders.** Their readers are held for five minutes, and can lose a page, if an unrelated rule of the metric fails throughout, or if the reader is behind and that rule has failed twice ([W81](bug-w81-a-failing-recorder-moves.md)). The marked tests of [W113](bug-w113-a-finished-revision-takes-its-interval.md) show lost pages. None shows its false page, a wrong date or a rule that has gone.
+- **A deleted rule's resolution,** while one of several Alertmanagers stays down, waits for every partition of its tenant, and takes up to 4,096 log entries in 5 s for a tenant with 64 ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)).
+- **Lists of rules and alerts** are marked at once beside a dead node while a second replica is being opened, and during a start that takes over 4 s ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)). A node of an earlier build still answers them as that build did ([P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
+- **Memory.** Nothing bounds a node's routes over all tenants ([H30](bug-h30-a-tenant-with-many-routes-is-late.md)). While an intake is slow to answer its leader, a tenant's new series can fill the node further before they are refused, to 81% and not 73% in one run ([P77](bug-p77-a-paused-intake-keeps-the-room-for-new-series.md)).
+- **A copy of a running disk** also waits for the operator if the growth did not take over its mark, or crashed as it did ([L100](bug-l100-a-mark-that-was-left-behind.md), [L102](bug-l102-a-mark-in-two-files.md)). The marked test of L97 has only a disk without a mark.
+- **Pairs.** At intervals of over ten minutes, a rate over more than 31 minutes can dip at a change of half. The marked test of [Q40](bug-q40-a-pair-stretches-a-burst.md) shows only the stretched burst. If each half has a counter of its own, a window can hold one more leap than it did ([Q45](bug-q45-a-rate-began-at-a-point-that-was-left-out.md), [Q48](bug-q48-a-burst-between-two-close-scrapes.md)), which we count as a documented limit.
 
 Some [failed runs](failures-without-a-cause.md) were never traced.
