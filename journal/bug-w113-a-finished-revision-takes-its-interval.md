@@ -21,7 +21,7 @@ The reader asks them only where it used to guess, and only for a rule that the s
 
 `TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsMetricIsShared` and `TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded`, in `internal/ruler`, fail without the fix.
 `TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart` and `TestNoResultsAreKeptBeforeTheUpgradeIsFinalized` cover the upgrade, and `TestPacesKnowTheWindowsThatAGroupHasHad`, in `internal/partition/rulestate`, compares the paces with random histories.
-No real nodes were run for it, and no second reader has attacked it.
+The upgrade of `TestPromises` passed with the fix. It was not run without the version check, so it is not known to write this format. No second reader has attacked the fix.
 
 ## What it cost
 
