@@ -25,5 +25,5 @@ One listing at each try of a leader whose read of a block is refused.
 
 ## How it was attacked
 
-A second reader combined a refusal with a listing that lags, and broke the fix twice. In [D76](bug-d76-going-back-from-a-refused-block.md) the leader dropped the only block with some points from its list, and in [D77](bug-d77-a-refusal-hides-other-blocks.md) it passed over blocks that were there. Both are fixed.
+A second reader combined a refusal with a listing that lags, and broke the fix twice. In [D76](bug-d76-going-back-from-a-refused-block.md) the leader dropped the only block with some points from its list, and in [D77](bug-d77-a-refusal-hides-other-blocks.md) it passed over blocks that were there. Both are fixed. Another reader then found [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md), in which a stale leader deletes the blocks just after they have been read.
 The fix also has `ConfirmUpload` keep the bucket's error as a cause. By reading, that makes no failure count as a missing block or as damage to the replica's own files, and only an error's text goes to another node.

@@ -22,3 +22,7 @@ A refusal counts only in a bucket that also refuses a name which no object has. 
 ## What it cost
 
 A few more reads at each try of a leader whose read of a block is refused.
+
+## How it was attacked
+
+A second reader saw both tests fail without the fix. They then let the former leader's deletions land just after the new one had read the blocks, and the list again dropped the only block with the points. That is [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md).

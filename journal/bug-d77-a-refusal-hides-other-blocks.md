@@ -22,3 +22,7 @@ The search goes on after a refusal, which is an answer and does not hang.
 ## What it cost
 
 While a bucket refuses reads, each listing is followed by one read for each block that it lacks, and no longer by one in all.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and found no new bug in it, by reading alone. A refused block is still not counted as found, so going on can only add blocks that have been read. Any other failure still ends the search.

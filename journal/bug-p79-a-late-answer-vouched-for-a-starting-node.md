@@ -24,4 +24,7 @@ One more round trip for a batch without a stamp, from a build between 0.1.0 and 
 
 ## How it was attacked
 
-It has had no second reader.
+A second reader saw the test fail 10 times of 10 without the fix. With it, the package's tests of the time before finalizing passed five times under the race detector. They found no new bug. The rest was by reading, and no real processes were run.
+
+- The second `Ask` may also join another batch's question. But a message has one open at most, so that one too was sent after the first had been answered, and so after the error.
+- `Ask` returns without an answer only if the call's context has ended, or the caller cannot be asked. In the first case the batch is refused. The second is an intake of 0.1.0, which is believed as before.

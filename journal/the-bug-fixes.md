@@ -87,6 +87,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md) | One tenant's silence as a sign. A stranger could then hold all | |
 | [F35](bug-f35-a-short-lived-pod-seems-to-know-one-node.md) | Asking for more writes through one node. A live pod was then given up | Evidence that the requests came from a load balancer |
 | [F43](bug-f43-a-second-restart-ended-a-run.md) | Letting any loss go on with the run. One node's crash loop then held a dead host's page | Taking that back if the same node has ended again |
+| [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | Counting a lost node that returns as a new process as ended. A live sender whose tries met two of its failures was then given up. For a node that hangs, a live sender leaves the same log as a dead host | Stopping the run only after more ends in a row, which would move that false page |
 | [W22](bug-w22-a-total-with-left-out-series-misses-a-breach.md) | Making the window wait for room, which stopped its group | A committed window for each rule |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md) | Filling the hole. It paged falsely after a deletion | A filling that knows of deletions |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | Noting in the catalog up to what time the pages have been delivered. That lost pages after a wrong date. For the pages of the last moments no fix is possible | A digest of the delivered pages, which the replay must match before it keeps quiet |
@@ -121,7 +122,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W23](bug-w23-a-long-group-interval-outside.md) | A late page that is lost or outlasts its silence while an Alertmanager does not show its status. **Two cases of a lost page are worse than before its last fix, and one of them has had no attempt:** a long `group_interval` that only an earlier leader has read | Keeping that interval in the rule state. It was found too late for a new format to be attacked. For the other cases no fix is possible, since a long `group_interval` looks like a silence that is about to end. Showing each page for as long as it fired outlasted silences |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
-| [F45](bug-f45-a-crash-loop-whose-ends-go-unseen.md) | A dead host does not page during a crash loop whose ends all go unseen | Counting a lost node that returns as a new process as ended. It was found too late to be attacked. For a node that hangs, a live sender leaves the same log |
+| [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) | In a bucket that refuses what is missing, a leader can go back to blocks that a stale leader then deletes | Going back after a refusal only if no served block has been replaced. It was found in the last minutes |
 
 ### Open bugs that our own fixes caused or widened
 
@@ -143,6 +144,7 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | [Z19](bug-z19-abandoned-write.md) | Deletions can refuse a slow write |
 | [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) | [L12](bug-l12-a-node-that-began-alone.md) | A copy of a running disk waits for the operator |
 | [Q17](bug-q17-flaky-half-counts-extra.md), [Q40](bug-q40-a-pair-stretches-a-burst.md), [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | [Q6](bug-q6-pair-has-no-rate.md), [P32](bug-p32-a-pairs-rate-dips.md) and Q40 | At a change of half, a pair has an extra point, stretches a burst further, or shows it for longer |
+| [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) | [D70](bug-d70-a-refused-block-stops-sealing.md) | In a bucket that refuses what is missing, a leader can drop a merged block from its list, where it used to wait |
 
 ### Remainders that no test shows
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
 )
 
 // A forbiddenObject refuses to read the object with a name, though it is there.
@@ -91,5 +92,36 @@ func TestARefusalOfALostBlockHidesNoneOfThoseThatItWasMadeOf(t *testing.T) {
 	_, _ = lead(t, second, first)
 	lagging.frozen = nil
 	keepTrying(t, second, first)
+	require.Len(t, survivor{Shard: second.Shard}.times(t, "red", "kept"), 2)
+}
+
+// The former leader has yet to hear that it was replaced. Its deletions land when the new one has read the blocks, and is about to propose.
+func TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes(t *testing.T) {
+	if knownbug.Open(t, "D78", "the list has dropped the only block") {
+		return
+	}
+	forbidden := &forbiddenObject{Bucket: secretiveBucket{emptyBucket()}}
+	lagging := &laggingBucket{Bucket: forbidden}
+	r := sealTwoOldBlocks(t, lagging)
+	first, second := r[0], r[1]
+	lagging.freeze(t)
+	replaced := mergeAt(t, r, 0, 1)
+	require.NoError(t, first.SaveList(t.Context(), nil))
+	merged := first.served.Blocks[0].Name
+	deleteReplaced := func() {
+		for _, name := range replaced {
+			require.NoError(t, first.DeleteGarbage(t.Context(), name))
+		}
+	}
+
+	forbidden.name = merged
+	_, _ = second.Compact(t.Context(), start, func(ctx context.Context, list []byte) error {
+		deleteReplaced()
+		return publishTo(t, r)(ctx, list)
+	})
+	deleteReplaced()
+	forbidden.name, lagging.frozen = "", nil
+	keepTrying(t, second, first)
+	require.True(t, second.served.Names(merged), "the list has dropped the only block with the points")
 	require.Len(t, survivor{Shard: second.Shard}.times(t, "red", "kept"), 2)
 }

@@ -123,3 +123,22 @@ func TestRestartsInAnyOrderBringBackNoWait(t *testing.T) {
 		}
 	}
 }
+
+// Node 2 is killed twice, and each time is back before its end is seen. The sender's tries are 75 s apart, and the first two meet a failure.
+func TestASenderIsAwaitedThroughTheFailuresOfANodeThatIsBackTooSoon(t *testing.T) {
+	kill := []string{"lose 2", "wait 3", "start 2", "unready 2", "wait 1", "ready 2"}
+	for name, history := range map[string][]string{
+		"no other node fails":        slices.Concat(kill, []string{"wait 71"}, kill),
+		"another node began the run": slices.Concat([]string{"goodbye 1", "wait 2", "start 1", "wait 18"}, kill, []string{"wait 51"}, kill),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenarioAt(t, release.UnbrokenRuns)
+			s.playAll("roam 1 1 20")
+			s.playAll(history...)
+			s.playAll("wait 71")
+			require.Less(t, markOfASilentRoamer(s), 15.0, "given up before its next try")
+			s.playAll("wait 30")
+			require.Greater(t, markOfASilentRoamer(s), 100.0, "a dead host is awaited for over a horizon after the last failure")
+		})
+	}
+}
