@@ -228,6 +228,7 @@ These are the fixes after `755861b2`, of cluster version 8. Each bug's page has 
 - Beside a dead node, lists of rules and alerts are marked in more cases while a second replica starts ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
 - More copies of a running disk wait for the operator ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md), [L100](bug-l100-a-mark-that-was-left-behind.md), [L102](bug-l102-a-mark-in-two-files.md)).
 - After a doubt, a partition finishes no deletion while it lacks a block that may yet be salvaged ([D60](bug-d60-no-salvage-after-a-new-id.md)).
+- In a bucket that refuses what is missing, a leader goes on sealing where it used to wait, but can then fail to read the points of a merged block ([D70](bug-d70-a-refused-block-stops-sealing.md), [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md)).
 
 **Delay.**
 

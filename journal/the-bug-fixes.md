@@ -22,6 +22,7 @@ The fixes had a common fault too. One that ended a false page often lost a real 
 
 Every bug that is not in the tables below is fixed, apart from [some remainders](#remainders-that-no-test-shows). Many of those in the tables are narrower than they were, but [our own fixes caused or widened others](#open-bugs-that-our-own-fixes-caused-or-widened).
 Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 8. [The changelog](../CHANGELOG.md) says what an operator must do.
+The last fixes, those of [W113](bug-w113-a-finished-revision-takes-its-interval.md) and [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md), have had no second reader's attack, and none is recorded for [W99](bug-w99-results-stand-still-under-an-old-catalog.md). Many of the later ones were played only in simulation, as each page says.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
 [The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
@@ -32,7 +33,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 68: 35 for which no fix is possible, 28 for which a real attempt failed, and 5 for which nothing has been built.
+There are 69: 35 for which no fix is possible, 29 for which a real attempt failed, and 5 for which nothing has been built.
 
 ### No fix is possible
 
@@ -148,7 +149,7 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 
 ### Remainders that no test shows
 
-These pages admit a further case that has no marked test of its own, and is not counted above. Most were found by reading or in random histories.
+These pages admit a further case that has no marked test of its own, and is not counted as a bug of its own. Most were found by reading or in random histories.
 
 - **Until a cluster is finalized at version 8,** bugs that count as fixed remain. A moved recorder's readers can page falsely or lose a page ([W81](bug-w81-a-failing-recorder-moves.md), [W85](bug-w85-a-successor-without-series-holds-its-readers.md)). Rules wait for a revived catalog that fails again ([W90](bug-w90-rules-wait-for-a-revived-catalog.md)), and it does not get back the gap of a metric with a very long name ([W57](bug-w57-a-revived-catalog-forgets-a-gap.md)). A recovered partition can delete a later block ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md), [D64](bug-d64-a-block-of-a-former-id.md)). Short outages in a row keep ended series in memory ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)). Before version 7, a partition that has left its ID in doubt also salvages nothing ([D60](bug-d60-no-salvage-after-a-new-id.md)). The known issues say which open bugs are wider until then.
 - **Until an upgrade from 0.1.0 is finalized,** a group that is too slow ever to catch up cannot be edited, but only deleted by force ([W25](bug-w25-an-edit-without-a-kept-revision.md)). A write for a tenant's name that has been used before gets 503 while its leader cannot call its intake ([P11](bug-p11-request-outlives-tenant.md)).
