@@ -540,12 +540,12 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D67](bug-d67-sealing-again-after-a-recovery-salvages-nothing.md): it also did not salvage blocks that a lagging listing still showed.
 - [D68](bug-d68-milestones-that-end-too-soon.md): as an upgrade was finalized, an ID's milestones could end before its last list.
 - [D69](bug-d69-an-unread-milestone-counts-as-absent.md): a milestone that could not be read counted as absent.
-- [D70](bug-d70-a-refused-block-stops-sealing.md): in a bucket that refuses what is missing, a leader that lacked a block never sealed again.
+- [D70](bug-d70-a-refused-block-stops-sealing.md) **(open)**: in a bucket that refuses what is missing, a leader that lacked a block never sealed again.
 - [D71](bug-d71-a-doubt-before-a-list-is-adopted-stops-sealing.md): a leader that left its ID in doubt before it had adopted its list could stop sealing.
 - [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) **(open)**: a recovered partition salvages nothing from a list of another ID.
 - [D76](bug-d76-going-back-from-a-refused-block.md): after the fix of D70, a leader went back to deleted blocks from one that it merely might not read.
 - [D77](bug-d77-a-refusal-hides-other-blocks.md): a refusal of a lost block hid the blocks that it was made of.
-- [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) **(open)**: a leader goes back from a refused block to those that a stale leader then deletes.
+- [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md): a leader went back from a refused block to those that a stale leader then deleted.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

@@ -13,7 +13,7 @@ A refusal and a listing that lacks the block were taken for its loss, in any buc
 
 ## The fix
 
-A refusal counts only in a bucket that also refuses a name which no object has. Even there the leader first reads from each listed block that the logged list has replaced. If it cannot, it waits, as before D70, until the listing has caught up.
+A refusal counts only in a bucket that also refuses a name which no object has. Even there the leader waits, as before D70, if the logged list has replaced one of its blocks. At first it went back if it could still read those, which was [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md).
 
 ## The tests
 

@@ -17,7 +17,7 @@ The search goes on after a refusal, which is an answer and does not hang.
 
 ## The test
 
-`TestARefusalOfALostBlockHidesNoneOfThoseThatItWasMadeOf` in `internal/shard` fails without the fix.
+`TestARefusalOfALostBlockHidesNoneOfThoseThatWereSealedBefore` in `internal/shard` fails without the fix. `TestARefusalOfALostBlockHidesNoneOfThoseThatItWasMadeOf` did so until [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md), since when that leader waits.
 
 ## What it cost
 

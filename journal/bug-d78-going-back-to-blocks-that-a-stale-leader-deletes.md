@@ -1,6 +1,6 @@
-# D78: a leader goes back from a refused block to those that a stale leader then deletes
+# D78: a leader went back from a refused block to those that a stale leader then deleted
 
-**This bug is still open.** It was caused by the fix of [D70](bug-d70-a-refused-block-stops-sealing.md), and is what the fix of [D76](bug-d76-going-back-from-a-refused-block.md) left. Cluster version 7's release does not have it.
+It was caused by the fix of [D70](bug-d70-a-refused-block-stops-sealing.md), and is what the fix of [D76](bug-d76-going-back-from-a-refused-block.md) left. Cluster version 7's release does not have it.
 
 ## How it showed
 
@@ -11,10 +11,14 @@ Once the bucket was well, the list named two deleted blocks and not the merged o
 
 That a replaced block can be read now does not show that it will stay. It is garbage under the logged list, and whoever holds that list may delete it without asking.
 
-## What is left
+## The fix
 
-All of it. After a refusal, a leader should go back only if the logged list has replaced none of the blocks that it serves.
+After a refusal, a leader goes back only if the logged list has replaced none of the blocks that it serves.
 
 ## The test
 
-`TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes` in `internal/shard` is marked as failing. It passes if the fix of D70 is undone.
+`TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes` in `internal/shard` fails without the fix.
+
+## What it cost
+
+A part of [D70](bug-d70-a-refused-block-stops-sealing.md#what-is-left) is open again, as it is at version 7.

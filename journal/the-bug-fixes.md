@@ -33,7 +33,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 69: 35 for which no fix is possible, 29 for which a real attempt failed, and 5 for which nothing has been built.
+There are 69: 35 for which no fix is possible, 30 for which a real attempt failed, and 4 for which nothing has been built.
 
 ### No fix is possible
 
@@ -96,6 +96,7 @@ Several of these pages also show that a part cannot be fixed. The last column is
 | [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) | Taking every silent replica for an objector. One dead node would fill the others' disks | Keeping copies for a silent replica only while the disk has room. A flag with which the operator confirms a change of bucket |
 | [D59](bug-d59-a-block-in-doubt.md) | Recording the doubt before cluster version 7 too. The last release then kept deleted points. For the block that stays before version 8, or in a bucket that refuses what is missing, no whole fix is possible: an upload that the log never accepted can look like a lost log's block | Comparing the block's points with the log's, which would narrow it |
 | [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md) | Putting a follower's own files before another's old block. That lost the first value where the block had it | Comparing the points of the two answers |
+| [D70](bug-d70-a-refused-block-stops-sealing.md) | Going back from a refused merged block to those that it was made of. A stale leader could then delete those ([D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md)) | Copying those blocks under new names first |
 | [D72](bug-d72-no-salvage-from-a-list-of-another-id.md) | Salvaging from a list that names this one's ID as a predecessor. It gave a lost series' point to a new series | A salvage that compares labels, or a predecessor's milestones that are kept for good |
 | [X6](bug-x6-handshake-flood-holds-all.md) | Holding only the tenants of a flooding address, which paged falsely. Ordering by age, which failed after a pause | A list of each tenant's addresses |
 | [X34](bug-x34-a-round-that-ends-early-buries-a-sender.md) | Longer rounds, which shut out a load balancer | |
@@ -123,7 +124,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W23](bug-w23-a-long-group-interval-outside.md) | A late page that is lost or outlasts its silence while an Alertmanager does not show its status. **Two cases of a lost page are worse than before its last fix, and one of them has had no attempt:** a long `group_interval` that only an earlier leader has read | Keeping that interval in the rule state. It was found too late for a new format to be attacked. For the other cases no fix is possible, since a long `group_interval` looks like a silence that is about to end. Showing each page for as long as it fired outlasted silences |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
-| [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) | In a bucket that refuses what is missing, a leader can go back to blocks that a stale leader then deletes | Going back after a refusal only if no served block has been replaced. It was found in the last minutes |
 
 ### Open bugs that our own fixes caused or widened
 
@@ -145,7 +145,6 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 | [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md) | [Z19](bug-z19-abandoned-write.md) | Deletions can refuse a slow write |
 | [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md) | [L12](bug-l12-a-node-that-began-alone.md) | A copy of a running disk waits for the operator |
 | [Q17](bug-q17-flaky-half-counts-extra.md), [Q40](bug-q40-a-pair-stretches-a-burst.md), [Q49](bug-q49-a-pair-shows-a-burst-for-longer.md) | [Q6](bug-q6-pair-has-no-rate.md), [P32](bug-p32-a-pairs-rate-dips.md) and Q40 | At a change of half, a pair has an extra point, stretches a burst further, or shows it for longer |
-| [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) | [D70](bug-d70-a-refused-block-stops-sealing.md) | In a bucket that refuses what is missing, a leader can drop a merged block from its list, where it used to wait |
 
 ### Remainders that no test shows
 

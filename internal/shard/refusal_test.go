@@ -97,9 +97,6 @@ func TestARefusalOfALostBlockHidesNoneOfThoseThatItWasMadeOf(t *testing.T) {
 
 // The former leader has yet to hear that it was replaced. Its deletions land when the new one has read the blocks, and is about to propose.
 func TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes(t *testing.T) {
-	if knownbug.Open(t, "D78", "the list has dropped the only block") {
-		return
-	}
 	forbidden := &forbiddenObject{Bucket: secretiveBucket{emptyBucket()}}
 	lagging := &laggingBucket{Bucket: forbidden}
 	r := sealTwoOldBlocks(t, lagging)
@@ -124,4 +121,29 @@ func TestALeaderDoesNotGoBackFromARefusedBlockToThoseThatAStaleLeaderDeletes(t *
 	keepTrying(t, second, first)
 	require.True(t, second.served.Names(merged), "the list has dropped the only block with the points")
 	require.Len(t, survivor{Shard: second.Shard}.times(t, "red", "kept"), 2)
+}
+
+func TestARefusalOfALostBlockHidesNoneOfThoseThatWereSealedBefore(t *testing.T) {
+	lagging := &laggingBucket{Bucket: secretiveBucket{emptyBucket()}}
+	r := sealTwoOldBlocks(t, lagging)
+	first, second := r[0], r[1]
+	sealPeriod(t, 3, r...)
+	lost := first.served.blocks[2]
+	lost.bytes.DropLocal()
+	require.NoError(t, first.blocks.DeleteObject(t.Context(), lost.Name))
+	lagging.frozen = map[string][]string{blockstore.PartitionFolder(0, 0): {second.served.Blocks[0].Name}}
+	_, err := lead(t, second, first)
+	require.NoError(t, err)
+	require.False(t, second.logged.Names(lost.Name), "the list has kept the lost block")
+}
+
+func TestALeaderGoesBackFromALostMergedBlockThoughTheBucketRefusesWhatIsMissing(t *testing.T) {
+	if knownbug.Open(t, "D70", "the leader still waits") {
+		return
+	}
+	r := sealTwoOldBlocks(t, secretiveBucket{emptyBucket()})
+	mergeAt(t, r, 0, 1)
+	loseFirstBlock(t, r[0])
+	keepTrying(t, r[1], r[0])
+	require.False(t, r[1].AdoptionDue(), "the leader still waits")
 }

@@ -92,20 +92,19 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 
 // lacksBlockOf reports whether the logged list could not be adopted because the bucket lacks one of its blocks. Some buckets refuse
 // to read what is missing, and then the listing must lack the block too. It may still be there, if the listing lags. So the
-// blocks that it was made of must not be deleted ones that the listing still shows.
+// logged list must have replaced none of the served blocks, which a stale leader may delete at any moment.
 func (c *compaction) lacksBlockOf(logged *block.List, failure error) bool {
 	if !bucket.MayHideAbsence(failure) {
 		return errors.Is(failure, blockstore.ErrNotInBucket)
+	}
+	if slices.ContainsFunc(c.served.Blocks, func(m *block.Meta) bool { return !logged.Names(m.Name) }) {
+		return false
 	}
 	if _, missing := c.blocks.ReadRecord(c.ctx, logged.NewName()); !bucket.MayHideAbsence(missing) {
 		return false
 	}
 	objects, err := c.listBucket(c.ctx)
-	if err != nil || !slices.ContainsFunc(logged.Blocks, func(m *block.Meta) bool { return !c.served.Names(m.Name) && !slices.Contains(objects, m.Name) }) {
-		return false
-	}
-	replaced := slices.DeleteFunc(slices.Clone(c.served.Blocks), func(m *block.Meta) bool { return logged.Names(m.Name) || !slices.Contains(objects, m.Name) })
-	return len(c.notSeenInBucket(replaced)) == 0
+	return err == nil && slices.ContainsFunc(logged.Blocks, func(m *block.Meta) bool { return !c.served.Names(m.Name) && !slices.Contains(objects, m.Name) })
 }
 
 func (sh *Shard) newCompaction(ctx context.Context, now int64, propose Proposer) (*compaction, *block.List) {
