@@ -228,7 +228,6 @@ These are the fixes after `755861b2`, of cluster version 8. Each bug's page has 
 - Beside a dead node, lists of rules and alerts are marked in more cases while a second replica starts ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
 - More copies of a running disk wait for the operator ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md), [L100](bug-l100-a-mark-that-was-left-behind.md), [L102](bug-l102-a-mark-in-two-files.md)).
 - After a doubt, a partition finishes no deletion while it lacks a block that may yet be salvaged ([D60](bug-d60-no-salvage-after-a-new-id.md)).
-- In a bucket that refuses what is missing, a leader goes on sealing where it used to wait, but can then fail to read the points of a merged block ([D70](bug-d70-a-refused-block-stops-sealing.md), [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md)).
 
 **Delay.**
 
@@ -253,3 +252,20 @@ These are the fixes after `755861b2`, of cluster version 8. Each bug's page has 
 - The rule state has rules' results, groups' earlier intervals, removed groups, askers, checked turns, and hashes for long names in gaps ([W81](bug-w81-a-failing-recorder-moves.md), [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W25](bug-w25-an-edit-without-a-kept-revision.md), [W27](bug-w27-a-renamed-group-resolves-its-successor.md), [W23](bug-w23-a-long-group-interval-outside.md), [W57](bug-w57-a-revived-catalog-forgets-a-gap.md)). The catalog's gaps have a result too.
 - Nodes have the new requests `alert.recordings` and `alert.gaps` ([W81](bug-w81-a-failing-recorder-moves.md), [W90](bug-w90-rules-wait-for-a-revived-catalog.md)).
 - They also have `forward.generation`, and new fields in `alert.progress`, which earlier builds do not serve or ignore ([P11](bug-p11-request-outlives-tenant.md), [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)).
+
+### Measured
+
+*Before* is `755861b2` and *after* is `1a63d88c`, with [the same build and command](#the-method), in turns, three times each. No run was discarded.
+
+| Run | Code | Dashboard p50 | Dashboard p99 | Write p50 | Write p99 | Slowest write | Cores | GiB | Waited for the host |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | before | 4.0 | 33.6 | 43.5 | 74.6 | 119.2 | 4.66 | 7.15 | 18 s |
+| 2 | after | 3.8 | 31.5 | 43.2 | 74.2 | 91.7 | 4.53 | 7.21 | 25 s |
+| 3 | before | 3.8 | 30.7 | 43.1 | 74.2 | 90.8 | 4.56 | 7.16 | 8 s |
+| 4 | after | 3.5 | 25.7 | 42.6 | 73.5 | 94.2 | 4.29 | 7.16 | 4 s |
+| 5 | before | 4.2 | 33.8 | 43.7 | 74.9 | 105.7 | 4.87 | 7.14 | 7 s |
+| 6 | after | 3.7 | 29.0 | 43.0 | 74.0 | 94.1 | 4.40 | 7.13 | 61 s |
+
+No new median of latency, cores or memory lies above its old range. Several lie below it, but no fix aimed at speed, and the same code has differed by as much between comparisons. In each run, no answer was wrong, all 29 pages came, and none was false.
+
+These runs cover what Z36, F25, P11 and P77 add to writes, and what W81 adds to each rule. They had no faults, no deletions, no pairs of senders and no single node, so they say nothing about the costs in availability and delay above.
