@@ -613,6 +613,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [C3](bug-c3-tls-not-in-keep-alive.md): with TLS, a node at its budget of connections failed writes with no fault.
 - [C4](bug-c4-senders-that-ignore-retry-after.md): senders that ignored `Retry-After` never caught up.
 - [C5](bug-c5-slow-replicas-taken-for-a-cut.md) **(open)**: answers were marked incomplete when all nodes were slow.
+- [N23](bug-n23-a-mended-cut-is-not-waited-for.md) **(open)**: a read does not wait for a replica whose cut has just ended.
 - [C6](bug-c6-starved-start.md) **(open)**: a cluster that starts on very little processor time refuses writes for most of a minute.
 - [C53](bug-c53-dashboards-as-a-node-catches-up.md) **(open)**: dashboards are slow for some seconds while a node on the same cores catches up.
 - [C57](bug-c57-late-pages-in-a-long-upgrade.md): `verify` took a rightful wait in a long run of restarts for a broken promise.

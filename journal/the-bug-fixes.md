@@ -33,7 +33,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 69: 35 for which no fix is possible, 30 for which a real attempt failed, and 4 for which nothing has been built.
+There are 70: 35 for which no fix is possible, 30 for which a real attempt failed, and 5 for which nothing has been built.
 
 ### No fix is possible
 
@@ -124,6 +124,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W23](bug-w23-a-long-group-interval-outside.md) | A late page that is lost or outlasts its silence while an Alertmanager does not show its status. **Two cases of a lost page are worse than before its last fix, and one of them has had no attempt:** a long `group_interval` that only an earlier leader has read | Keeping that interval in the rule state. It was found too late for a new format to be attacked. For the other cases no fix is possible, since a long `group_interval` looks like a silence that is about to end. Showing each page for as long as it fired outlasted silences |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
+| [N23](bug-n23-a-mended-cut-is-not-waited-for.md) | Marked answers for a second or two after a cut has ended, if another replica is down | Asking on a new connection, since a longer wait would slow the marked answers of a real outage. The last check found it, too late for a fix to be attacked |
 
 ### Open bugs that our own fixes caused or widened
 

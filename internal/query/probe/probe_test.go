@@ -21,13 +21,16 @@ import (
 var partition = []model.Partition{0}
 
 // replica is a node that holds partition 0 with nodes 2, 3 and 4, and whose answers may be slow to arrive.
-type replica struct{ commit, delay atomic.Int64 }
+type replica struct {
+	network       *rpc.Network
+	commit, delay atomic.Int64
+}
 
 // start returns the Prober of node 1, which holds nothing and takes the partition to be on placed.
 func start(t *testing.T, placed ...rpc.NodeID) (*Prober, map[rpc.NodeID]*replica) {
 	networks, replicas := rpctest.New(t, 4), map[rpc.NodeID]*replica{}
 	for _, n := range networks[1:] {
-		r := &replica{}
+		r := &replica{network: n}
 		replicas[n.Self()] = r
 		n.Handle(method, func(ctx context.Context, _ rpc.NodeID, _ []byte) ([]byte, error) {
 			commit := uint64(r.commit.Load())
@@ -220,4 +223,26 @@ func TestReplicasThatAllTurnSlowAtOnceAreStillAMajority(t *testing.T) {
 		_, ok := probe(t, p).ReadIndex(0)
 		require.True(t, ok, "slow replicas were taken for a cut")
 	})
+}
+
+// Two of the three replicas run and can be reached at every moment. The shorter cut shows that a late answer alone is waited for.
+func TestAReplicaWhoseCutHasJustEndedCountsThoughAnotherStops(t *testing.T) {
+	if knownbug.Open(t, "N23", "no majority after a cut of 5s") {
+		return
+	}
+	for _, cut := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		bubble.Test(t, func(t *testing.T) {
+			p, replicas := start(t, 2, 3, 4)
+			replicas[2].delay.Store(int64(time.Hour))
+			_, ok := probe(t, p).ReadIndex(0)
+			require.True(t, ok)
+			time.Sleep(cut)
+
+			// TCP has backed off during the cut, so the first answer after it is late.
+			replicas[2].delay.Store(int64(900 * time.Millisecond))
+			replicas[3].network.Close()
+			_, ok = probe(t, p).ReadIndex(0)
+			require.True(t, ok, "no majority after a cut of %s", cut)
+		})
+	}
 }
