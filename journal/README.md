@@ -713,7 +713,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [The promise check at version 5](promise-check-at-version-5.md): the same once more, with the stand-in at its full size, pairs through outages and an upgrade under faults.
 - [The promise check at version 6](promise-check-at-version-6.md): every story on one commit, the broad ones again after the last fixes, and the marks of a recovery.
 - [The promise check at version 7](promise-check-at-version-7.md): every story after that version's last fix, and the early runs before the first.
-- [The promise check at version 8](promise-check-at-version-8.md): what the last check had left out, and fixes that had not run on real nodes.
+- [The promise check at version 8](promise-check-at-version-8.md): every story after that version's fixes, and before them what the last check had left out.
 - [The exceptions for senders](exceptions-for-senders.md): which of X1, X2, X9 to X12 and X15 are gone, and why the rest cannot go.
 - [The other exceptions](exceptions-for-the-rest.md): X14, X18 to X24 and X26 to X29, and which have a fix left to try.
 - [What the bug fixes cost in speed](cost-of-the-fixes.md): six runs of the stand-in, before and after, for each of five batches.

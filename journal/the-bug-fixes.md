@@ -25,7 +25,7 @@ Many fixes needed a new format, and take effect only once the cluster has been [
 The last fixes, those of [W113](bug-w113-a-finished-revision-takes-its-interval.md) and [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md), have had no second reader's attack, and none is recorded for [W99](bug-w99-results-stand-still-under-an-old-catalog.md). Many of the later ones were played only in simulation, as each page says.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
-[The list of promises](../docs/promises.md) says what the last check saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
+[The list of promises](../docs/promises.md) says what [the last check](promise-check-at-version-8.md#the-final-check) saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
 
 At cluster version 6 we tried two things by hand, once each. Three nodes of 18c2b0d took 62,000 points of two tenants, a deletion, a rule and a dashboard, and were killed. The new program gave the same points from their folders,
 before and after finalizing, and from their full backup, a backup of one tenant, and their bucket. And `make run` went through the README's three steps as they are written. Both were [repeated at version 8](promise-check-at-version-8.md#by-hand-at-de519d15), before its fixes.
