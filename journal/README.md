@@ -477,6 +477,8 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W113](bug-w113-a-finished-revision-takes-its-interval.md) **(open)**: a reader that looks back misjudges a successor whose revision has been finished.
 - [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md): a slow recorder that was made too late, and had gone, held a reader that was behind.
 - [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) **(open)**: a slow rule that was added too late to an older group, and has gone, holds a reader.
+- [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) **(open)**: a reader waits for a slow successor that takes nothing over.
+- [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md) **(open)**: making a recorder faster shortens its earlier gap.
 - [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
 - [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 
@@ -546,6 +548,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D76](bug-d76-going-back-from-a-refused-block.md): after the fix of D70, a leader went back to deleted blocks from one that it merely might not read.
 - [D77](bug-d77-a-refusal-hides-other-blocks.md): a refusal of a lost block hid the blocks that it was made of.
 - [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md): a leader went back from a refused block to those that a stale leader then deleted.
+- [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md) **(open)**: a restore takes a missing milestone to be there, and passes the last list.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

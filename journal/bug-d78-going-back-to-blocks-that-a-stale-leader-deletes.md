@@ -22,3 +22,7 @@ After a refusal, a leader goes back only if the logged list has replaced none of
 ## What it cost
 
 A part of [D70](bug-d70-a-refused-block-stops-sealing.md#what-is-left) is open again, as it is at version 7.
+
+## How it was attacked
+
+A second reader saw the test fail without the fix, and the other tests of refusals pass with it. By reading, the new condition implies the one that it replaces, so a leader goes back in fewer cases and in no new one. They played no new history.

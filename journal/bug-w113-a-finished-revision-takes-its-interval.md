@@ -21,7 +21,7 @@ The reader asks them only where it used to guess, and only for a rule that the s
 
 `TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowThoughItsMetricIsShared` and `TestAReaderWithAnOffsetGoesOnAfterAnEditOfAnOldSuccessorWhoseSeriesHasEnded`, in `internal/ruler`, fail without the fix.
 `TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart` and `TestNoResultsAreKeptBeforeTheUpgradeIsFinalized` cover the upgrade, and `TestPacesKnowTheWindowsThatAGroupHasHad`, in `internal/partition/rulestate`, compares the paces with random histories.
-The upgrade of `TestPromises` passed with the fix. It was not run without the version check, so it is not known to write this format. No second reader has attacked the fix.
+The upgrade of `TestPromises` passed with the fix. It was not run without the version check, so it is not known to write this format.
 
 ## What it cost
 
@@ -33,5 +33,19 @@ Taking it that there was a window, as W96's fix did, pages falsely for a metric 
 
 ## What is left
 
-The reader still guesses, and can err either way, where the paces say nothing: after eight more changes of the interval, after a wrong date, for edits before cluster version 8, and for a rule that has gone. `TestAReaderWithAnOffsetGoesOnAfterManyEditsOfASuccessorsInterval` is marked as expected to fail.
+The reader still guesses, and can err either way, where the paces say nothing: after eight more changes of the interval, after a wrong date, for edits before cluster version 8, and for a rule that has gone. `TestAReaderWithAnOffsetGoesOnAfterManyEditsOfASuccessorsInterval`, `TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasRunWithAWrongDate` and `TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasLeft` miss a page, and `TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowAndHasLeft` pages falsely. All are marked as expected to fail.
+An edit before version 8 has no test. In twelve pairs of histories at version 7, finalized after the edit or never, the edit changed no page. Those that lost a page did so without it too, as [W81's page](bug-w81-a-failing-recorder-moves.md#what-it-cost) says.
 A group that was fast and has been made slow is judged by its new interval, so that a breach can be lost. `TestAReaderWithAnOffsetGoesOnAfterASuccessorHasBeenMadeSlow` is marked too. The paces could decide that as well, but it would lift a hold, and there was no time to have that attacked.
+
+## How it was attacked
+
+A second reader played 468 random histories in the simulated world, with edits, deletions and restarts, a fifth of them begun at version 7. No group had paces at version 7 or more than eight, replicas at the same revision had the same paces, also after a restart from a snapshot, and nothing panicked.
+By reading, only a Define sets the paces, the leader asks for the version as it makes that, and a replica only copies them. No real nodes were run.
+
+Each history that came to this fix or to [W114's](bug-w114-a-slow-later-recorder-holds-a-reader.md) was played without the two as well, and 21 then paged differently. In many of those the fixes saved a page. But a successor is now judged as if it had not been edited, and so two faults that the guess had hidden now show:
+
+- A reader waits for a slow successor that takes nothing over, and loses a page that the guess had let through. That is [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md).
+- A reader goes on in the last interval of the successor's own gap, and can page falsely where the guess had held it. That is [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md), which needs no move at all.
+
+The fix stays, since the guess paged falsely too, and both faults show without it.
+The three marked tests of a wrong date and of a rule that has gone pass if the paces are kept and used there. That was not attacked, and a rule that has gone may not have been there for the window.

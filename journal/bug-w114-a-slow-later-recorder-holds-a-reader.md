@@ -17,7 +17,7 @@ This takes the place of W111's fix.
 ## The tests
 
 `TestASlowRecorderThatWasMadeTooLateAndHasLeftHoldsNoReader` and `TestASlowRecorderThatWasAddedTooLateToAnOlderGroupAndHasLeftHoldsNoReader`, in `internal/ruler`, miss their pages without the fix.
-Of 24 histories, with three intervals, a new or an older group, and a rule that stays, is deleted, is replaced or is made faster, eight missed the page before the fix and none after it. No real nodes were run, and no second reader has attacked the fix.
+Of 24 histories, with three intervals, a new or an older group, and a rule that stays, is deleted, is replaced or is made faster, eight missed the page before the fix and none after it. No real nodes were run.
 
 ## What it cost
 
@@ -26,3 +26,7 @@ Nothing.
 ## What failed first
 
 Nothing.
+
+## How it was attacked
+
+A second reader's [random histories](bug-w113-a-finished-revision-takes-its-interval.md#how-it-was-attacked) added, removed and brought back a successor's rule, and deleted its group, while the reader was behind or looked back. They were played with and without this fix and W113's together. In the differences that were read in full, no false or lost page came from this one. No history had a wrong clock.

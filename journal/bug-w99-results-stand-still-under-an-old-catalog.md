@@ -27,4 +27,5 @@ Nothing.
 
 ## How it was attacked
 
-The reader who attacked the fixes of [W96](bug-w96-a-slow-successor-is-misjudged.md) to [W98](bug-w98-a-waiting-window-asks-for-a-finished-group.md) recorded no attack on this one.
+A second reader played the other side, a rule that begins to fail under such a leader. `TestALeaderThatHasNotLearntOfTheFinalizationSaysThatARuleHasBegunToFail` passes, and pages falsely without the fix. They also saw the first test fail without it.
+By reading, the fix writes nothing before version 8, since only a leader that knew of it can have written a rule's first result. A rule that has had none gets none under such a leader, as before the finalization.

@@ -1445,6 +1445,7 @@ A second reader agrees. No demand is gone, and both tests of horizons fail witho
 `TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
 A second reader agrees with that, but undid the fix, so the test has its mark again. The tests of the notes went with them, as did the marked test of the last minutes, which this one covers. Those that demand an owed page are now in `reset_test.go`, without their demand that no old page is repeated.
 Another reader agrees with the undoing, since a lost page is worse than a repeated one. The two tests that moved keep their times, seeds and demands for owed pages, and the marked test keeps the other demand. Of those that went, `TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay` also demanded an owed page and a resolution, which need no notes. It is back with those demands, and passes.
+A further reader compared it with the test that went, and agrees. Its cases, points and times are the same. It lacks only the demands that no other page comes, which are the bug that the marked test shows.
 
 With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), the nodes of the ruler's simulated world restart from a snapshot that lists the removed groups. A second reader agrees: that world plays the newest cluster version, whose real nodes write that snapshot, and no test's times or demands changed.
 The old format is left to `TestNoRemovedGroupPassesForOneThatNeverRan`, and to a marked test of W25.
@@ -1456,6 +1457,7 @@ It now evaluates one every ten seconds, as a group that has caught up does, beca
 
 A second reader does not agree that the old test was wrong. Its history is that of a group with an interval of an hour, and it still failed with the fix, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md).
 The new test is stricter for short intervals, but did not cover that. So the old one is back beside it, unchanged but for its name, as `TestALatePageOfAGroupWithALongIntervalDoesNotOutlastItsSilence`.
+Another reader compared it with the test at 755861b2, and agrees. Only the name and the mark differ, and it passes.
 
 ## Askers without an age
 
@@ -1546,3 +1548,9 @@ A second reader finds that **the old limit was wrong, and that the new one was t
 The tightened check finds nothing in one of the failed records, whose slowest window was 192 s late. The same command was played once more with it, and kept every promise.
 
 Another reader agrees with the tightening. The new forgery gets past the earlier check and is caught by this one, and the other forgeries are judged as before. By reading, a host that is excused now had stopped with a restart of the same run, as the guide says. The run is now joined by all restarts, and no longer only by those that find a host silent. But a host that is silent at a later one has been so at those between, so that excuses nothing which Tidemark does not owe. They played no real run.
+
+## Slow dashboards that end the search
+
+`TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp`, the marked test of [C53](bug-c53-dashboards-as-a-node-catches-up.md), stops asking after a query of 5 s, so that a busy machine cannot make it time out.
+
+A second reader agrees, by reading. The limit is still 200 ms, so a round that stops early has already failed, and every round that passes still has its twenty queries. The round before the node wakes only gives a figure for the message. The load is unchanged.

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -85,4 +86,18 @@ func TestARestoreDoesNotTakeWhatItCannotReadForAbsent(t *testing.T) {
 		return nil
 	})
 	require.True(t, isOutage(err), "the bucket is busy, and does not refuse what is missing")
+}
+
+// No list has reached version 16, but the disk fails to say so.
+func TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp(t *testing.T) {
+	if knownbug.Open(t, "D79", "it takes the older list without a word") {
+		return
+	}
+	found, latest, err := lookBehindAStalePointer(t, func(name string, _ error) error {
+		if strings.HasSuffix(name, "0000000016-reached") {
+			return &fs.PathError{Op: "open", Err: syscall.EIO}
+		}
+		return nil
+	})
+	require.True(t, err != nil || slices.Contains(found, latest), "it takes the older list without a word")
 }

@@ -376,6 +376,27 @@ func TestALeaderThatHasNotLearntOfTheFinalizationKeepsARulesResultsTrue(t *testi
 	})
 }
 
+// The second recorder fails from 50 s, when its partition's leader is one that has yet to learn of the finalization.
+func TestALeaderThatHasNotLearntOfTheFinalizationSaysThatARuleHasBegunToFail(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "http://a")
+		var known atomic.Int64
+		known.Store(int64(release.KnownResults))
+		synctest.Wait()
+		w.nodes[0].scheduler.cfg.ClusterVersion = func() release.Version { return release.Version(known.Load()) }
+		w.send(`load{host="x"} 0-900=1` + "\n" + `load{host="y"} 50-900=0.5` + "\n" + `other{host="z"} 0-900=1`)
+		w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 1)
+		w.load(`{name: others, interval: 20s, rules: [`+recorderOfBoth+`]}`, 0)
+		w.load(`{name: reader, interval: 20s, rules: [`+missingY+`]}`, 1)
+		w.runTo(45)
+		known.Store(int64(release.KnownResults - 1))
+		w.fail("headroom", true)
+		pages := w.runTo(220)
+		w.delete("g")
+		assert.NotContains(t, pages+w.runTo(500), "False", "a false page")
+	})
+}
+
 // The later recorder begins after the breach, and is gone again by the time that the reader catches up.
 func TestARecorderThatWasMadeMuchLaterAndHasLeftHoldsNoReader(t *testing.T) {
 	for name, leave := range map[string]func(*world){
@@ -576,6 +597,89 @@ func TestAReaderWithAnOffsetGoesOnAfterASuccessorHasBeenMadeSlow(t *testing.T) {
 	})
 }
 
+// worldWithAnEditedSuccessor is at 480 s. An older group has taken over from g at 220 s, and has since been made faster.
+// The metric's only series ended with the gap, and the reader has yet to look back at a breach.
+func worldWithAnEditedSuccessor(t *testing.T) *world {
+	w := worldWithoutY(t, "50-230=1 230-900=0", recorderOfNone, `{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}`)
+	w.load(`{name: others, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+	w.delete("g")
+	w.runTo(420)
+	w.load(`{name: others, interval: 10s, rules: [`+recorderOfY+`]}`, 0)
+	w.runTo(480)
+	return w
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasRunWithAWrongDate(t *testing.T) {
+	if knownbug.Open(t, "W113", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithAnEditedSuccessor(t)
+		w.elect(1, 9, false)
+		w.ahead.Store(600_000)
+		w.runTo(540)
+		w.ahead.Store(0)
+		w.runTo(600)
+		w.elect(1, 1, false)
+		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
+	})
+}
+
+func TestAReaderWithAnOffsetGoesOnAfterAnEditedSuccessorHasLeft(t *testing.T) {
+	if knownbug.Open(t, "W113", "a missed page") {
+		return
+	}
+	bubble.Test(t, func(t *testing.T) {
+		w := worldWithAnEditedSuccessor(t)
+		w.elect(1, 9, false)
+		w.runTo(760)
+		w.load(`{name: others, interval: 10s, rules: [`+wholeRecorder+`]}`, 0)
+		w.runTo(820)
+		w.elect(1, 1, false)
+		assert.Contains(t, w.runTo(890), "Busy", "a missed page")
+	})
+}
+
+// As in pagesAfterAPause, host y has no load for a while between two windows of the slow group, and the metric has another series.
+func TestAReaderWithAnOffsetWaitsForARecorderThatWasSlowAndHasLeft(t *testing.T) {
+	if knownbug.Open(t, "W113", "a false page") {
+		return
+	}
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`other{host="z"} 0-1200=1`)
+			w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+			w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+			w.load(`{name: others, interval: 20s, rules: [`+recorderOfOther+`]}`, 0)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'count(load offset 6m) unless count(each{host="y"} offset 6m)', for: 30s}]}`, 1)
+			w.runTo(40)
+			window := int((w.nodes[0].replicas[0].state.Group(2).Next - w.epoch) / 1000)
+			w.send(fmt.Sprintf(`load{host="y"} %d-%d=1 %[2]d-%d=0 %[3]d-1200=1`, window+25, window+130, window+220))
+			w.runTo(window + 25)
+			w.fail("headroom", full)
+			pages := w.runTo(window + 90)
+			w.delete("g")
+			pages += w.runTo(window + 130)
+			w.fail("headroom", false)
+			pages += w.runTo(window + 330)
+			w.load(`{name: slow, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+			pages += w.runTo(window + 420)
+			w.elect(1, 9, false)
+			pages += w.runTo(window + 700)
+			w.load(`{name: slow, interval: 20s, rules: [`+wholeRecorder+`]}`, 0)
+			pages += w.runTo(window + 760)
+			w.elect(1, 1, false)
+			pages += w.runTo(window + 800)
+			if full {
+				assert.NotContains(t, pages, "False", "a false page")
+			} else {
+				require.NotContains(t, pages, "False", "it pages with room too")
+			}
+		})
+	}
+}
+
 func TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "http://a")
@@ -600,4 +704,59 @@ func TestAGroupFromBeforeTheUpgradeKeepsItsEarlierIntervalThroughARestart(t *tes
 			assert.Equal(t, want, had)
 		}
 	})
+}
+
+// The slow group's next window does not give the series, so with room it is ended as group g leaves.
+func TestAReaderWithAnOffsetGoesOnIfASlowSuccessorsNextWindowHasNoSeries(t *testing.T) {
+	if knownbug.Open(t, "W121", "a missed page") {
+		return
+	}
+	for _, full := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="y"} 50-230=1 230-900=0` + "\n" + `other{host="z"} 0-900=1` + "\n" + `busy 0-340=0 340-380=1 380-900=0`)
+			w.load(`{name: g, interval: 20s, rules: [`+recorderOfY+`]}`, 0)
+			w.load(`{name: others, interval: 20s, rules: [`+recorderOfOther+`]}`, 0)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: Busy, expr: 'busy offset 6m > 0 unless on () count(each offset 6m) > 5'}]}`, 1)
+			w.load(`{name: slow, interval: 5m, rules: [{record: each, expr: other > 5}]}`, 0)
+			w.runTo(40)
+			w.fail("headroom", full)
+			w.runTo(220)
+			w.load(`{name: slow, interval: 5m, rules: [`+recorderOfY+`]}`, 0)
+			w.delete("g")
+			w.runTo(240)
+			w.fail("headroom", false)
+			if full {
+				assert.Contains(t, w.runTo(890), "Busy", "a missed page")
+			} else {
+				require.Contains(t, w.runTo(890), "Busy", "it does not page with room either")
+			}
+		})
+	}
+}
+
+// The recorder's windows come a little after the reader's, which looks back at the time between the last short one and the next.
+func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster(t *testing.T) {
+	if knownbug.Open(t, "W122", "a false page") {
+		return
+	}
+	for _, edited := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			w.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-900=1`)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
+			w.load(`{name: recorder, interval: 20s, rules: [{record: each, expr: load}]}`, 0)
+			w.runTo(40)
+			w.fail("headroom", true)
+			w.runTo(240)
+			w.fail("headroom", false)
+			w.runTo(252)
+			if !edited {
+				require.NotContains(t, w.runTo(890), "False", "it pages without the edit too")
+				return
+			}
+			w.load(`{name: recorder, interval: 10s, rules: [{record: each, expr: load}]}`, 0)
+			assert.NotContains(t, w.runTo(890), "False", "a false page")
+		})
+	}
 }
