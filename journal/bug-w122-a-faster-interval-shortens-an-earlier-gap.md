@@ -1,6 +1,6 @@
 # W122: making a recorder faster shortens its earlier gap
 
-**This bug is open.** It happens at 755861b2 too.
+It happens at 755861b2 too. The fix takes effect at cluster version 8.
 
 ## How it shows
 
@@ -12,10 +12,14 @@ If another rule of the metric had just left in a gap, and the series' input then
 
 A gap's last short points are the newest until the rule's next window. A reader takes that to be one interval later, and goes by the group's interval as it is now.
 
+## The fix
+
+The gap has the window that mended it. A reader waits until then, but for no longer than the interval that the gap had.
+
 ## The test
 
-`TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster`, in `internal/ruler`, is marked as expected to fail. It first demands that there is no page without the edit.
+`TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster`, in `internal/ruler`, pages falsely without the fix. It first demands that there is no page without the edit.
 
 ## What is left
 
-All of it. From cluster version 8 the gap has the window that mended it, and a reader could wait until then.
+Before cluster version 8 a gap does not name that window, and the bug remains. By reading, so it does for the gap of a rule that has also left its group. Neither has a test, and no second reader has attacked the fix.

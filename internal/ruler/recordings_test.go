@@ -737,9 +737,6 @@ func TestAReaderWithAnOffsetGoesOnIfASlowSuccessorsNextWindowHasNoSeries(t *test
 
 // The recorder's windows come a little after the reader's, which looks back at the time between the last short one and the next.
 func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFaster(t *testing.T) {
-	if knownbug.Open(t, "W122", "a false page") {
-		return
-	}
 	for _, edited := range []bool{false, true} {
 		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, "http://a")

@@ -121,7 +121,8 @@ func (g *Graph) judgesSeriesApart(r *Rule) bool {
 // affects reports whether a selector can see the gap from a window. The last short window's output is
 // the newest up to and including the next window, since a reader may come first in that one.
 func (o ShortOutput) affects(s selector, window int64) bool {
-	latest := window - o.interval.Milliseconds()
+	// The group may have been made faster since. The gap then says when its next window was.
+	latest := window - max(o.interval.Milliseconds(), min(o.gap.Interval, o.gap.Result-o.gap.End()))
 	return o.gap.From <= window+s.ahead.Milliseconds() &&
 		o.gap.End() >= latest-s.back.Milliseconds() &&
 		o.gap.Cause >= latest-longestHold.Milliseconds() &&
