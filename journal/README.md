@@ -548,7 +548,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [D76](bug-d76-going-back-from-a-refused-block.md): after the fix of D70, a leader went back to deleted blocks from one that it merely might not read.
 - [D77](bug-d77-a-refusal-hides-other-blocks.md): a refusal of a lost block hid the blocks that it was made of.
 - [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md): a leader went back from a refused block to those that a stale leader then deleted.
-- [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md) **(open)**: a restore takes a missing milestone to be there, and passes the last list.
+- [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md): a restore took a missing milestone to be there, and passed the last list.
 - [D56](bug-d56-a-healthy-bucket-counted-failures.md): a healthy new cluster counted failures of its bucket.
 - [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md): with S3, the requests that a node had called off itself counted as failures of the bucket.
 - [P70](bug-p70-a-follower-did-not-count-a-bucket-that-hangs.md): after that fix, a node that leads nothing did not count a bucket that hangs.

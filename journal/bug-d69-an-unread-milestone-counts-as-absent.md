@@ -27,5 +27,5 @@ A restore from such a bucket makes one more read for each that is refused.
 
 A second reader's [random histories](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md#how-it-was-attacked) had this fix, with failing reads and buckets that refuse what is missing. They found [D70](bug-d70-a-refused-block-stops-sealing.md) in such a bucket. Another [read the test](changed-fault-tests.md#milestones) of the change to a restore.
 
-A third had each of the eight reads of that test's restore fail in six ways, in a bucket that says what is missing and in one that refuses it, with and without the change. It mends what it was meant to, but a disk's error for a milestone that is missing now leads past the last list, which is [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md).
+A third had each of the eight reads of that test's restore fail in six ways, in a bucket that says what is missing and in one that refuses it, with and without the change. It mends what it was meant to, but a disk's error for a milestone that is missing then led past the last list, which was [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md).
 In a bucket that refuses what is missing, a refusal of a milestone or a list that is there still looks like its absence, and nothing tells the two apart.

@@ -1,6 +1,6 @@
 # D79: a restore takes a missing milestone to be there, and passes the last list
 
-**This bug is open.** It was caused by the fix of [D69](bug-d69-an-unread-milestone-counts-as-absent.md).
+It was caused by the fix of [D69](bug-d69-an-unread-milestone-counts-as-absent.md).
 
 ## How it shows
 
@@ -11,10 +11,14 @@ The restore goes on to a version that no list has reached, finds no such list, a
 
 An error of the disk is taken to show that the object is there. It shows neither that nor the opposite.
 
-## What is left
+## The fix
 
-All of it. If a milestone could not be read and the search ends at no list, the restore should say that it may have left points out. It was found too late for a fix to be attacked.
+A restore first takes such a milestone to be there. If that leads to no list, it takes it to be missing and searches again. It then also reports that the points which were sealed last may be left out, since with several such errors neither guess need be right.
 
-## The test
+## The tests
 
-`TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp`, in `internal/backup`, is marked as expected to fail.
+`TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp`, in `internal/backup`, is the case that showed the bug. It now fails each of 32 milestones in turn, and demands the latest list where it used to accept an error too. `TestARestoreSaysSoIfUnreadMilestonesMayHideTheLatestList` has two that cannot be read. Both fail without the fix.
+
+## What it cost
+
+After such an error, a restore makes a few more reads, and reports something as perhaps left out even if its second search did find the last list.

@@ -33,7 +33,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 70: 35 for which no fix is possible, 30 for which a real attempt failed, and 5 for which nothing has been built.
+There are 71: 35 for which no fix is possible, 30 for which a real attempt failed, and 6 for which nothing has been built.
 
 ### No fix is possible
 
@@ -125,7 +125,6 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
 | [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) | A lost page while a reader waits for a slow successor that takes nothing over | Asking for the successor's next window, as the handover does. It lifts a hold, and was found too late |
-| [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md) | A restore that takes an older list without a word, if the disk fails to say that a milestone is missing | Saying so when the search ends at no list. It was found too late for a second reader |
 | [N23](bug-n23-a-mended-cut-is-not-waited-for.md) | Marked answers for a second or two after a cut has ended, if another replica is down | Asking on a new connection, since a longer wait would slow the marked answers of a real outage. The last check found it, too late for a fix to be attacked |
 
 ### Open bugs that our own fixes caused or widened
@@ -139,7 +138,6 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 | [F43](bug-f43-a-second-restart-ended-a-run.md) | [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), which stops a run of losses at a node that ends twice | A live sender can be given up. The first fix of F43 mended that too, and was narrowed because it lost a page |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) | [W81](bug-w81-a-failing-recorder-moves.md) and those that followed it | A reader waits for a slow successor, and can lose a page where it used not to wait. Two other cases of W113 were older, and are fixed |
 | [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) | [W81](bug-w81-a-failing-recorder-moves.md) and [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A reader waits for a slow successor that takes nothing over. |
-| [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md) | [D69](bug-d69-an-unread-milestone-counts-as-absent.md) | A disk's error for a milestone that is missing leads a restore past the last list |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md), [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | [W39](bug-w39-a-long-range-sees-an-old-hole.md) and [W44](bug-w44-a-gap-is-forgotten.md) | A breach in a hole of a recorded series can go unpaged, where the hole used to page falsely |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | [W25](bug-w25-an-edit-without-a-kept-revision.md) | A reset also repeats the pages of a deleted group |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | [N14](bug-n14-nobody-reports-a-lost-partitions-groups.md) | A node that is cut off reports a delay for every tenant with rules |

@@ -311,26 +311,38 @@ func (r *bucketRestore) objectsIn(ctx context.Context, folder string) ([]string,
 	return objects, nil
 }
 
-// listsAfter returns the list to which the milestones lead from another, if there is one.
+// listsAfter returns the list to which the milestones lead from another, if there is one. A milestone that cannot be read may
+// be there or not, so if the one guess leads to no list, it tries the other, and says that it cannot be sure.
 func (r *bucketRestore) listsAfter(ctx context.Context, folder, list string) ([]string, error) {
-	has := func(name string) (bool, error) {
-		_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
-		switch {
-		case errors.Is(err, fs.ErrNotExist) || bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder):
-			return false, nil
-		case isOutage(err):
-			return false, err
+	var unread error
+	search := func(guess bool) ([]string, error) {
+		has := func(name string) (bool, error) {
+			_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
+			switch {
+			case errors.Is(err, fs.ErrNotExist) || bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder):
+				return false, nil
+			case isOutage(err):
+				return false, err
+			case err == nil || errors.Is(err, bucket.ErrDamaged):
+				return true, nil
+			}
+			unread = err
+			return guess, nil
 		}
-		return true, nil // One that is damaged, or on a bad sector, is there too.
+		_, later, err := block.FollowMilestones(list, has)
+		if err != nil || later == "" {
+			return nil, err
+		}
+		if found, err := has(later); !found {
+			return nil, err
+		}
+		return []string{later}, nil
 	}
-	_, later, err := block.FollowMilestones(list, has)
-	if err != nil || later == "" {
-		return nil, err
+	if later, err := search(true); len(later) > 0 || err != nil || unread == nil {
+		return later, err
 	}
-	if found, err := has(later); !found {
-		return nil, err
-	}
-	return []string{later}, nil
+	r.leaveOut("any points that were sealed last in %s, since a milestone that leads to their list cannot be read: %v", folder, unread)
+	return search(false)
 }
 
 // refusesMissing reports whether the bucket refuses to read a name that no object has.

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -39,13 +38,18 @@ func (b failingReads) Get(ctx context.Context, name string, offset, length int64
 
 // lookBehindAStalePointer has a restore look for lists while the listing shows none. It also returns the latest one's name.
 func lookBehindAStalePointer(t *testing.T, failure func(name string, err error) error) (found []string, want string, _ error) {
+	return lookWith(t, &bucketRestore{}, failure)
+}
+
+func lookWith(t *testing.T, r *bucketRestore, failure func(name string, err error) error) (found []string, want string, _ error) {
 	b := bucket.InFolder(vfstest.NewMemory())
 	stale, latest := &block.List{ID: 7, Version: 2}, &block.List{ID: 7, Version: 11}
 	for _, name := range append(latest.Milestones(), stale.ObjectName(), latest.ObjectName()) {
 		require.NoError(t, bucket.WriteRecord(t.Context(), b, path.Join("p", name), nil))
 	}
 	require.NoError(t, bucket.WriteRecord(t.Context(), b, path.Join("p", block.LatestListPointer), []byte(stale.ObjectName())))
-	objects, err := (&bucketRestore{from: watchedBucket{emptyListing{failingReads{b, failure}}}}).objectsIn(t.Context(), "p")
+	r.from = watchedBucket{emptyListing{failingReads{b, failure}}}
+	objects, err := r.objectsIn(t.Context(), "p")
 	return block.LatestLists(objects), latest.ObjectName(), err
 }
 
@@ -88,16 +92,30 @@ func TestARestoreDoesNotTakeWhatItCannotReadForAbsent(t *testing.T) {
 	require.True(t, isOutage(err), "the bucket is busy, and does not refuse what is missing")
 }
 
-// No list has reached version 16, but the disk fails to say so.
+// The latest list has version 11, so the disk fails both for milestones that are there and for ones that are not.
 func TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp(t *testing.T) {
-	if knownbug.Open(t, "D79", "it takes the older list without a word") {
-		return
+	for version := 1; version <= 32; version++ {
+		found, latest, err := lookBehindAStalePointer(t, badSectorsAt(version))
+		require.NoError(t, err)
+		require.Equal(t, []string{latest}, found, "milestone %d", version)
 	}
-	found, latest, err := lookBehindAStalePointer(t, func(name string, _ error) error {
-		if strings.HasSuffix(name, "0000000016-reached") {
+}
+
+// Milestone 8 is there and 16 is not, so neither guess leads to the latest list.
+func TestARestoreSaysSoIfUnreadMilestonesMayHideTheLatestList(t *testing.T) {
+	r := &bucketRestore{}
+	found, latest, err := lookWith(t, r, badSectorsAt(8, 16))
+	require.NoError(t, err)
+	require.NotContains(t, found, latest)
+	require.Len(t, r.done.LeftOut, 1)
+	require.Contains(t, r.done.LeftOut[0], "sealed last")
+}
+
+func badSectorsAt(milestones ...int) func(name string, _ error) error {
+	return func(name string, _ error) error {
+		if slices.ContainsFunc(milestones, func(v int) bool { return strings.HasSuffix(name, fmt.Sprintf("%010d-reached", v)) }) {
 			return &fs.PathError{Op: "open", Err: syscall.EIO}
 		}
 		return nil
-	})
-	require.True(t, err != nil || slices.Contains(found, latest), "it takes the older list without a word")
+	}
 }
