@@ -478,7 +478,7 @@ The README's [known issues](../README.md#known-issues) are those that are still 
 - [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md): a slow recorder that was made too late, and had gone, held a reader that was behind.
 - [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) **(open)**: a slow rule that was added too late to an older group, and has gone, holds a reader.
 - [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) **(open)**: a reader waits for a slow successor that takes nothing over.
-- [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md): making a recorder faster shortens its earlier gap.
+- [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md) **(open)**: making a recorder faster shortens its earlier gap.
 - [W100](bug-w100-a-note-of-pages-outlasts-a-wrong-date.md): after a reset, a note from a wrong date kept a breach from paging. The notes were taken out for it.
 - [W101](bug-w101-a-note-of-pages-vouches-for-an-owed-page.md): after a reset, a page that was still owed never came if some of its points were lost.
 

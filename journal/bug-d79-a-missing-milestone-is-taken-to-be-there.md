@@ -22,3 +22,8 @@ A restore first takes such a milestone to be there. If that leads to no list, it
 ## What it cost
 
 After such an error, a restore makes a few more reads, and reports something as perhaps left out even if its second search did find the last list.
+
+## How it was attacked
+
+A second reader had every set of up to three of the first 32 milestones fail, in 5,984 searches behind a stale `latest`. In 5,744 the restore found the last list, and in each of the others it said that points may be left out or failed. When no milestone at all can be read, the search ends, and the restore says so too.
+Both tests fail without the fix, and they [agree with the change](changed-fault-tests.md#a-missing-milestone-that-cannot-be-looked-up) to the first. They found no new bug. All of this was in one process.

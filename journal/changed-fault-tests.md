@@ -1554,3 +1554,9 @@ Another reader agrees with the tightening. The new forgery gets past the earlier
 `TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp`, the marked test of [C53](bug-c53-dashboards-as-a-node-catches-up.md), stops asking after a query of 5 s, so that a busy machine cannot make it time out.
 
 A second reader agrees, by reading. The limit is still 200 ms, so a round that stops early has already failed, and every round that passes still has its twenty queries. The round before the node wakes only gives a figure for the message. The load is unchanged.
+
+## A missing milestone that cannot be looked up
+
+`TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp` was the marked test of [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md). It failed the lookup of milestone 16, and accepted an error or the latest list. With the fix it fails each of 32 milestones in turn, and demands the latest list, no other, and no error.
+
+A second reader agrees that it is stricter. Milestone 16 is among the 32, with the same bucket and the same error, and whatever passes now would have passed before. It fails without the fix.

@@ -33,7 +33,7 @@ before and after finalizing, and from their full backup, a backup of one tenant,
 ## What is open
 
 The README's [known issues](../README.md#known-issues) say what you would see, and how to avoid it. Each has a test that is marked as expected to fail. These tables say what was tried for the part that is left.
-There are 71: 35 for which no fix is possible, 30 for which a real attempt failed, and 6 for which nothing has been built.
+There are 72: 35 for which no fix is possible, 30 for which a real attempt failed, and 7 for which nothing has been built.
 
 ### No fix is possible
 
@@ -125,6 +125,7 @@ These have neither a failed attempt nor a proof for all that is left. A quick tr
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A false or a lost page of an alert that looks back at the five minutes after a moved rule's gap, if the successor's group has since been made slow, had eight other intervals or lost the rule | The rule state now keeps eight intervals, which mends the cases that first showed it. Using them to lift the hold of a group that was made slow came too late to be attacked |
 | [F39](bug-f39-a-short-horizon-lets-a-watermark-go-back.md) | A watermark that goes back between two outages of the load balancer, if the retry horizon is under 14 s | Holding for at least 14 s after an outage. It changes how the log is applied, and was found too late for a second reader |
 | [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) | A lost page while a reader waits for a slow successor that takes nothing over | Asking for the successor's next window, as the handover does. It lifts a hold, and was found too late |
+| [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md) | A false page in one interval of a gap, if the recorder is made faster during it, or afterwards and then leaves its group, or before cluster version 8 | Going by the gap's own interval in these cases. The fix covers only a rule that mends its gap and stays, and the rest was shown too late for another to be attacked |
 | [N23](bug-n23-a-mended-cut-is-not-waited-for.md) | Marked answers for a second or two after a cut has ended, if another replica is down | Asking on a new connection, since a longer wait would slow the marked answers of a real outage. The last check found it, too late for a fix to be attacked |
 
 ### Open bugs that our own fixes caused or widened
@@ -137,7 +138,7 @@ A fix was kept if we held the old bug to be the worse, and each page says why. T
 | [F38](bug-f38-restarts-among-feigned-outages.md) | [F14](bug-f14-failure-at-every-try.md) | From cluster version 8, a dead host does not page while restarts and short outages go on. Version 7 pages after an hour |
 | [F43](bug-f43-a-second-restart-ended-a-run.md) | [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md), which stops a run of losses at a node that ends twice | A live sender can be given up. The first fix of F43 mended that too, and was narrowed because it lost a page |
 | [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W120](bug-w120-a-rule-that-has-gone-has-no-date.md) | [W81](bug-w81-a-failing-recorder-moves.md) and those that followed it | A reader waits for a slow successor, and can lose a page where it used not to wait. Two other cases of W113 were older, and are fixed |
-| [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md) | [W81](bug-w81-a-failing-recorder-moves.md) and [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A reader waits for a slow successor that takes nothing over. |
+| [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md), [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md) | [W81](bug-w81-a-failing-recorder-moves.md) and [W113](bug-w113-a-finished-revision-takes-its-interval.md) | A reader waits for a slow successor that takes nothing over. W122 is older, but a guess that W113's fix replaced had hidden one of its cases |
 | [W43](bug-w43-a-breach-ends-while-a-range-covers-a-hole.md), [W92](bug-w92-a-merged-gap-holds-for-its-whole-span.md) | [W39](bug-w39-a-long-range-sees-an-old-hole.md) and [W44](bug-w44-a-gap-is-forgotten.md) | A breach in a hole of a recorded series can go unpaged, where the hole used to page falsely |
 | [W91](bug-w91-a-reset-partition-repeats-old-pages.md) | [W25](bug-w25-an-edit-without-a-kept-revision.md) | A reset also repeats the pages of a deleted group |
 | [W24](bug-w24-a-cut-off-node-reports-a-delay.md) | [N14](bug-n14-nobody-reports-a-lost-partitions-groups.md) | A node that is cut off reports a delay for every tenant with rules |
@@ -160,7 +161,7 @@ These pages admit a further case that has no marked test of its own, and is not 
 - **Sealing after a recovery.** Of 4,000 random histories, 22 ended without sealing. In 13 the bucket had lost a block, and five were traced to [D72](bug-d72-no-salvage-from-a-list-of-another-id.md). The other four were never read ([D66](bug-d66-sealing-again-after-a-recovery-deletes-the-next-block.md)).
 - **A bucket that refuses to say that an object is missing** does not let a lost block be given up, and a salvage from one keeps failing ([D70](bug-d70-a-refused-block-stops-sealing.md)). A leader that is refused a block can wait for as long as the listing lags ([D76](bug-d76-going-back-from-a-refused-block.md)).
 - **Deletions.** After a doubt, they stay unfinished while a block that they overlap is missing ([D60](bug-d60-no-salvage-after-a-new-id.md)). Over 32 far senders that retry seldom and in turn can be refused for ten minutes during a stream of deletions ([Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md)).
-- **Moved recorders.** Their readers are held for five minutes, and can lose a page, if an unrelated rule of the metric fails throughout, or if the reader is behind and that rule has failed twice ([W81](bug-w81-a-failing-recorder-moves.md)). No test shows [W113](bug-w113-a-finished-revision-takes-its-interval.md) for an edit before cluster version 8, nor [what is left of W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md#what-is-left).
+- **Moved recorders.** Their readers are held for five minutes, and can lose a page, if an unrelated rule of the metric fails throughout, or if the reader is behind and that rule has failed twice ([W81](bug-w81-a-failing-recorder-moves.md)). No test shows [W113](bug-w113-a-finished-revision-takes-its-interval.md) for an edit before cluster version 8.
 - **A deleted rule's resolution,** while one of several Alertmanagers stays down, waits for every partition of its tenant, and takes up to 4,096 log entries in 5 s for a tenant with 64 ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)).
 - **Lists of rules and alerts** are marked at once beside a dead node while a second replica is being opened, and during a start that takes over 4 s ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)). A node of an earlier build still answers them as that build did ([P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
 - **Memory.** Nothing bounds a node's routes over all tenants ([H30](bug-h30-a-tenant-with-many-routes-is-late.md)). While an intake is slow to answer its leader, a tenant's new series can fill the node further before they are refused, to 81% and not 73% in one run ([P77](bug-p77-a-paused-intake-keeps-the-room-for-new-series.md)).

@@ -757,3 +757,68 @@ func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsThenMadeFas
 		})
 	}
 }
+
+func TestAReaderWithAnOffsetWaitsUntilAGapIsMendedThoughTheRecorderIsMadeFasterAndDeleted(t *testing.T) {
+	if knownbug.Open(t, "W122", "a false page") {
+		return
+	}
+	checkAFasterRecorderPagesNobody(t, release.KnownResults, func(w *world, edit func()) string {
+		w.fail("headroom", false)
+		pages := w.runTo(252)
+		edit()
+		pages += w.runTo(320)
+		w.delete("recorder")
+		return pages
+	})
+}
+
+// The edit begins a second gap, so no window mends the first.
+func TestAReaderWithAnOffsetWaitsThoughTheRecorderIsMadeFasterInAGap(t *testing.T) {
+	if knownbug.Open(t, "W122", "a false page") {
+		return
+	}
+	checkAFasterRecorderPagesNobody(t, release.KnownResults, func(w *world, edit func()) string {
+		edit()
+		pages := w.runTo(300)
+		w.fail("headroom", false)
+		return pages
+	})
+}
+
+func TestAReaderWithAnOffsetWaitsThoughTheRecorderIsMadeFasterBeforeTheUpgrade(t *testing.T) {
+	if knownbug.Open(t, "W122", "a false page") {
+		return
+	}
+	checkAFasterRecorderPagesNobody(t, release.KnownResults-1, func(w *world, edit func()) string {
+		w.fail("headroom", false)
+		pages := w.runTo(252)
+		edit()
+		return pages
+	})
+}
+
+// checkAFasterRecorderPagesNobody plays a story from just before a recorder's next window in a gap. Its edit first keeps the interval, and then halves it.
+func checkAFasterRecorderPagesNobody(t *testing.T, version release.Version, story func(w *world, edit func()) (pages string)) {
+	for _, interval := range []string{"20s", "10s"} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, "http://a")
+			synctest.Wait()
+			for _, n := range w.nodes {
+				n.scheduler.cfg.ClusterVersion = func() release.Version { return version }
+			}
+			w.send(`load{host="y"} 50-900=1` + "\n" + `wanted 0-100=0 100-280=1 280-900=0`)
+			w.load(`{name: reader, interval: 20s, rules: [{alert: False, expr: 'wanted offset 6m > 0 unless on () each offset 6m'}]}`, 1)
+			w.load(`{name: recorder, interval: 20s, rules: [{record: each, expr: load}]}`, 0)
+			w.runTo(40)
+			w.fail("headroom", true)
+			w.runTo(242)
+			pages := story(w, func() { w.load(`{name: recorder, interval: `+interval+`, rules: [{record: each, expr: load}]}`, 0) })
+			pages += w.runTo(890)
+			if interval == "20s" {
+				require.NotContains(t, pages, "False", "it pages at the same interval too")
+			} else {
+				assert.NotContains(t, pages, "False", "a false page")
+			}
+		})
+	}
+}
