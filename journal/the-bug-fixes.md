@@ -1,7 +1,7 @@
 # The bug fixes: what was wrong, and what still is
 
 Commit 18c2b0d passed its own fault tests. A search of it for broken [promises](../docs/promises.md) then found 176 bugs. We fixed the worst first, and had second readers attack the fixes.
-Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 570 in all. This page is the one to read first.
+Those attacks and the repeated checks found more bugs than the search had, many of them in the fixes. [The index](README.md#bugs) has a page for each, over 580 in all. This page is the one to read first.
 
 ## The common causes
 
@@ -22,7 +22,7 @@ The fixes had a common fault too. One that ended a false page often lost a real 
 
 Every bug that is not in the tables below is fixed, apart from [some remainders](#remainders-that-no-test-shows). Many of those in the tables are narrower than they were, but [our own fixes caused or widened others](#open-bugs-that-our-own-fixes-caused-or-widened).
 Many fixes needed a new format, and take effect only once the cluster has been [finalized](../docs/upgrading.md) at version 8. [The changelog](../CHANGELOG.md) says what an operator must do.
-The last fixes, those of [W113](bug-w113-a-finished-revision-takes-its-interval.md) and [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md), were attacked only in the simulated world, and that of [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) only by reading. Many of the later ones were played only in simulation, as each page says.
+The last fixes, those of [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W114](bug-w114-a-slow-later-recorder-holds-a-reader.md), [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md) and [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md), were attacked only in the simulated world, and that of [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md) only by reading. Many of the later ones were played only in simulation, as each page says.
 
 They cost [a little speed](cost-of-the-fixes.md), and more patience: after some faults, alerts about missing data now [wait until somebody acts](../docs/on-call.md#how-the-waiting-works).
 [The list of promises](../docs/promises.md) says what [the last check](promise-check-at-version-8.md#the-final-check) saw, and [one page](changed-fault-tests.md) lists each fault test that was changed on the way.
