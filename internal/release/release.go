@@ -19,7 +19,7 @@ import (
 )
 
 // number is that of the first heading in CHANGELOG.md.
-const number = "0.2.0-dev"
+const number = "0.3.0-dev"
 
 // Name returns the release's number, followed by the commit that it was built from if that is known.
 func Name() string {
@@ -39,6 +39,18 @@ func NotBefore() time.Time { return time.Date(2026, time.January, 1, 0, 0, 0, 0,
 
 // A Version is a cluster version: a set of formats that all nodes of a cluster can read.
 type Version int
+
+// The cluster versions whose formats this build writes.
+const (
+	// V8 is the version of the last release, from which an upgrade rolls.
+	V8 Version = 8
+	// V9 has every format that is new in this release.
+	V9 Version = 9
+)
+
+// WritesV8 reports whether a node must still write the last release's formats, and behave as that release does
+// wherever replicas must agree. It is the one switch in front of the code in the files named v8_*.go.
+func (v Version) WritesV8() bool { return v < V9 }
 
 // The cluster versions, each named for what it introduced.
 const (
@@ -231,4 +243,4 @@ type Range struct {
 }
 
 // Supported returns this build's Range.
-func Supported() Range { return Range{Oldest: FirstFormats, Newest: 8} }
+func Supported() Range { return Range{Oldest: FirstFormats, Newest: V9} }
