@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/api/promapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/partition/rulestate"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+func (n *node) assembleQueries(store *shard.Store, watermarks *heartbeat.Watermarks, metadataService *metadata.Service) *query.Engine {
+	engine := query.New(query.Config{
+		Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics, Network: n.network,
+		Catalog: n.catalog, Log: n.host, Store: store, Scheduler: n.scheduler, Memory: n.budget,
+		Replica:         func(p model.Partition) (query.Replica, bool) { return n.replicas.Get(p) },
+		AccountChildren: n.memory.AccountChildren,
+		Outlooks:        watermarks.Outlooks,
+		Exemplars:       n.exemplars,
+		SureTime:        n.sureTime,
+		Guard:           n.guard,
+		ClusterVersion:  n.clusterVersion,
+	})
+	n.tasks = append(n.tasks, engine.Run)
+	deleter := deletion.New(deletion.Config{
+		Self: deletion.Writer{Node: n.self.ID, Peer: n.self.Peer}, MayDelete: n.compactor.MayDelete,
+		Catalog: n.catalog, Network: n.network, Replicas: n.replicas, Bucket: n.bucket, Leading: n.leadsCatalog, Logger: n.cfg.Logger,
+		Resolve: func(ctx context.Context, id string, pages []*rulestate.Page) error {
+			return n.notifier.ResolveAll(ctx, id, pages)
+		},
+	})
+	n.tasks = append(n.tasks, deleter.Run, deleter.ForgetRecent, deleter.MirrorRecent)
+	n.serveAs(catalog.Query, n.meterQueries(promapi.Routes(promapi.Config{
+		Deleter: deleter, Scheduler: n.scheduler, Doubt: n.doubtOfPresent,
+		Engine: engine, Metadata: metadataService, Clock: n.time.Checked(), Version: release.Name(), Watermark: n.watermarkBy(watermarks),
+	})))
+	return engine
+}

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/harborlight/tidemark/internal/api/rulesapi"
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/query"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/ruler"
+	"github.com/harborlight/tidemark/internal/ruler/notify"
+	"github.com/harborlight/tidemark/internal/ruler/serieslimit"
+)
+
+func (n *node) assembleRuler(watermarks *heartbeat.Watermarks, engine *query.Engine, writer *intake.Writer) {
+	link := cmp.Or(n.cfg.ExternalURL, n.self.URL)
+	n.notifier = notify.NewClient(notify.Config{
+		URLs: n.cfg.Alertmanagers, Link: link, Metrics: n.metrics, Pagers: n.assemblePagers(),
+		Network: n.network, Nodes: func() []rpc.NodeID { return n.livingMembers(catalog.Storage) },
+		Clock: n.time, Logger: n.cfg.Logger, Cluster: n.catalog.Cluster().ID,
+		TenantURLs:     n.catalog.AlertmanagerURLs,
+		ClusterVersion: n.clusterVersion,
+		ExternalLabels: func(id string) map[string]string {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return t.Settings.ExternalLabels
+			}
+			return nil
+		},
+	})
+	external, _ := url.Parse(link) // Checked, or made from a listener's address.
+	scheduler := ruler.NewScheduler(ruler.Config{
+		Inherited: n.catalog.Inherited, Guard: n.guard, Members: n.memberIDs, SilentFor: n.network.SilentFor,
+		Catalog: n.catalog, Replicas: ruler.ReplicasOf(n.replicas), Marks: watermarks.ByTerms(), Engine: engine, Processors: n.scheduler, Writer: writer,
+		Network: n.network, Notifier: n.notifier, ExternalURL: *external, Partitions: n.catalog.Cluster().Partitions,
+		StateBytes:     int(budget.RuleState.Of(n.cfg.MemoryBytes)),
+		ClusterVersion: n.clusterVersion,
+		Clock:          n.time, Proven: n.time.Proven, Logger: n.cfg.Logger, Metrics: n.metrics,
+	})
+	stuck := serieslimit.Config{
+		Replicas: n.replicas, Tenant: n.catalog.Tenant, Notifier: n.notifier, Link: link, Clock: n.time,
+	}
+	n.tasks = append(n.tasks, scheduler.Run, func(ctx context.Context) error { return serieslimit.Watch(ctx, stuck) })
+	routes := rulesapi.Routes(n.catalog, scheduler, n.watermarkBy(watermarks), n.scheduler, n.cfg.MemoryBytes)
+	n.routes = append(n.routes, n.dated(routes, http.MethodPost, http.MethodDelete)...)
+}

@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/api/backupapi"
+	"github.com/harborlight/tidemark/internal/backup"
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/compactor"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard"
+	"github.com/harborlight/tidemark/internal/vfs"
+)
+
+func (n *node) assembleStorage() (*shard.Store, error) {
+	blocks, err := n.assembleBlocks()
+	if err != nil {
+		return nil, err
+	}
+	store := shard.New(shard.Config{
+		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Earliest: n.time.Earliest, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
+		Retention: func(id string) time.Duration {
+			if t, ok := n.catalog.Tenant(id); ok {
+				return t.Settings.Retention()
+			}
+			return 0
+		},
+		MayRecordLoss: func(p model.Partition) bool {
+			return len(n.catalog.Replicas(p)) == 1 && n.catalog.Versions().Current >= release.LossRecords
+		},
+		ConfirmRetention: n.retentionConfirmer(), ConfirmBucket: blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
+		Damaged: func(p model.Partition, _ error) {
+			// A partition's only replica cannot be repaired from another, so it goes on serving what is undamaged.
+			if len(n.catalog.Replicas(p)) != 1 {
+				n.host.Repair(multiraft.Group(p))
+			}
+		},
+	})
+	n.replicas = partition.NewSet(partition.Config{
+		Store: store, Logger: n.cfg.Logger,
+		ClusterVersion: n.clusterVersion,
+	})
+	catalogReplica := catalog.NewReplica(n.catalog.InitialCluster())
+	logs, err := n.dir.Logs()
+	if err != nil {
+		return nil, err
+	}
+	n.host, err = multiraft.Open(multiraft.Config{
+		Self: n.self.ID, FS: logs, Clock: n.env.clock, Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Gone: n.gone, MakeRoom: n.makeRoom, Reclaimable: n.reclaimable, Copied: n.copied, Reached: n.progress(), Witnesses: n.witnesses,
+		ClusterVersion: n.clusterVersion,
+		Limits:         n.env.logLimits(n.cfg.MemoryBytes),
+		Critical:       func(g multiraft.Group) bool { return g == catalog.Group },
+		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
+			if g == catalog.Group {
+				return catalogReplica.Open(g, dir, from)
+			}
+			return n.replicas.Open(g, dir, from)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := n.refuseRollback(); err != nil {
+		return nil, err
+	}
+	n.copied = n.copied || n.host.RolledBack()
+	n.replicas.Attach(n.host)
+	catalogReplica.Serve(n.network, n.host)
+	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
+	n.assembleCompactorAndBackups(blocks)
+	return store, nil
+}
+
+func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store) {
+	var claim *blockstore.Claim
+	if n.bucket != nil {
+		claim = blocks.NewClaim(n.self.ID, n.place())
+		n.tasks = append(n.tasks,
+			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Logger: n.cfg.Logger}.Run,
+			backup.DocumentSaver{Catalog: n.catalog, Replicas: n.replicas, Host: n.host, Bucket: n.bucket, Logger: n.cfg.Logger}.Run,
+		)
+	}
+	n.compactor = compactor.New(compactor.Config{
+		Replicas: n.replicas, Claim: claim, Generations: n.appliedGenerations, Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+	})
+	n.tasks = append(n.tasks, n.compactor.Run)
+	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas)...)
+}
+
+// place is where the node runs, as far as that tells it from a copy of itself. The machine's name
+// counts only where the peer address says nothing, since a container gets a new one whenever it is made.
+func (n *node) place() string {
+	data, _ := filepath.Abs(n.cfg.Data)
+	machine := ""
+	if address, err := netip.ParseAddrPort(n.self.Peer); err == nil && address.Addr().IsLoopback() {
+		machine, _ = os.Hostname()
+	}
+	return machine + " " + n.self.Peer + " " + data
+}
+
+// presentHolders leaves out the nodes that are gone for good, which a placement lists until there are others to take their place.
+func (n *node) presentHolders(p model.Partition) []rpc.NodeID {
+	return slices.DeleteFunc(slices.Clone(n.catalog.Holders(multiraft.Group(p))), func(id rpc.NodeID) bool {
+		m, _ := n.catalog.Member(id)
+		return m.State.Gone()
+	})
+}
+
+func (n *node) assembleBlocks() (*blockstore.Store, error) {
+	cfg := blockstore.Config{
+		FS: n.dir.Cache(), Bucket: n.bucket, Clock: n.env.clock, Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
+		Network: n.network, Metrics: n.metrics, ClusterVersion: n.clusterVersion,
+		Replicas: n.presentHolders, BucketChange: n.bucketChange(),
+	}
+	blocks, err := blockstore.New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		<-ctx.Done()
+		blocks.Close()
+		return nil
+	})
+	return blocks, nil
+}

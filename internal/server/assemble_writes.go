@@ -1,0 +1,37 @@
+package server
+
+import (
+	"github.com/harborlight/tidemark/internal/api/writeapi"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/heartbeat"
+	"github.com/harborlight/tidemark/internal/intake"
+	"github.com/harborlight/tidemark/internal/partition/metadata"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+)
+
+func (n *node) assembleWrites(metadataService *metadata.Service) *intake.Writer {
+	cluster := n.catalog.Cluster()
+	service := intake.New(intake.Config{
+		Seed: cluster.Seed, Catalog: n.catalog, Leaders: catalog.NewLeaders(cluster.Partitions, n.catalog.Replicas),
+		Network: n.network, Replicas: n.replicas, Scheduler: n.scheduler, Memory: n.budget,
+		Inherited: n.catalog.Inherited, Clock: n.env.clock, Metrics: n.metrics,
+	})
+	n.tasks = append(n.tasks, service.Run)
+	var accept writeapi.Intake
+	if n.self.Has(catalog.Intake) {
+		monitor := n.assembleIngress()
+		n.sender = heartbeat.NewSender(heartbeat.SenderConfig{
+			Name: n.self.URL, Partitions: cluster.Partitions, Seed: cluster.Seed, Placement: n.catalog,
+			Template: n.catalog.Template, CatchUp: n.listener.CatchUp, Ingress: monitor.Signs, NotBefore: release.NotBefore(),
+			ClusterVersion: n.clusterVersion,
+			Network:        n.network, Clock: n.env.clock, Time: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
+		})
+		n.tasks = append(n.tasks, n.sender.Run)
+		rpc.HandleJSON(n.network, methodRefused, n.serveRefused)
+		accept = meteredIntake{monitoredIntake{service.NewIntake(n.sender, metadataService, n.exemplars), monitor}, n.meter}
+	}
+	n.serveAs(catalog.Intake, writeapi.Routes(accept))
+	n.routes = append(n.routes, writeapi.InfluxHandshake()...)
+	return service.Writer()
+}
