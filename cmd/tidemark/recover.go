@@ -16,7 +16,7 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/server"
+	"github.com/harborlight/tidemark/internal/server/survivor"
 )
 
 const recoverHelp = `Revive the partitions that have lost their majority for good, each from the newest replica that is left.
@@ -71,7 +71,7 @@ func (o recoverFlags) run(out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	r, err := server.Recover(o.data, request)
+	r, err := survivor.Recover(o.data, request)
 	switch {
 	case err != nil:
 		return err
@@ -86,7 +86,7 @@ func (o recoverFlags) writeReport(out io.Writer) error {
 	if o.accept {
 		return misuse(errors.New("--report changes nothing, so it takes no --accept-loss"))
 	}
-	report, err := server.ReportForRecovery(o.data)
+	report, err := survivor.ReportForRecovery(o.data)
 	if err != nil {
 		return err
 	}
@@ -101,8 +101,8 @@ func (o recoverFlags) writeReport(out io.Writer) error {
 	return nil
 }
 
-func (o recoverFlags) request() (server.RecoveryRequest, error) {
-	q := server.RecoveryRequest{Accept: o.accept, At: time.Now(), WithoutBucket: o.withoutBucket, RepeatDeletions: o.repeat}
+func (o recoverFlags) request() (survivor.RecoveryRequest, error) {
+	q := survivor.RecoveryRequest{Accept: o.accept, At: time.Now(), WithoutBucket: o.withoutBucket, RepeatDeletions: o.repeat}
 	if o.accept && len(o.lost)+len(o.reset) == 0 {
 		return q, misuse(errors.New("--lost must give the ids of the lost nodes, which tidemark node list shows, or --reset some partitions"))
 	}
@@ -133,7 +133,7 @@ func (o recoverFlags) request() (server.RecoveryRequest, error) {
 	return q, nil
 }
 
-func printRecovery(out io.Writer, r server.Recovery, done bool) {
+func printRecovery(out io.Writer, r survivor.Recovery, done bool) {
 	fmt.Fprintf(out, "%d partitions have no majority.\n", len(r.Partitions))
 	for _, id := range slices.Sorted(maps.Keys(r.Kept)) {
 		fmt.Fprintf(out, "These go on from node %s: %v\n", id, r.Kept[id])
@@ -183,7 +183,7 @@ func printRecovery(out io.Writer, r server.Recovery, done bool) {
 	}
 }
 
-func printBucketDeletions(out io.Writer, deletions []server.BucketDeletion) {
+func printBucketDeletions(out io.Writer, deletions []survivor.BucketDeletion) {
 	if len(deletions) == 0 {
 		return
 	}

@@ -56,7 +56,7 @@ const (
 type Manifest struct {
 	Format int       `json:"format"`
 	Began  time.Time `json:"began"`
-	// Attempt counts the runs in this place that came as far as their manifest. It is 0 before release.TaggedArchives.
+	// Attempt counts the runs in this place that came as far as their manifest. It is 0 in older backups.
 	Attempt int `json:"attempt,omitempty"`
 	// Tenant is set in a backup of one tenant.
 	Tenant   string           `json:"tenant,omitempty"`
@@ -70,7 +70,7 @@ type Manifest struct {
 
 // Archive describes the file of one partition.
 type Archive struct {
-	// Tag is a part of the file's name, and is empty before release.TaggedArchives.
+	// Tag is a part of the file's name, and is empty in older backups.
 	Tag    string `json:"tag,omitempty"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
@@ -82,7 +82,7 @@ type Archive struct {
 	Lost []string `json:"lost,omitempty"`
 	// Dashboards has, in a backup of one tenant, the JSON of its dashboards in this partition, by id.
 	Dashboards map[string]json.RawMessage `json:"dashboards,omitempty"`
-	// RecoveredAt is, in a backup of one tenant, the time of the partition's latest recovery. It needs release.RestoredLosses.
+	// RecoveredAt is, in a backup of one tenant, the time of the partition's latest recovery.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
 
@@ -105,10 +105,7 @@ func (m Manifest) fileName(p model.Partition) string {
 
 // newTag returns the tag for one attempt to store a file. A store may complete an upload
 // long after it was given up, and that must not take the place of a later attempt's file.
-func (m Manifest) newTag() string {
-	if m.Catalog.Versions.Current < release.TaggedArchives {
-		return ""
-	}
+func newTag() string {
 	return fmt.Sprintf("%016x", rand.Uint64())
 }
 
@@ -163,7 +160,7 @@ func (m *Manifest) takeAll(ctx context.Context, from client.Cluster, to Store, s
 		return err
 	}
 	err = m.copyPartitions(ctx, from, progress, func(ctx context.Context, s source, p model.Partition) (Archive, error) {
-		return copyArchive(ctx, s, p, m.newTag(), earlier[p], to)
+		return copyArchive(ctx, s, p, newTag(), earlier[p], to)
 	})
 	if err != nil {
 		return err
@@ -204,10 +201,7 @@ func (m *Manifest) takeTenant(ctx context.Context, from client.Cluster, to Store
 		if !mayHold(p, t) {
 			return Archive{}, nil
 		}
-		a, err := copyExtract(ctx, s, p, m.newTag(), t, to)
-		if m.Catalog.Versions.Current < release.RestoredLosses {
-			a.RecoveredAt = 0
-		}
+		a, err := copyExtract(ctx, s, p, newTag(), t, to)
 		return a, err
 	})
 	if err != nil {
@@ -239,12 +233,10 @@ func attemptName(attempt int) string { return fmt.Sprintf("manifest.%d.json", at
 // save first gives the manifest a name that no earlier run has finished writing. If the store carries out a
 // killed run's last request late, a restore thus finds that a later run has taken its place.
 func (m Manifest) save(ctx context.Context, to Store) error {
-	names := []string{manifestName}
-	for taken := m.Catalog.Versions.Current >= release.TaggedArchives; taken; {
+	for taken := true; taken; {
 		m.Attempt++
-		names = []string{attemptName(m.Attempt), manifestName}
 		var err error
-		if taken, err = to.has(ctx, names[0]); err != nil {
+		if taken, err = to.has(ctx, attemptName(m.Attempt)); err != nil {
 			return err
 		}
 	}
@@ -252,7 +244,7 @@ func (m Manifest) save(ctx context.Context, to Store) error {
 	if err == nil {
 		data, err = json.Marshal(manifestFile{crc32.ChecksumIEEE(data), data})
 	}
-	for _, name := range names {
+	for _, name := range []string{attemptName(m.Attempt), manifestName} {
 		if err == nil {
 			err = retry(ctx, func() error { return to.put(ctx, name, bytes.NewReader(data)) })
 		}

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/dashboard"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A DocumentSaver keeps a copy in the cluster's bucket of the dashboards and silences in the partitions that this node leads.
@@ -84,24 +83,20 @@ type holdings struct {
 	silences   map[*pagerstate.Silence]string
 	// generations has those of these tenants, unless they are 0.
 	generations map[string]uint64
-	withOrigin  bool
 	hasBlocks   bool
 	recoveredAt int64
 }
 
 func (h holdings) equal(other holdings) bool {
 	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
-		maps.Equal(h.generations, other.generations) && h.withOrigin == other.withOrigin && h.hasBlocks == other.hasBlocks &&
+		maps.Equal(h.generations, other.generations) && h.hasBlocks == other.hasBlocks &&
 		h.recoveredAt == other.recoveredAt
 }
 
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
-		withOrigin: s.Catalog.Versions().Current >= release.BucketOrigins, hasBlocks: r.Shard().HasBlocksInBucket(),
-	}
-	if s.Catalog.Versions().Current >= release.RestoredLosses {
-		h.recoveredAt = r.RecoveredAt()
+		hasBlocks: r.Shard().HasBlocksInBucket(), recoveredAt: r.RecoveredAt(),
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {
@@ -131,7 +126,7 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	record := documentsRecord(s.Catalog.Cluster().ID, r.ID())
-	next, err := record.prepare(ctx, s.Bucket, s.Catalog.Versions().Current)
+	next, err := record.prepare(ctx, s.Bucket)
 	if err != nil {
 		return savedCopy{}, err
 	}
@@ -168,16 +163,11 @@ func (s DocumentSaver) save(ctx context.Context, r *partition.Replica, process u
 	}
 	orphans = s.stillWanted(orphans)
 	docs.add(orphans)
-	if s.Catalog.Versions().Current >= release.MarkedSaves {
-		docs.Origin.Mark = 1 + rand.Uint64N(math.MaxUint64)
-		if err := r.ProposeSave(ctx, docs.Origin.Mark, cmp.Or(stored.Origin, new(origin)).Mark); err != nil {
-			return savedCopy{}, err
-		}
+	docs.Origin.Mark = 1 + rand.Uint64N(math.MaxUint64)
+	if err := r.ProposeSave(ctx, docs.Origin.Mark, cmp.Or(stored.Origin, new(origin)).Mark); err != nil {
+		return savedCopy{}, err
 	}
 	saved := savedCopy{h, orphans, docs.Origin}
-	if !h.withOrigin {
-		docs.Origin = nil
-	}
 	data, err := json.Marshal(docs)
 	if err != nil {
 		return savedCopy{}, err

@@ -25,7 +25,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -97,7 +96,7 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	record := catalogRecord(blockstore.ClusterFolder(s.Catalog.Cluster().ID))
-	next, err := record.prepare(ctx, s.Bucket, s.Catalog.Versions().Current)
+	next, err := record.prepare(ctx, s.Bucket)
 	if err != nil {
 		return saved, err
 	}
@@ -111,15 +110,12 @@ func (s CatalogSaver) save(ctx context.Context, life uint64, last savedCatalog) 
 		return saved, err
 	}
 	snapshot := WithoutSecrets(s.Catalog)
-	saved.version = snapshot.Version
-	if snapshot.Versions.Current >= release.MarkedSaves {
-		mark := catalog.MarkSave{Mark: rand.Uint64(), Replaces: last.marks}
-		if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &mark}); err != nil {
-			return saved, err
-		}
-		// The mark is a change too, but no reason for another save.
-		saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
+	mark := catalog.MarkSave{Mark: rand.Uint64(), Replaces: last.marks}
+	if err := s.Catalog.Apply(ctx, catalog.Change{MarkSave: &mark}); err != nil {
+		return saved, err
 	}
+	// The mark is a change too, but no reason for another save.
+	saved = savedCatalog{snapshot.Version + 1, []uint64{mark.Mark}}
 	snapshot.SaveMarks = saved.marks
 	data, err := json.Marshal(Manifest{Format: formatVersion, Began: time.Now(), Catalog: snapshot})
 	if err != nil {

@@ -34,8 +34,6 @@ type restore struct {
 	replay  func(context.Context, model.Partition, []*tenant.Tenant) error
 	to      client.Cluster
 	tenants []*tenant.Tenant
-	// mustLift says that the cluster is too old to exempt a restore's requests from the tenants' limits.
-	mustLift bool
 
 	// mu guards the rest, and the manifest's silences.
 	mu   sync.Mutex
@@ -74,19 +72,12 @@ func (r *restore) run(ctx context.Context, partitions int, only []string, progre
 	if err := r.plan(only); err != nil {
 		return Restored{}, err
 	}
-	if err := r.checkVersion(ctx); err != nil {
-		return Restored{}, err
-	}
 	if len(only) == 0 && r.Tenant == "" {
 		if err := r.goOn(r.restoreTemplate(ctx), "the default settings"); err != nil {
 			return Restored{}, err
 		}
 	}
 	err := r.load(ctx, partitions, progress)
-	if r.mustLift {
-		// The limits come back also after a failure or an interrupt, for as long as the cluster answers.
-		err = errors.Join(err, r.eachTenant(context.WithoutCancel(ctx), r.restoreLimits))
-	}
 	r.done.Tenants = len(r.tenants)
 	for id, points := range r.tooOld {
 		r.leaveOut("%d points of tenant %s, which are beyond its retention_days; raise that and restore again if you want them", points, id)

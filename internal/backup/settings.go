@@ -8,20 +8,12 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/client"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const tenantsPath = "/admin/tenants"
 
 func tenantPath(id string) string { return tenantsPath + "/" + pathSegment(id) }
-
-func writeLimits() []string {
-	return []string{
-		"max_series", "max_new_series_per_second", "max_points_per_second",
-		"max_labels_per_series", "max_label_bytes", "max_rules", "max_rule_bytes", "max_stored_bytes", "max_dashboard_bytes", "rejected_metrics",
-	}
-}
 
 // settingsHere are those of a tenant, or the defaults, in the cluster that is restored into.
 type settingsHere struct {
@@ -56,16 +48,6 @@ func (r *restore) configure(ctx context.Context, id string, o tenant.Overrides) 
 	return now, decodeAnswer(r.to, answer, &now)
 }
 
-// checkVersion learns whether the tenants' limits must be lifted.
-func (r *restore) checkVersion(ctx context.Context) error {
-	var upgrade struct {
-		ClusterVersion release.Version `json:"cluster_version"`
-	}
-	err := get(ctx, r.to, "/admin/upgrade", &upgrade)
-	r.mustLift = upgrade.ClusterVersion < release.ExemptRestores
-	return err
-}
-
 // restoreTemplate sets the defaults. It leaves the tenants that are here already their retention, if that is longer.
 func (r *restore) restoreTemplate(ctx context.Context) error {
 	var tenants []struct{}
@@ -88,7 +70,7 @@ func (r *restore) restoreTemplate(ctx context.Context) error {
 	return sendVerbatim(ctx, r.to, http.MethodPut, tenantPath(tenant.Template), body)
 }
 
-// restoreSettings gives a tenant its settings from the backup, but no write limits if those must be lifted. If it already has a larger
+// restoreSettings gives a tenant its settings from the backup. If it already has a larger
 // shard size or a longer retention in this cluster, it keeps them. It returns the retention that the tenant then has.
 func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.Duration, error) {
 	var here settingsHere
@@ -102,12 +84,6 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 	}
 
 	o := here.replacedBy(r.catalog.Overrides(t.ID))
-	if r.mustLift {
-		for _, name := range writeLimits() {
-			o[name] = json.RawMessage("0")
-		}
-		o["rejected_metrics"] = json.RawMessage("[]")
-	}
 	if here.Partitions > t.Settings.Partitions {
 		delete(o, "partitions")
 	}
@@ -127,22 +103,4 @@ func (r *restore) restoreSettings(ctx context.Context, t *tenant.Tenant) (time.D
 		r.note(func() { delete(r.configured, t.ID) })
 	}
 	return now.Retention(), err
-}
-
-// restoreLimits gives a tenant the write limits that it has in the backup, if they may have been lifted.
-func (r *restore) restoreLimits(ctx context.Context, t *tenant.Tenant) error {
-	var lifted bool
-	r.note(func() { lifted = r.configured[t.ID] })
-	if !lifted {
-		return nil
-	}
-	o := tenant.Overrides{}
-	for _, name := range writeLimits() {
-		o[name] = r.catalog.Overrides(t.ID)[name] // Without one it is null, and the default again.
-	}
-	_, err := r.configure(ctx, t.ID, o)
-	if isOutage(err) {
-		return fmt.Errorf("the limits of tenant %s, and perhaps of others, stay lifted until a restore ends: %w", t.ID, err)
-	}
-	return r.goOn(err, "the limits of tenant %s", t.ID)
 }

@@ -14,14 +14,13 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A changingRecord is a record in the bucket that is saved again whenever its subject changes.
 //
 // A bucket may carry out a request long after it was given up, and so put an old content back under a name. So
 // each content also gets a name of its own, a rising rank, and readers take the highest. The fixed name
-// is all that a cluster before release.VersionedRecords has, and stands in if the ranked one cannot be read.
+// is all that an old bucket has, and stands in if the ranked one cannot be read.
 type changingRecord struct {
 	name string
 	// versions is the folder of the ranked ones.
@@ -39,7 +38,7 @@ func documentsRecord(cluster uint64, p model.Partition) changingRecord {
 
 // A rank puts a save above any earlier one whose request is still on its way, whatever the clocks say.
 type rank struct {
-	// era rises whenever a save finds that the log has gone back. Before release.RecordEras it is 0, and so is the life.
+	// era rises whenever a save finds that the log has gone back. In an old bucket it may be 0, and so is the life.
 	era uint64
 	// life is that of the log. It orders a save from before a recovery and one from after it, if they have begun the same era.
 	life uint64
@@ -103,18 +102,14 @@ func (r changingRecord) read(ctx context.Context, b bucket.Bucket) ([]byte, erro
 type preparedSave struct {
 	changingRecord
 	bucket  bucket.Bucket
-	cluster release.Version
 	earlier []rank
 }
 
 // prepare must come before the log's position is confirmed. Otherwise a leader that has
 // been paused in between would find its successor's save, and conclude that the log had gone back.
-func (r changingRecord) prepare(ctx context.Context, b bucket.Bucket, current release.Version) (s preparedSave, err error) {
-	s = preparedSave{changingRecord: r, bucket: b, cluster: current}
-	if current >= release.VersionedRecords {
-		s.earlier, err = r.ranks(ctx, b)
-	}
-	return s, err
+func (r changingRecord) prepare(ctx context.Context, b bucket.Bucket) (preparedSave, error) {
+	earlier, err := r.ranks(ctx, b)
+	return preparedSave{changingRecord: r, bucket: b, earlier: earlier}, err
 }
 
 func (s preparedSave) rankAt(life, position uint64) rank {
@@ -122,13 +117,7 @@ func (s preparedSave) rankAt(life, position uint64) rank {
 	if len(s.earlier) > 0 {
 		highest = s.earlier[len(s.earlier)-1]
 	}
-	switch {
-	case s.cluster < release.RecordEras && highest.position > position:
-		// The sum keeps the order of the saves from now on.
-		return rank{position: highest.position + position}
-	case s.cluster < release.RecordEras:
-		return rank{position: position}
-	case highest.era == 0 || highest.life != life || highest.position > position:
+	if highest.era == 0 || highest.life != life || highest.position > position {
 		return rank{highest.era + 1, life, position}
 	}
 	return rank{highest.era, life, position}
@@ -136,9 +125,6 @@ func (s preparedSave) rankAt(life, position uint64) rank {
 
 // write saves the content as of a position in a life of its subject's log.
 func (s preparedSave) write(ctx context.Context, data []byte, life, position uint64) error {
-	if s.cluster < release.VersionedRecords {
-		return bucket.WriteRecord(ctx, s.bucket, s.name, data)
-	}
 	own := s.rankAt(life, position)
 	if err := bucket.WriteRecord(ctx, s.bucket, s.versionName(own), data); err != nil {
 		return err

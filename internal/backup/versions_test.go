@@ -1,14 +1,12 @@
 package backup
 
 import (
-	"fmt"
 	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
 
@@ -24,21 +22,21 @@ func newSavedRecord(t *testing.T) savedRecord {
 	return savedRecord{t, bucket.InFolder(disk), disk}
 }
 
-func (r savedRecord) prepare(cluster release.Version) preparedSave {
-	next, err := catalogRecord("cluster").prepare(r.t.Context(), r.bucket, cluster)
+func (r savedRecord) prepare() preparedSave {
+	next, err := catalogRecord("cluster").prepare(r.t.Context(), r.bucket)
 	require.NoError(r.t, err)
 	return next
 }
 
-func (r savedRecord) save(cluster release.Version, text string, life, position uint64) {
-	require.NoError(r.t, r.prepare(cluster).write(r.t.Context(), []byte(text), life, position))
+func (r savedRecord) save(text string, life, position uint64) {
+	require.NoError(r.t, r.prepare().write(r.t.Context(), []byte(text), life, position))
 }
 
 // saveLate makes a save whose two requests the bucket carries out only when the result is called.
-func (r savedRecord) saveLate(cluster release.Version, text string, life, position uint64) (arrive func()) {
+func (r savedRecord) saveLate(text string, life, position uint64) (arrive func()) {
 	record := catalogRecord("cluster")
 	onItsWay := savedRecord{t: r.t, bucket: bucket.InFolder(r.disk.Crash(nil))}
-	onItsWay.save(cluster, text, life, position)
+	onItsWay.save(text, life, position)
 	late, err := record.ranks(r.t.Context(), onItsWay.bucket)
 	require.NoError(r.t, err)
 	require.Len(r.t, late, 1)
@@ -56,38 +54,34 @@ func (r savedRecord) read() string {
 
 func TestAFormerLeadersLatePutSetsNothingBackWhateverItsClock(t *testing.T) {
 	for name, before := range map[string]uint64{"in one life of the log": 5, "after the log has gone back": 500} {
-		for _, cluster := range []release.Version{release.VersionedRecords, release.RecordEras} {
-			t.Run(fmt.Sprint(name, " at cluster version ", cluster), func(t *testing.T) {
-				r := newSavedRecord(t)
-				r.save(cluster, "first", 0, before)
-				earlier := savedRecord{t: t, bucket: r.bucket, disk: r.disk.Crash(nil)}
-				r.save(cluster, "newer", 0, 20)
-				r.save(cluster, "newer", 0, 20)
-				// The former leader's request is made last here, so by the clock it is the later one, as when its clock is ahead.
-				earlier.saveLate(cluster, "older", 0, 10)()
-				require.Equal(t, "newer", r.read())
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			r := newSavedRecord(t)
+			r.save("first", 0, before)
+			earlier := savedRecord{t: t, bucket: r.bucket, disk: r.disk.Crash(nil)}
+			r.save("newer", 0, 20)
+			r.save("newer", 0, 20)
+			// The former leader's request is made last here, so by the clock it is the later one, as when its clock is ahead.
+			earlier.saveLate("older", 0, 10)()
+			require.Equal(t, "newer", r.read())
+		})
 	}
 }
 
 // The request of a leader at position 510 is carried out after the cluster has been recovered to an earlier one.
 func TestAPutFromBeforeARecoverySetsNothingBack(t *testing.T) {
 	for name, c := range map[string]struct {
-		cluster                         release.Version
 		firstLife, firstPosition, after uint64
 	}{
-		"to before the last save":          {release.RecordEras, 0, 500, 5},
-		"to after the last save":           {release.RecordEras, 0, 500, 505},
-		"of a log that had just gone back": {release.RecordEras, 0, 900, 5},
-		"of a disk from an earlier life":   {release.RecordEras, 3, 500, 5},
-		"and an upgrade":                   {release.VersionedRecords, 0, 500, 5},
+		"to before the last save":          {0, 500, 5},
+		"to after the last save":           {0, 500, 505},
+		"of a log that had just gone back": {0, 900, 5},
+		"of a disk from an earlier life":   {3, 500, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newSavedRecord(t)
-			r.save(c.cluster, "first", c.firstLife, c.firstPosition)
-			arrive := r.saveLate(c.cluster, "late", 0, 510)
-			r.save(release.RecordEras, "recovered", 1, c.after)
+			r.save("first", c.firstLife, c.firstPosition)
+			arrive := r.saveLate("late", 0, 510)
+			r.save("recovered", 1, c.after)
 			arrive()
 			require.Equal(t, "recovered", r.read(), "the save from before the recovery is on top")
 		})
@@ -96,18 +90,11 @@ func TestAPutFromBeforeARecoverySetsNothingBack(t *testing.T) {
 
 func TestALeaderThatWasPausedDuringASaveSetsNothingBack(t *testing.T) {
 	r := newSavedRecord(t)
-	r.save(release.RecordEras, "first", 0, 5)
-	paused := r.prepare(release.RecordEras)
-	r.save(release.RecordEras, "newer", 0, 20)
+	r.save("first", 0, 5)
+	paused := r.prepare()
+	r.save("newer", 0, 20)
 	require.NoError(t, paused.write(t.Context(), []byte("older"), 0, 10))
 	require.Equal(t, "newer", r.read())
-}
-
-func TestASaveFromDisksThatAreOlderThanTheUpgradeIsRead(t *testing.T) {
-	r := newSavedRecord(t)
-	r.save(release.RecordEras, "the original's", 0, 500)
-	r.save(release.VersionedRecords, "the copy's", 0, 5)
-	require.Equal(t, "the copy's", r.read())
 }
 
 // A cluster that starts twice from the same old disks can lose two different catalogs of one version.
@@ -127,4 +114,15 @@ func TestAKeptCatalogIsNotReplacedByAnotherOfItsVersion(t *testing.T) {
 	names, err := r.bucket.List(t.Context(), catalogsFolder)
 	require.NoError(t, err)
 	require.Len(t, names, 2, "a save that is tried again keeps no further copy")
+}
+
+func TestASaveRanksAboveOneOfAnEarlierReleaseThatHasNoEra(t *testing.T) {
+	r := newSavedRecord(t)
+	old := catalogRecord("cluster").versionName(rank{position: 500})
+	putOld := func() { require.NoError(t, bucket.WriteRecord(t.Context(), r.bucket, old, []byte("old"))) }
+	putOld()
+	require.Equal(t, "old", r.read())
+	r.save("recovered", 1, 5)
+	putOld()
+	require.Equal(t, "recovered", r.read())
 }

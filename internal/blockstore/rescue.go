@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -24,13 +23,9 @@ func (p *Partition) ServeRescues(r Rescuer) { p.rescuer.Store(&r) }
 // AskToRescue returns the answer of every other replica's Rescuer. It fails unless all answer, and waits for as long as they build.
 func (p *Partition) AskToRescue(ctx context.Context, name string, list []byte) (answers [][]byte, _ error) {
 	s := p.store
-	others := s.otherReplicas(p.id)
-	if len(others) > 0 && s.cfg.ClusterVersion() < release.RescuedBlocks {
-		return nil, errors.New("the other replicas may have the block's points, and cannot be asked until the upgrade is finalized")
-	}
 	request := binary.AppendUvarint(nil, uint64(p.id))
 	request = codec.AppendString(codec.AppendString(request, name), string(list))
-	for _, id := range others {
+	for _, id := range s.otherReplicas(p.id) {
 		answer, err := s.cfg.Network.Call(ctx, id, rpc.Bulk, methodRescue, request)
 		if err != nil {
 			return nil, fmt.Errorf("node %v may have the block's points, and must first save them or be removed: %w", id, err)

@@ -31,7 +31,6 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -68,8 +67,6 @@ type Config struct {
 	MaxOpenFiles int
 	Clock        clock.Clock
 	Metrics      prometheus.Registerer
-	// ClusterVersion is the newest that this build supports by default.
-	ClusterVersion func() release.Version
 }
 
 const defaultMaxOpenFiles = 2048
@@ -105,9 +102,6 @@ func New(cfg Config) (*Store, error) {
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = clock.System()
-	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	s := &Store{
 		cfg:        cfg,

@@ -13,7 +13,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -22,7 +21,7 @@ const methodWitness rpc.Method = "blocks.witness"
 // ConfirmWitnessed returns nil once half of the other replicas, and at least one, have seen the block in their buckets, or if the
 // partition has no other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
 func (b *Block) ConfirmWitnessed(ctx context.Context) error {
-	others := b.partition.witnesses()
+	others := b.store.otherReplicas(b.partition.id)
 	if len(others) == 0 {
 		return nil
 	}
@@ -49,7 +48,7 @@ const disputeTimeout = 2 * time.Second
 
 // FetchDisputed makes local copies of some blocks, from the first on that is disputed. Those are the copies that DropUndisputed would keep.
 func (p *Partition) FetchDisputed(ctx context.Context, blocks []*Block) (err error) {
-	others := p.witnesses()
+	others := p.store.otherReplicas(p.id)
 	for ; len(blocks) > 0; blocks = blocks[1:] {
 		if others, err = blocks[0].lookForDispute(ctx, others); errors.Is(err, ErrDisputed) {
 			break
@@ -69,7 +68,7 @@ func (p *Partition) FetchDisputed(ctx context.Context, blocks []*Block) (err err
 // replica has looked for in vain, since it may be the majority that has a copy of the bucket. It must be given all the
 // copies that could go: a replica that has objected keeps its say until it has seen them all.
 func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) (err error) {
-	others := p.witnesses()
+	others := p.store.otherReplicas(p.id)
 	for _, b := range blocks {
 		if err := b.ConfirmUpload(ctx); err != nil {
 			return err
@@ -81,14 +80,6 @@ func (p *Partition) DropUndisputed(ctx context.Context, blocks []*Block) (err er
 	}
 	p.objectors.Clear()
 	return nil
-}
-
-// witnesses are the other replicas, once they can be asked about blocks.
-func (p *Partition) witnesses() []rpc.NodeID {
-	if p.store.cfg.ClusterVersion() < release.WitnessedBlocks {
-		return nil
-	}
-	return p.store.otherReplicas(p.id)
 }
 
 // lookForDispute fails if one of some nodes lacks the block, or has lacked one and does not answer now. So it does if one that does

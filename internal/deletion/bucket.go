@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/codec"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -118,10 +117,6 @@ func get(ctx context.Context, in bucket.Bucket, name string) (Object, error) {
 	return decodeObject(data)
 }
 
-func (s *Service) usesBucket() bool {
-	return s.cfg.Bucket != nil && s.cfg.Catalog.Versions().Current >= release.LastingDeletions
-}
-
 // remember copies a deletion that the catalog has just taken. If that fails, MirrorRecent tries again.
 //
 // It does not rely on the bucket to give up in time, since nothing can interrupt a folder whose mount hangs. Once it has waited in vain,
@@ -158,7 +153,7 @@ func (s *Service) MirrorRecent(ctx context.Context) error {
 	}
 	for emptyAt := uint64(0); clock.Sleep(ctx, forgetEvery); {
 		version := c.Version()
-		if !s.usesBucket() || !s.cfg.Leading() || emptyAt == version {
+		if s.cfg.Bucket == nil || !s.cfg.Leading() || emptyAt == version {
 			continue
 		}
 		turn, cancel := context.WithTimeout(ctx, mirrorTimeout)

@@ -9,27 +9,17 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
 const forgetEvery = 5 * time.Second
 
-// note has the catalog and the bucket keep a deletion that every partition has committed, if the cluster version allows that.
+// note has the catalog and the bucket keep a deletion that every partition has committed.
 func (s *Service) note(ctx context.Context, d catalog.RecentDeletion) error {
-	switch version := s.cfg.Catalog.Versions().Current; {
-	case version < release.RecentDeletions:
-		return nil
-	case version < release.LastingDeletions:
-		if d.Series != nil {
-			d.Tenant, d.Version = "", 0 // The old format has those only for the deletion of a tenant.
-		}
-		return s.cfg.Catalog.Apply(ctx, catalog.Change{NoteDeletion: &d})
-	}
 	if err := s.cfg.Catalog.Apply(ctx, catalog.Change{KeepDeletion: &d}); err != nil {
 		return err
 	}
-	if s.usesBucket() {
+	if s.cfg.Bucket != nil {
 		s.remember(ctx, s.cfg.Catalog.Cluster().ID, d)
 	}
 	return nil

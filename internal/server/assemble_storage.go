@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -36,7 +35,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			return 0
 		},
 		MayRecordLoss: func(p model.Partition) bool {
-			return len(n.catalog.Replicas(p)) == 1 && n.catalog.Versions().Current >= release.LossRecords
+			return len(n.catalog.Replicas(p)) == 1
 		},
 		ConfirmRetention: n.retentionConfirmer(), ConfirmBucket: blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
 		Damaged: func(p model.Partition, _ error) {
@@ -120,7 +119,7 @@ func (n *node) presentHolders(p model.Partition) []rpc.NodeID {
 func (n *node) assembleBlocks() (*blockstore.Store, error) {
 	cfg := blockstore.Config{
 		FS: n.dir.Cache(), Bucket: n.bucket, Clock: n.env.clock, Cluster: uint64(n.catalog.Cluster().ID), CacheBytes: n.cfg.CacheBytes,
-		Network: n.network, Metrics: n.metrics, ClusterVersion: n.clusterVersion,
+		Network: n.network, Metrics: n.metrics,
 		Replicas: n.presentHolders, BucketChange: n.bucketChange(),
 	}
 	blocks, err := blockstore.New(cfg)

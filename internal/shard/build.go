@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/crashguard"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/chunk"
 	"github.com/harborlight/tidemark/internal/shard/chunkfile"
@@ -50,19 +49,11 @@ func (c *compaction) build(kind string, from source) (*history, error) {
 			return nil, err
 		}
 	}
-	if c.recordsPeriods() {
-		for _, m := range built.Blocks {
-			m.Periods = from.periods()
-		}
+	for _, m := range built.Blocks {
+		m.Periods = from.periods()
 	}
 	slices.SortStableFunc(built.Blocks, func(a, b *block.Meta) int { return cmp.Compare(a.MinT, b.MinT) })
 	return built, nil
-}
-
-// recordsPeriods reports whether new blocks say which periods they are made of. The list may know of the cluster's version before this node does.
-func (c *compaction) recordsPeriods() bool {
-	return c.store.cfg.ClusterVersion() >= release.BlockPeriods ||
-		slices.ContainsFunc(c.next.Blocks, func(m *block.Meta) bool { return m.Periods.Last != 0 })
 }
 
 // A builder writes the blocks of one retention in a single pass, with a writer open for each window.

@@ -14,7 +14,7 @@ import (
 // writeMilestones writes those of a list's milestones that this replica has not written for the last list that it saved.
 //
 // An ID's first milestone says that none of its later lists is without any. So they begin only with a list that the pointer is
-// to name, and then go on even if this node has yet to hear of the cluster's version.
+// to name.
 func (sh *Shard) writeMilestones(ctx context.Context, list *block.List, mayBegin bool) error {
 	if !mayBegin {
 		switch _, err := sh.blocks.ReadRecord(ctx, list.FirstMilestone()); {

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net/http"
-	"path"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/vfs/vfstest"
 )
@@ -52,13 +49,6 @@ func TestMilestonesShowALaterListInABucketThatRefusesWhatIsMissing(t *testing.T)
 	})
 }
 
-func TestALeaderThatHasYetToHearOfTheClusterVersionGoesOnWithMilestones(t *testing.T) {
-	goBackBehindAStalePointer(t, emptyBucket(), func(original bucketUser) {
-		runAt(release.Milestones-1, original)
-		require.NoError(t, original.SaveList(t.Context(), nil))
-	})
-}
-
 func TestAListIsSavedWithItsMilestonesWhileItsLeaderWaitsForThePointer(t *testing.T) {
 	b := &badSector{Bucket: emptyBucket()}
 	goBackBehindAStalePointer(t, b, func(original bucketUser) {
@@ -72,7 +62,7 @@ func TestALeaderDoesNotBeginMilestonesWhileThePointerCannotBeRead(t *testing.T) 
 	b := &badSector{Bucket: emptyBucket()}
 	r := replicasOn(t, b, b)
 	original, old := r[0], r[1]
-	runAt(release.Milestones-1, original)
+	keepMilestones(false, original)
 	sealPeriod(t, 1, r...)
 	require.NoError(t, old.Adopt(t.Context()))
 	require.NoError(t, original.SaveList(t.Context(), nil))
@@ -90,16 +80,6 @@ func TestAMilestoneThatCannotBeReadIsNotTakenForAbsent(t *testing.T) {
 			flaky.failing.Store(true)
 		})
 	}
-}
-
-func TestNoMilestoneIsWrittenBeforeTheClusterVersionAllowsIt(t *testing.T) {
-	r := replicasOn(t, emptyBucket())
-	runAt(release.Milestones-1, r...)
-	sealPeriod(t, 1, r...)
-	require.NoError(t, r[0].SaveList(t.Context(), nil))
-	objects, err := r[0].blocks.Objects(t.Context())
-	require.NoError(t, err)
-	require.ElementsMatch(t, []string{r[0].served.Blocks[0].Name, r[0].served.ObjectName(), block.LatestListPointer}, objects)
 }
 
 func TestANewLeaderMendsThePointerUnderItsOwnIDIfThereIsNoLaterMilestone(t *testing.T) {
@@ -126,7 +106,7 @@ func TestALogThatHasGoneBackKeepsABlockThatOnlyAListOfAnotherIDNames(t *testing.
 	require.NoError(t, old.Adopt(t.Context()))
 	sealPeriod(t, 2, original)
 	c, logged := original.newCompaction(t.Context(), start, publishTo(t, r[:1]))
-	require.NoError(t, c.fork(c.lineage(logged)))
+	require.NoError(t, c.fork(logged.Lineage()))
 	require.NoError(t, original.SaveList(t.Context(), nil))
 	garbage, err := original.Garbage(t.Context())
 	require.NoError(t, err)
@@ -193,7 +173,7 @@ func TestAStaleLeaderDoesNotBeginMilestonesBehindALaterList(t *testing.T) {
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
 	r := replicasOn(t, lagging, lagging, lagging)
-	runAt(release.Milestones-1, r...)
+	keepMilestones(false, r...)
 	stale, leader, old := r[0], r[1], r[2]
 	sealPeriod(t, 1, r...)
 	require.NoError(t, old.Adopt(t.Context()))
@@ -202,7 +182,7 @@ func TestAStaleLeaderDoesNotBeginMilestonesBehindALaterList(t *testing.T) {
 	lagging.freeze(t)
 	sealPeriod(t, 3, leader)
 	require.NoError(t, leader.SaveList(t.Context(), nil))
-	runAt(release.Milestones, r...)
+	keepMilestones(true, r...)
 	require.NoError(t, stale.SaveList(t.Context(), nil))
 	b.bad.Store(true)
 	tryToSave(t, stale)
@@ -220,10 +200,9 @@ func requireKept(t *testing.T, old bucketUser, later string) {
 	require.NotContains(t, garbage, later, "the only copy of the later points")
 }
 
-func TestALeaderThatHasYetToHearOfTheClusterVersionDoesNotTakeAFailedReadForAnIDWithoutMilestones(t *testing.T) {
+func TestALeaderDoesNotTakeAFailedReadForAnIDWithoutMilestones(t *testing.T) {
 	flaky := &flakyPointer{Bucket: emptyBucket(), suffix: "0000000001-reached", err: syscall.EIO}
 	goBackBehindAStalePointer(t, flaky, func(original bucketUser) {
-		runAt(release.Milestones-1, original)
 		flaky.failing.Store(true)
 		err := original.SaveList(t.Context(), nil)
 		flaky.failing.Store(false)
@@ -259,7 +238,7 @@ func TestABusyBucketIsNotTakenForOneThatRefusesWhatIsMissing(t *testing.T) {
 }
 
 func TestALogThatHasGoneBackSealsAgainThoughTheBucketRefusesWhatIsMissing(t *testing.T) {
-	old := loseAnUnadoptedList(t, release.Milestones, &laggingBucket{Bucket: secretiveBucket{emptyBucket()}})
+	old := loseAnUnadoptedList(t, true, &laggingBucket{Bucket: secretiveBucket{emptyBucket()}})
 	keepTrying(t, old)
 	requireEveryBlock(t, old)
 }
@@ -276,29 +255,27 @@ func TestALeaderWaitsForABlockThatIsListedAndMayNotBeRead(t *testing.T) {
 }
 
 func TestALeaderThatHadYetToAdoptItsListSalvagesAllItsBlocksAfterADoubt(t *testing.T) {
-	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
-		b := &badSector{Bucket: emptyBucket()}
-		lagging := &laggingBucket{Bucket: b}
-		old := loseAnUnadoptedList(t, version, lagging)
-		b.bad.Store(true)
-		for range maxPointerFailures + 1 {
-			if old.logged.ID == old.served.ID {
-				_, _ = lead(t, old)
-			}
+	b := &badSector{Bucket: emptyBucket()}
+	lagging := &laggingBucket{Bucket: b}
+	old := loseAnUnadoptedList(t, false, lagging)
+	b.bad.Store(true)
+	for range maxPointerFailures + 1 {
+		if old.logged.ID == old.served.ID {
+			_, _ = lead(t, old)
 		}
-		require.NotEqual(t, old.served.ID, old.logged.ID)
-		lagging.frozen = nil
-		keepTrying(t, old)
-		requireEveryBlock(t, old)
-		require.Len(t, survivor{Shard: old.Shard}.times(t, "red", "kept"), 3)
 	}
+	require.NotEqual(t, old.served.ID, old.logged.ID)
+	lagging.frozen = nil
+	keepTrying(t, old)
+	requireEveryBlock(t, old)
+	require.Len(t, survivor{Shard: old.Shard}.times(t, "red", "kept"), 3)
 }
 
 // loseAnUnadoptedList returns an old replica that serves one block, has logged a second, and has a third period to seal. The lost
 // replicas have merged and deleted both blocks. The listing has yet to show anything of that but the deletion.
-func loseAnUnadoptedList(t *testing.T, version release.Version, lagging *laggingBucket) bucketUser {
+func loseAnUnadoptedList(t *testing.T, milestones bool, lagging *laggingBucket) bucketUser {
 	r := replicasOn(t, lagging, lagging)
-	runAt(version, r...)
+	keepMilestones(milestones, r...)
 	original, old := r[0], r[1]
 	endPeriodOf := func(period uint64, r ...bucketUser) {
 		for _, each := range r {
@@ -317,46 +294,6 @@ func loseAnUnadoptedList(t *testing.T, version release.Version, lagging *lagging
 	old.served.blocks[0].bytes.DropLocal()
 	endPeriodOf(3, old)
 	return old
-}
-
-// Finalizing the upgrade must not come between a leader's reading of the pointer and its writing of the first milestones.
-func TestMilestonesDoNotBeginBehindAListThatWasSavedWhileThePointerWasRead(t *testing.T) {
-	b := &slowRead{Bucket: emptyBucket()}
-	r := replicasOn(t, b, b)
-	runAt(release.Milestones-1, r...)
-	stale, leader := r[0], r[1]
-	sealPeriod(t, 1, r...)
-	require.NoError(t, stale.SaveList(t.Context(), nil))
-	require.NoError(t, leader.Adopt(t.Context()))
-	sealPeriod(t, 2, leader)
-	b.meanwhile = func() {
-		require.NoError(t, leader.SaveList(t.Context(), nil))
-		runAt(release.Milestones, r...)
-	}
-	require.NoError(t, stale.SaveList(t.Context(), nil))
-	require.Nil(t, b.meanwhile)
-	objects, err := stale.blocks.Objects(t.Context())
-	require.NoError(t, err)
-	require.NotContains(t, objects, stale.served.FirstMilestone())
-}
-
-// A slowRead calls a function once, between reading the pointer and answering.
-type slowRead struct {
-	bucket.Bucket
-	meanwhile func()
-}
-
-func (b *slowRead) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	body, err := b.Bucket.Get(ctx, name, offset, length)
-	if err != nil || b.meanwhile == nil || path.Base(name) != block.LatestListPointer {
-		return body, err
-	}
-	defer body.Close()
-	data, err := io.ReadAll(body)
-	meanwhile := b.meanwhile
-	b.meanwhile = nil
-	meanwhile()
-	return io.NopCloser(bytes.NewReader(data)), err
 }
 
 // A leader has gone back beyond a merge, and the next one salvages its own older blocks from the merged one. It names the copies for
@@ -446,7 +383,7 @@ func loseBlocksToAnotherID(t *testing.T) bucketUser {
 	old := bucketUser{Shard: openShard(t, New(Config{Blocks: blocks}), 0, dir, state)}
 	mergeAt(t, r, 0, 1)
 	c, logged := original.newCompaction(t.Context(), start, publishTo(t, r))
-	require.NoError(t, c.fork(c.lineage(logged)))
+	require.NoError(t, c.fork(logged.Lineage()))
 	saveAndCollect(t, original)
 
 	endPeriod(3, start+10, old)

@@ -10,7 +10,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -118,13 +117,9 @@ func (c *compaction) hasLostPointer(logged *block.List) bool {
 func (c *compaction) leaveInDoubt(logged *block.List) error {
 	c.follow(logged)
 	c.next.ID = rand.Uint64()
-	c.next.Predecessors = c.lineage(logged)
-	if n := len(logged.Predecessors); len(c.next.Predecessors) > n && c.store.cfg.ClusterVersion() >= release.DoubtedPredecessors {
-		c.next.Predecessors[n].Doubted = true
-		c.next.Predecessors[n].Serial = logged.Serial
-	} else {
-		c.doubtedID = logged.ID
-	}
+	c.next.Predecessors = logged.Lineage()
+	left := &c.next.Predecessors[len(logged.Predecessors)]
+	left.Doubted, left.Serial = true, logged.Serial
 	if err := c.publish(nil); err != nil {
 		return err
 	}

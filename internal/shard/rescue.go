@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -147,9 +146,6 @@ func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byt
 		if err := b.bytes.Upload(ctx); err != nil {
 			return nil, err
 		}
-	}
-	if sh.store.cfg.ClusterVersion() < release.WholeRescues {
-		built.Sealed = 0
 	}
 	return built.Encode(), nil
 }

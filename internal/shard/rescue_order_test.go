@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -128,13 +127,21 @@ func TestARescuedPointStandsAgainstAnotherFollowersBlockThatBeginsEarlierAndEnds
 	requireFirstValue(t, longAgo+2, r...)
 }
 
-func TestBlocksRecordTheirPeriodsFromTheClusterVersionThatAllowsIt(t *testing.T) {
-	r := replicasOn(t, emptyBucket())
-	// The last node has yet to hear of the version that the list has used.
-	for i, version := range []release.Version{release.BlockPeriods - 1, release.BlockPeriods, release.BlockPeriods - 1} {
-		r[0].store.cfg.ClusterVersion = func() release.Version { return version }
-		sealValue(t, r, longAgo+int64(i), 1)
+// forgetPeriods leaves the blocks so far as the releases that recorded no periods left them.
+func forgetPeriods(r ...bucketUser) {
+	for _, each := range r {
+		for _, m := range slices.Concat(each.logged.Blocks, each.served.Blocks) {
+			m.Periods = block.Periods{}
+		}
 	}
+}
+
+func TestBlocksRecordTheirPeriodsBesideOldOnesThatDoNot(t *testing.T) {
+	r := replicasOn(t, emptyBucket())
+	sealValue(t, r, longAgo, 1)
+	forgetPeriods(r...)
+	sealValue(t, r, longAgo+1, 1)
+	sealValue(t, r, longAgo+2, 1)
 	mergeAt(t, r, 1, 2)
 	require.Zero(t, r[0].served.Blocks[0].Periods)
 	require.Equal(t, block.Periods{First: 2, Last: 3}, r[0].served.Blocks[1].Periods)
@@ -147,11 +154,10 @@ func TestBlocksRecordTheirPeriodsFromTheClusterVersionThatAllowsIt(t *testing.T)
 func TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade(t *testing.T) {
 	shared := emptyBucket()
 	r := replicasOn(t, shared, shared, shared)
-	runAt(release.BlockPeriods-1, r...)
 	sealValue(t, r, longAgo, 1)
 	require.NoError(t, r[1].Adopt(t.Context()))
 	sealValue(t, r, longAgo+1, 1)
-	runAt(release.BlockPeriods, r...)
+	forgetPeriods(r...)
 	sealValue(t, r, longAgo+30*24*hour, 1)
 	sealValue(t, r, longAgo+2, 1)
 	sealValue(t, r, longAgo+2, 2)
@@ -168,10 +174,9 @@ func rescueOldBlocks(t *testing.T, story func(r []bucketUser, older, newer bucke
 	for _, older := range []int{1, 2} {
 		shared := emptyBucket()
 		r := replicasOn(t, shared, shared, shared)
-		runAt(release.BlockPeriods-1, r...)
 		gone := story(r, r[older], r[3-older])
 		mergeAt(t, r, 0, 1, 2)
-		runAt(release.BlockPeriods, r...)
+		forgetPeriods(r...)
 		giveUp(t, loseFirstBlock(t, r[0], gone...), r...)
 		requireFirstValue(t, longAgo+1, r...)
 	}

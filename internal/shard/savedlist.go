@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 	"github.com/harborlight/tidemark/internal/shard/shardpb"
 )
@@ -34,7 +33,7 @@ func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) er
 	return sh.SaveRecoveredList(ctx, generations, 0)
 }
 
-// SaveRecoveredList is SaveList with the time of the partition's latest recovery. Unless that is 0, it needs release.RecoveredLists.
+// SaveRecoveredList is SaveList with the time of the partition's latest recovery.
 func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]uint64, recoveredAt int64) error {
 	sh.mu.RLock()
 	served := sh.served
@@ -57,13 +56,11 @@ func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]u
 	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
 		return err
 	}
-	// This comes first, so that the pointer shows what other leaders have saved before the upgrade was finalized.
-	hasMilestones := sh.store.cfg.ClusterVersion() >= release.Milestones
 	// While the listing lags, the pointer tells a log that has gone back that it must take a new ID.
 	latest, err := sh.unlistedList(ctx, nil)
 	_, later := served.LatestSuccessor(latest)
 	isLast := !later && (err == nil || sh.mayReplacePointer(served.List, err))
-	if err := sh.writeMilestones(ctx, served.List, isLast && hasMilestones); err != nil {
+	if err := sh.writeMilestones(ctx, served.List, isLast); err != nil {
 		return err
 	}
 	if !isLast {

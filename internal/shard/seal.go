@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -69,7 +68,7 @@ func (sh *Shard) Compact(ctx context.Context, now int64, propose Proposer) (prog
 		return true, nil // Another version has just been applied.
 	case behind && err == nil && c.served.InBucket:
 		// An earlier leader went back to a list that is older than the served one, and did not seal again.
-		err = c.fork(c.lineage(logged))
+		err = c.fork(logged.Lineage())
 	case behind && logged.InBucket && err != nil && !c.lacksBlockOf(logged, err):
 		return false, err
 	case behind && logged.InBucket:
@@ -256,7 +255,7 @@ func (c *compaction) fork(predecessors []block.Predecessor) error {
 // The list gets a new ID, as in fork, since it may be this node that has the wrong bucket.
 func (c *compaction) sealAgain(logged *block.List) error {
 	c.next.ID = rand.Uint64()
-	c.next.Predecessors = c.lineage(logged)
+	c.next.Predecessors = logged.Lineage()
 	c.next.InBucket = true
 	if !c.served.InBucket {
 		return c.publish(c.served)
@@ -277,19 +276,11 @@ func (c *compaction) sealAgain(logged *block.List) error {
 	err := c.rescue(logged)
 	if errors.Is(err, errWrongBucket) && c.served.ID != logged.ID {
 		// The log may have left the served list's ID in doubt, and a later list of that ID has replaced every block.
-		if published, err := c.salvage(c.lineage(logged)); published || err != nil {
+		if published, err := c.salvage(logged.Lineage()); published || err != nil {
 			return err
 		}
 	}
 	return err
-}
-
-// lineage returns the predecessors for a list that takes the logged one's place under a new ID.
-func (c *compaction) lineage(logged *block.List) []block.Predecessor {
-	if c.store.cfg.ClusterVersion() < release.ListPredecessors {
-		return logged.Predecessors
-	}
-	return logged.Lineage()
 }
 
 // checkBucket saves building a block that could not be uploaded. It also keeps a node that
@@ -376,7 +367,7 @@ func (sh *Shard) Garbage(ctx context.Context) ([]string, error) {
 			objects = append(objects, b.Name)
 		}
 	}
-	garbage, err := served.Doubting(sh.doubtedID).Garbage(objects)
+	garbage, err := served.Garbage(objects)
 	sh.lacksBlocks = err != nil
 	// If the log has gone back and found that out late, the later list may name blocks of versions that this one has reached.
 	logged, _ := sh.lists()

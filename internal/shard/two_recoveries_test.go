@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -16,7 +15,7 @@ import (
 func TestNoListOfLostReplicasHidesWhatARecoveredLogHasSaved(t *testing.T) {
 	lagging := &laggingBucket{Bucket: emptyBucket()}
 	r := replicasOn(t, lagging, lagging)
-	runAt(release.Milestones, r...)
+	keepMilestones(true, r...)
 	original, recovered := r[0], r[1]
 	sealPeriod(t, 1, r...)
 	require.NoError(t, original.SaveList(t.Context(), nil))
@@ -58,7 +57,7 @@ func TestALogThatHasGoneBackTwiceSealsThoughItWentBackToDeletedBlocks(t *testing
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
 	r := replicasOn(t, lagging, lagging, lagging)
-	runAt(release.Milestones-1, r...)
+	keepMilestones(false, r...)
 	first, second := r[1], r[2]
 	sealPeriod(t, 1, r...)
 	require.NoError(t, second.Adopt(t.Context()))
@@ -106,7 +105,7 @@ func TestPointsOfAListOfAnotherIDGoToNoSeriesThatHasTheirNumberNow(t *testing.T)
 	_, err = lead(t, original)
 	require.NoError(t, err)
 	c, logged := original.newCompaction(t.Context(), start, publishTo(t, r[:1]))
-	require.NoError(t, c.fork(c.lineage(logged)))
+	require.NoError(t, c.fork(logged.Lineage()))
 	mergeAt(t, r[:1], 0, 1)
 	saveAndCollect(t, original)
 

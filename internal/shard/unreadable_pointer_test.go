@@ -7,21 +7,20 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/bucket/buckettest"
 	"github.com/harborlight/tidemark/internal/knownbug"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/block"
-	"github.com/harborlight/tidemark/internal/shard/block/blockpb"
 )
 
 // A badSector fails every read of the object that names the latest list, until that is written again.
@@ -58,12 +57,6 @@ func TestSealingGoesOnThoughThePointerCanNeverBeRead(t *testing.T) {
 	require.EqualValues(t, 2, r[0].served.Sealed, "the second period was never sealed")
 }
 
-func runAt(version release.Version, r ...bucketUser) {
-	for _, each := range r {
-		each.store.cfg.ClusterVersion = func() release.Version { return version }
-	}
-}
-
 // keepTrying has a leader save its list and take a step, for longer than it waits for the pointer.
 func keepTrying(t *testing.T, r ...bucketUser) {
 	for range maxPointerFailures + 3 {
@@ -73,95 +66,51 @@ func keepTrying(t *testing.T, r ...bucketUser) {
 }
 
 func TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints(t *testing.T) {
-	for _, version := range []release.Version{release.DoubtedPredecessors - 1, release.DoubtedPredecessors} {
-		b := &badSector{Bucket: emptyBucket()}
-		r := replicasOn(t, b, b)
-		runAt(version, r...)
-		sealPeriod(t, 1, r...)
-		require.NoError(t, r[0].SaveList(t.Context(), nil))
-		leader, earlier := r[1], r[0].served.List
-		b.bad.Store(true)
-		endPeriod(2, start+2, r...)
-		keepTrying(t, leader, r[0])
-		require.EqualValues(t, 2, leader.served.Sealed)
-		require.Equal(t, []string{leader.served.ObjectName()}, pointedAt(t, leader))
-		require.Len(t, leader.served.Predecessors, 1)
-		require.Equal(t, version == release.DoubtedPredecessors, leader.served.Predecessors[0].Doubted)
-		require.NoError(t, r[0].Adopt(t.Context()))
-		require.Equal(t, leader.served.Version, r[0].served.Version)
-
-		leader.DeleteTenant("a")
-		leader.Cut(4)
-		settleBlocks(t, leader.Shard, start)
-		garbage, err := leader.Garbage(t.Context())
-		require.NoError(t, err)
-		require.Contains(t, garbage, earlier.Blocks[0].Name)
-		objects, err := leader.blocks.Objects(t.Context())
-		require.NoError(t, err)
-		require.ElementsMatch(t, append(garbage, block.LatestListPointer), objects)
-	}
-}
-
-func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead(t *testing.T) {
-	goBackWithoutThePointer(t, release.DoubtedPredecessors, false)
-	goBackWithoutThePointer(t, release.Milestones, false)
-}
-
-func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
-	goBackWithoutThePointer(t, release.DoubtedPredecessors-1, false)
-}
-
-func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeRead(t *testing.T) {
-	goBackWithoutThePointer(t, release.DoubtedPredecessors, true)
-	goBackWithoutThePointer(t, release.Milestones, true)
-}
-
-func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
-	if knownbug.Open(t, "D59", "the only copy of the later points") {
-		return
-	}
-	goBackWithoutThePointer(t, release.DoubtedPredecessors-1, true)
-}
-
-// The list is read as the last release reads it, which knows four fields of a predecessor.
-func TestALeaderOfTheLastReleaseCollectsDeletedPointsAfterADoubt(t *testing.T) {
 	b := &badSector{Bucket: emptyBucket()}
 	r := replicasOn(t, b, b)
-	runAt(release.DoubtedPredecessors-1, r...)
+	keepMilestones(false, r...)
 	sealPeriod(t, 1, r...)
 	require.NoError(t, r[0].SaveList(t.Context(), nil))
 	leader, earlier := r[1], r[0].served.List
 	b.bad.Store(true)
 	endPeriod(2, start+2, r...)
 	keepTrying(t, leader, r[0])
-	require.NotEqual(t, earlier.ID, leader.served.ID)
+	require.EqualValues(t, 2, leader.served.Sealed)
+	require.Equal(t, []string{leader.served.ObjectName()}, pointedAt(t, leader))
+	require.Len(t, leader.served.Predecessors, 1)
+	require.True(t, leader.served.Predecessors[0].Doubted)
+	require.NoError(t, r[0].Adopt(t.Context()))
+	require.Equal(t, leader.served.Version, r[0].served.Version)
+
 	leader.DeleteTenant("a")
 	leader.Cut(4)
 	settleBlocks(t, leader.Shard, start)
-
-	var message blockpb.List
-	require.NoError(t, proto.Unmarshal(leader.served.Encode(), &message))
-	asRead := *leader.served.List
-	asRead.Predecessors = nil
-	for _, p := range message.Predecessors {
-		require.False(t, p.Doubted || p.Serial != 0, "the last release refuses a field that it does not know")
-		asRead.Predecessors = append(asRead.Predecessors, block.Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged})
-	}
+	garbage, err := leader.Garbage(t.Context())
+	require.NoError(t, err)
+	require.Contains(t, garbage, earlier.Blocks[0].Name)
 	objects, err := leader.blocks.Objects(t.Context())
 	require.NoError(t, err)
-	garbage, err := asRead.Garbage(objects)
-	require.NoError(t, err)
-	require.Contains(t, garbage, earlier.Blocks[0].Name, "the bucket keeps the deleted points")
+	require.ElementsMatch(t, append(garbage, block.LatestListPointer), objects)
+}
+
+func TestALogThatHasGoneBackKeepsWhatCameLaterThoughThePointerCanNeverBeRead(t *testing.T) {
+	goBackWithoutThePointer(t, false, false)
+	goBackWithoutThePointer(t, true, false)
+}
+
+func TestTheNextLeaderKeepsWhatCameLaterThoughThePointerCouldNotBeRead(t *testing.T) {
+	goBackWithoutThePointer(t, false, true)
+	goBackWithoutThePointer(t, true, true)
 }
 
 // goBackWithoutThePointer has the listing catch up one object at a time, and show the later block before the list that names it.
 // If the leader changes, the one that took the new ID is not the one that collects.
-func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChanges bool) {
+func goBackWithoutThePointer(t *testing.T, milestones bool, leaderChanges bool) {
 	for _, failure := range []error{syscall.EIO, refusal(http.StatusForbidden), bucket.ErrDamaged} {
 		flaky := &flakyPointer{Bucket: emptyBucket(), suffix: block.LatestListPointer, err: failure}
 		lagging := &laggingBucket{Bucket: flaky}
 		r := replicasOn(t, lagging, lagging, lagging)
-		runAt(version, r...)
+		keepMilestones(milestones, r...)
 		original, old, follower := r[0], r[1], r[2]
 		sealPeriod(t, 1, r...)
 		require.NoError(t, old.Adopt(t.Context()))
@@ -196,27 +145,27 @@ func goBackWithoutThePointer(t *testing.T, version release.Version, leaderChange
 }
 
 func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeRead(t *testing.T) {
-	salvageWithoutThePointer(t, release.DoubtedPredecessors, false)
-	salvageWithoutThePointer(t, release.Milestones, false)
+	salvageWithoutThePointer(t, false, false)
+	salvageWithoutThePointer(t, true, false)
 }
 
 func TestALogThatHasGoneBackSalvagesItsBlocksThoughThePointerCanNeverBeReadAndTheListingLags(t *testing.T) {
-	salvageWithoutThePointer(t, release.DoubtedPredecessors, true)
-	salvageWithoutThePointer(t, release.Milestones, true)
+	salvageWithoutThePointer(t, false, true)
+	salvageWithoutThePointer(t, true, true)
 }
 
 func TestALogThatHasGoneBackSalvagesBlocksThatTheListingStillShows(t *testing.T) {
 	lagging := &laggingBucket{Bucket: emptyBucket()}
-	old := loseBlocksToAMerge(t, release.DoubtedPredecessors, lagging, true)
+	old := loseBlocksToAMerge(t, false, lagging, true)
 	endPeriod(3, start, old)
 	keepTrying(t, old)
 	requireEveryBlock(t, old)
 }
 
 // loseBlocksToAMerge returns an old replica, whose blocks the lost replicas have merged and deleted.
-func loseBlocksToAMerge(t *testing.T, version release.Version, lagging *laggingBucket, lags bool) bucketUser {
+func loseBlocksToAMerge(t *testing.T, milestones bool, lagging *laggingBucket, lags bool) bucketUser {
 	r := replicasOn(t, lagging, lagging)
-	runAt(version, r...)
+	keepMilestones(milestones, r...)
 	original, old := r[0], r[1]
 	for i := range int64(2) {
 		endPeriod(uint64(i+1), longAgo+i, r...)
@@ -238,7 +187,7 @@ func loseBlocksToAMerge(t *testing.T, version release.Version, lagging *laggingB
 }
 
 // If the listing lags, it catches up only when the old replica has given up on the pointer.
-func salvageWithoutThePointer(t *testing.T, version release.Version, lags bool) {
+func salvageWithoutThePointer(t *testing.T, milestones bool, lags bool) {
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
 	old := loseBlocksToAMerge(t, version, lagging, lags)
@@ -277,28 +226,28 @@ func TestALeaderKeepsItsIDWhileTheBucketCanReadNothing(t *testing.T) {
 }
 
 func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead(t *testing.T) {
-	abandonAnUpload(t, release.Milestones, emptyBucket())
+	abandonAnUpload(t, true, emptyBucket())
 }
 
-func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadBeforeAnUpgradeIsFinalized(t *testing.T) {
+func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadAndItsIDHasNoMilestones(t *testing.T) {
 	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
 		return
 	}
-	abandonAnUpload(t, release.Milestones-1, emptyBucket())
+	abandonAnUpload(t, false, emptyBucket())
 }
 
 func TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeReadAndTheBucketRefusesWhatIsMissing(t *testing.T) {
 	if knownbug.Open(t, "D59", "the bucket still has the deleted points") {
 		return
 	}
-	abandonAnUpload(t, release.Milestones, secretiveBucket{emptyBucket()})
+	abandonAnUpload(t, true, secretiveBucket{emptyBucket()})
 }
 
 // abandonAnUpload has the first leader upload a block, and lose its place before the log has accepted that.
-func abandonAnUpload(t *testing.T, version release.Version, store bucket.Bucket) {
+func abandonAnUpload(t *testing.T, milestones bool, store bucket.Bucket) {
 	b := &badSector{Bucket: store}
 	r := replicasOn(t, b, b)
-	runAt(version, r...)
+	keepMilestones(milestones, r...)
 	sealPeriod(t, 1, r...)
 	require.NoError(t, r[0].SaveList(t.Context(), nil))
 	endPeriod(2, start+2, r...)
@@ -377,7 +326,7 @@ func saveAsAStaleLeader(t *testing.T, how staleSave) {
 	lagging := &laggingBucket{Bucket: slow}
 	r := replicasOn(t, lagging, lagging, lagging)
 	if how.withoutMilestones {
-		runAt(release.Milestones-1, r...)
+		keepMilestones(false, r...)
 	}
 	stale, leader, old := r[0], r[1], r[2]
 	sealPeriod(t, 1, r...)
@@ -443,7 +392,7 @@ func missAMergeInDoubt(t *testing.T) (_ survivor, catchUp func()) {
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
 	r := replicasOn(t, b, lagging)
-	runAt(release.DoubtedPredecessors, r...)
+	keepMilestones(false, r...)
 	others, old := r[0], r[1]
 	for i, at := range []int64{longAgo, longAgo + 10} {
 		for _, each := range r {
@@ -559,4 +508,34 @@ func TestADeletionThatWaitsForASalvageEndsWhenTheMissingBlocksAreGone(t *testing
 	s.Cut(s.period.number)
 	settleBlocks(t, s.Shard, start)
 	require.NotZero(t, s.served.Purged)
+}
+
+// A milestoneFilter can leave a bucket as the releases without milestones left it. A milestone then lasts only until
+// its writer has read it back.
+type milestoneFilter struct {
+	bucket.Bucket
+	drops   atomic.Bool
+	written sync.Map
+}
+
+func (b *milestoneFilter) Put(ctx context.Context, name string, r io.Reader, size int64) error {
+	if !b.drops.Load() || !strings.HasSuffix(name, "-reached") {
+		return b.Bucket.Put(ctx, name, r, size)
+	}
+	data, err := io.ReadAll(r)
+	b.written.Store(name, data)
+	return err
+}
+
+func (b *milestoneFilter) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	if data, found := b.written.LoadAndDelete(name); found {
+		return io.NopCloser(bytes.NewReader(data.([]byte))), nil
+	}
+	return b.Bucket.Get(ctx, name, offset, length)
+}
+
+func keepMilestones(keep bool, r ...bucketUser) {
+	for _, each := range r {
+		each.filter.drops.Store(!keep)
+	}
 }

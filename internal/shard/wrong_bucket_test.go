@@ -30,6 +30,7 @@ type bucketUser struct {
 	disk *vfstest.Memory
 	// reopen opens the replica from another's disk and snapshot.
 	reopen func(disk *vfstest.Memory, state []byte) *Shard
+	filter *milestoneFilter
 }
 
 // replicasOn returns a replica for each bucket, whose node has written its claim there.
@@ -48,8 +49,9 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 		if i < changed {
 			change = blockstore.NewBucketChange(nil, func([]rpc.NodeID) {})
 		}
+		filter := &milestoneFilter{Bucket: buckets[i]}
 		blocks, err := blockstore.New(blockstore.Config{
-			FS: vfs.Sub(disk, "cache"), Bucket: buckets[i], Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
+			FS: vfs.Sub(disk, "cache"), Bucket: filter, Network: network, Replicas: func(model.Partition) []rpc.NodeID { return ids },
 			BucketChange: change,
 		})
 		require.NoError(t, err)
@@ -59,7 +61,7 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 		open := func(disk *vfstest.Memory, state []byte) *Shard {
 			return openShard(t, New(Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared}), 0, vfs.Sub(disk, "replica"), state)
 		}
-		all = append(all, bucketUser{open(disk, nil), disk, open})
+		all = append(all, bucketUser{open(disk, nil), disk, open, filter})
 	}
 	return all
 }

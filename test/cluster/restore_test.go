@@ -119,18 +119,6 @@ func TestADeletedTenantThatHadGrownCanBeRestored(t *testing.T) {
 	require.Equal(t, 100, pointsIn(t, n, "a", "m[1h]"))
 }
 
-// A restore fails because the cluster stops taking its points. That is of version 1, so the limits have been lifted by then.
-func TestARestoreThatFailsPutsTheLimitsBack(t *testing.T) {
-	t.Parallel()
-	n := startOnFixture(t, "testdata/releases/0.1.0.zip")
-	team{t, n.URL, "a"}.must("PUT", "/admin/tenants/a", `{"max_series": 4321}`)
-	writeHosts(t, n, "a", "m", 1, time.Now())
-	place := t.TempDir()
-	shell{node: n}.run(t, "backup "+place, 0)
-	shell{node: n}.run(t, "restore --url "+refusing(t, n, "/api/v1/write", http.StatusForbidden)+" "+place, 1)
-	require.Contains(t, call("GET", n.URL+"/admin/tenants/a", "").body, `"max_series":4321`)
-}
-
 func TestARestoreThatIsKilledLeavesNoLimitLifted(t *testing.T) {
 	t.Parallel()
 	n := start(t, 1).Nodes[0]
@@ -170,15 +158,12 @@ func TestARestoreLoadsWhatIsBeyondTheTenantsLimitsAndLeavesThemInForce(t *testin
 	place := t.TempDir()
 	shell{node: n}.run(t, "backup "+place, 0)
 
-	for name, target := range map[string]*localcluster.Node{
-		"of the newest version": start(t, 1).Nodes[0], "of version 1": startOnFixture(t, "testdata/releases/0.1.0.zip"),
-	} {
-		shell{node: target}.run(t, "restore "+place, 0, "1 rule group")
-		require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"), name)
-		a.url = target.URL
-		require.Contains(t, a.call("GET", dashboardPath, "").body, "kept", name)
-		require.Contains(t, a.call("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(rules, "another")).body, "max_rules", name)
-	}
+	target := start(t, 1).Nodes[0]
+	shell{node: target}.run(t, "restore "+place, 0, "1 rule group")
+	require.Equal(t, 100, pointsIn(t, target, "a", "m[1h]"))
+	a.url = target.URL
+	require.Contains(t, a.call("GET", dashboardPath, "").body, "kept")
+	require.Contains(t, a.call("POST", "/prometheus/config/v1/rules/n", fmt.Sprintf(rules, "another")).body, "max_rules")
 }
 
 // Amazon's S3 refuses a request for a missing object if the caller may not list the bucket.

@@ -11,16 +11,6 @@ type Predecessor struct {
 	Serial uint64
 }
 
-// Doubting returns a copy of l in which the predecessor with an ID is doubted, if it has one.
-func (l *List) Doubting(id uint64) *List {
-	doubting := *l
-	doubting.Predecessors = slices.Clone(l.Predecessors)
-	if i := slices.IndexFunc(l.Predecessors, func(p Predecessor) bool { return p.ID == id }); i >= 0 {
-		doubting.Predecessors[i].Doubted = true
-	}
-	return &doubting
-}
-
 // LeftInDoubt returns the doubted predecessors, without their blocks, from whose successors l may take points.
 // That ends once l has purged a deletion of its own, since those may still have the deleted points.
 func (l *List) LeftInDoubt() (lists []*List) {

@@ -1,11 +1,9 @@
-package server
+package survivor
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"strings"
@@ -15,45 +13,11 @@ import (
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/deletion"
-	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // readBucketTimeout allows for some thousands of deletions, which are read one by one.
 const readBucketTimeout = 10 * time.Minute
-
-// noteBucket keeps --bucket in the data folder, where "tidemark recover" finds it.
-func (p *process) noteBucket() {
-	if was, err := p.dir.Bucket(); err == nil && was == p.cfg.Bucket {
-		return
-	}
-	if err := p.dir.SaveBucket(p.cfg.Bucket); err != nil {
-		p.cfg.Logger.Warn("cannot note --bucket in the data folder, so a recovery from this node may bring deleted data back; check the disk", "error", err)
-	}
-}
-
-// bucketChange returns nil unless the node has ever run with another --bucket. It must be called before noteBucket.
-func (p *process) bucketChange() *blockstore.BucketChange {
-	was, _ := p.dir.Bucket()
-	changedNow := was != "" && was != p.cfg.Bucket
-	change, err := p.dir.BucketChange()
-	if !changedNow && errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if changedNow || err != nil || change.To != p.cfg.Bucket {
-		change.Followed = nil
-		p.noteFollowers(nil)
-	}
-	return blockstore.NewBucketChange(change.Followed, p.noteFollowers)
-}
-
-// noteFollowers keeps in the data folder that --bucket has changed, and which nodes are known to have followed.
-func (p *process) noteFollowers(followed []rpc.NodeID) {
-	if err := p.dir.SaveBucketChange(datadir.BucketChange{To: p.cfg.Bucket, Followed: followed}); err != nil {
-		p.cfg.Logger.Warn("cannot note a change of --bucket in the data folder; check the disk, and that every node has the same --bucket", "error", err)
-	}
-}
 
 // A BucketDeletion is one that the bucket has, and that no survivor knows of. A copy of the cluster may have made it, and one with the
 // original's addresses leaves just what the original would have. So only the operator can say whether to repeat it.

@@ -1,4 +1,4 @@
-package server
+package datadir
 
 import (
 	"fmt"
@@ -6,15 +6,14 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
 
-// checkFormats refuses a data folder whose cluster version this release does not support, or that holds anything in
+// CheckFormats refuses a data folder whose cluster version this release does not support, or that holds anything in
 // an unknown format all the same. It only reads, and runs before anything else opens the folder, because a normal
 // start truncates, deletes and rewrites files.
-func checkFormats(data string) error {
-	dir := datadir.Dir{FS: vfs.OS(data)}
+func CheckFormats(data string) error {
+	dir := Dir{FS: vfs.OS(data)}
 	if err := dir.CheckFormat(multiraft.Inspector{Entry: checkEntry, Snapshot: checkSnapshot}); err != nil {
 		return fmt.Errorf("%s was written by another release of Tidemark, and has been left untouched (%w); "+
 			"run the release that wrote it", data, err)

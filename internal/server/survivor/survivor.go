@@ -1,7 +1,8 @@
-package server
+// Package survivor does the work of "tidemark recover" on the data folder of a stopped node. Package recovery
+// decides what is to be done.
+package survivor
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,13 +11,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -55,7 +54,7 @@ type Recovery struct {
 	Reset []model.Partition `json:"reset"`
 	// Beyond had all their replicas on the lost nodes, and stay down.
 	Beyond []model.Partition `json:"beyond_recovery"`
-	// Marked says that answers are marked for what those partitions and the ones that go on may lack. That needs release.RecordedRecoveries.
+	// Marked says that answers are marked for what those partitions and the ones that go on may lack.
 	Marked bool `json:"marked"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
@@ -83,7 +82,7 @@ func withSurvivor(data string, use func(*survivor) error) error {
 	if !s.dir.HasLogs() {
 		return fmt.Errorf("%s is not the data folder of a node; one that is still waiting to join is no survivor, so name its former id in --lost", data)
 	}
-	if err := checkFormats(data); err != nil {
+	if err := datadir.CheckFormats(data); err != nil {
 		return err
 	}
 	unlock, err := datadir.Lock(data)
@@ -236,15 +235,13 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time)
 			revival.Keep[g] = entries
 		}
 	}
-	if s.saved.Versions.Current >= release.RecordedRecoveries {
-		entry, err := partition.RecoveryEntry(at.UnixMilli())
-		if err != nil {
-			return err
-		}
-		for g, c := range plan.Choices {
-			if c.Node == self && g != catalog.Group {
-				revival.Keep[g] = append(revival.Keep[g], entry)
-			}
+	entry, err := partition.RecoveryEntry(at.UnixMilli())
+	if err != nil {
+		return err
+	}
+	for g, c := range plan.Choices {
+		if c.Node == self && g != catalog.Group {
+			revival.Keep[g] = append(revival.Keep[g], entry)
 		}
 	}
 	if err := multiraft.Revive(self, s.logs, revival); err != nil {
@@ -323,7 +320,7 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 			r.Outdated = append(r.Outdated, p)
 		}
 	}
-	r.Marked = len(r.Partitions)+len(r.Reset) > 0 && s.Versions.Current >= release.RecordedRecoveries
+	r.Marked = len(r.Partitions)+len(r.Reset) > 0
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
 		if slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {
@@ -331,36 +328,4 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 		}
 	}
 	return r
-}
-
-// announceLost tells the catalog of a recovery, so that the lost nodes' replicas are rebuilt.
-func (n *node) announceLost(ctx context.Context) error {
-	if len(n.lost) == 0 {
-		return nil
-	}
-	for n.catalog.Apply(ctx, catalog.Change{Lost: n.lost}) != nil || n.claimRevived(ctx) != nil {
-		if !clock.Sleep(ctx, time.Second) {
-			return nil
-		}
-	}
-	return n.dir.SaveLost(nil)
-}
-
-// claimRevived moves to this node, in the catalog, the partitions that were revived here and that the catalog places elsewhere.
-func (n *node) claimRevived(ctx context.Context) error {
-	for {
-		var moves []catalog.Move
-		for g, p := range n.catalog.Placements() {
-			status, _ := n.host.Status(g)
-			if !slices.Contains(p.Holders(), n.self.ID) && slices.Equal(status.Voters, []rpc.NodeID{n.self.ID}) {
-				moves = append(moves, catalog.Move{Group: g, Version: p.Version, Voters: status.Voters})
-			}
-		}
-		if moves == nil {
-			return nil
-		}
-		if err := n.catalog.Apply(ctx, catalog.Change{Moves: moves}); err != nil {
-			return err
-		}
-	}
 }
