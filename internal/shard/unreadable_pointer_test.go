@@ -190,7 +190,7 @@ func loseBlocksToAMerge(t *testing.T, milestones bool, lagging *laggingBucket, l
 func salvageWithoutThePointer(t *testing.T, milestones bool, lags bool) {
 	b := &badSector{Bucket: emptyBucket()}
 	lagging := &laggingBucket{Bucket: b}
-	old := loseBlocksToAMerge(t, version, lagging, lags)
+	old := loseBlocksToAMerge(t, milestones, lagging, lags)
 	b.bad.Store(true)
 	endPeriod(3, start, old)
 	keepTrying(t, old)
