@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -36,7 +35,7 @@ func (l *leadership) awaitOldLeader(ctx context.Context, handedBy rpc.NodeID) {
 	defer l.awaited.Store(&map[string]bool{})
 	ctx, cancel := context.WithTimeout(ctx, longestHandover)
 	defer cancel()
-	if !clock.Sleep(ctx, handover/2) || (l.cfg.ClusterVersion != nil && l.cfg.ClusterVersion() < release.PagerHandover) {
+	if !clock.Sleep(ctx, handover/2) {
 		return
 	}
 	if own := l.replica.Pagers().Tenants(); len(own) > 0 {

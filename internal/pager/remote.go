@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate/pagerstatepb"
 	"github.com/harborlight/tidemark/internal/partition/remote"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -85,9 +84,6 @@ func (s *Service) Put(ctx context.Context, id string, alerts []*pagerstate.Alert
 // Retire must follow the deletion of a tenant's configuration. Once it has returned nil, no node acknowledges an alert
 // or a silence for the deleted pager, however old its copy of the catalog.
 func (s *Service) Retire(ctx context.Context, id string) error {
-	if !s.fences() {
-		return nil
-	}
 	// The version is read first, so a pager that is not found has a later epoch.
 	next := s.cfg.Catalog.Version() + 1
 	fence := &pagerstate.Change{Tenant: id, Epoch: cmp.Or(s.Epoch(id), next), Fence: true}
@@ -97,21 +93,9 @@ func (s *Service) Retire(ctx context.Context, id string) error {
 	return nil
 }
 
-func (s *Service) fences() bool {
-	return s.cfg.ClusterVersion == nil || s.cfg.ClusterVersion() >= release.PagerFences
-}
-
 // isSuperseded reports whether this node's catalog shows that a change is meant for a pager that has been deleted.
 func (s *Service) isSuperseded(c *pagerstate.Change) bool {
 	return !c.Fence && s.cfg.Catalog.Version() >= c.Epoch && s.Epoch(c.Tenant) != c.Epoch
-}
-
-// answerSuperseded gives an error for as long as the caller may be of a release that would take any result for success.
-func (s *Service) answerSuperseded() ([]byte, error) {
-	if !s.fences() {
-		return nil, errSuperseded
-	}
-	return proto.Marshal(&pagerstate.Result{Superseded: true})
 }
 
 // Epoch tells a tenant's pager from any that it had before. It is 0 if the tenant has none.
@@ -185,10 +169,10 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 		cancel()
 	}
 	if s.isSuperseded(c) {
-		return s.answerSuperseded()
+		return proto.Marshal(&pagerstate.Result{Superseded: true})
 	}
 	c.At = s.Now()
-	c.JoinsSpells = s.cfg.ClusterVersion == nil || s.cfg.ClusterVersion() >= release.JoinedSpells
+	c.JoinsSpells = true
 	c.MaxBytes = min(s.room(t.ID), t.Settings.MaxPagerBytes())
 	// An entry is committed even if nothing is left in it, because that shows that the state which it was compared with is current.
 	c.Alerts = r.Pagers().News(c)
@@ -197,7 +181,7 @@ func (s *Service) serveChange(ctx context.Context, c *pagerstate.Change) ([]byte
 		return nil, err
 	}
 	if result.Superseded {
-		return s.answerSuperseded()
+		return proto.Marshal(&pagerstate.Result{Superseded: true})
 	}
 	if result.RefusedAlerts > 0 {
 		s.refused.Add(float64(result.RefusedAlerts))

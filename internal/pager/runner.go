@@ -17,7 +17,6 @@ import (
 	"github.com/harborlight/tidemark/internal/pager/plan"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
@@ -139,7 +138,6 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 	if t, ok := r.cfg.Catalog.Tenant(r.tenant); ok {
 		r.planner.AlertBytes = min(room, t.Settings.MaxPagerBytes())
 	}
-	r.planner.OldRecords = r.cfg.ClusterVersion != nil && r.cfg.ClusterVersion() < release.GroupMemory
 	r.planner.Unproven = max(now-r.cfg.Clock.Earliest().UnixMilli(), 0)
 	err := r.InTurns(ctx, r.tenant, true, func(ctx context.Context) (err error) {
 		p, err = r.planner.Plan(ctx, state, now, max(room, leastLogBytes), func(key uint64) bool { return r.underWay[key] != nil })
@@ -162,7 +160,7 @@ func (r *runner) step(ctx context.Context, state *pagerstate.Tenant) (time.Durat
 // confirm reports false if the configuration by which some notifications were planned has been replaced. Without the
 // catalog they are sent all the same, but are marked, so that the next configuration sends them again.
 func (r *runner) confirm(ctx context.Context, source *catalog.Pager, notifications []*plan.Notification) bool {
-	if len(notifications) > 0 && !r.cfg.Catalog.Confirm(ctx) && !r.planner.OldRecords {
+	if len(notifications) > 0 && !r.cfg.Catalog.Confirm(ctx) {
 		for _, n := range notifications {
 			n.Unconfirmed(source.Revision)
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
@@ -36,15 +35,9 @@ type namesakesRequest struct {
 
 // namesakes implements notify.DispatcherConfig.Namesakes.
 func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to uint64, ending []*rulestate.Page) []notify.Namesake {
-	if !s.cfg.allows(release.Namesakes) {
-		return nil
-	}
-	question := namesakesRequest{Tenant: tenant, To: to}
-	if s.cfg.allows(release.OrderedNamesakes) {
-		question.From = new(r.ID())
-	}
+	question := namesakesRequest{Tenant: tenant, To: to, From: new(r.ID())}
 	places := s.placesOfNamesakes(r.Rules(), tenant, ending)
-	if t, ok := s.cfg.Catalog.Tenant(tenant); ok && question.From != nil {
+	if t, ok := s.cfg.Catalog.Tenant(tenant); ok {
 		// Where the catalog no longer leads a successor to this partition, one that is yet to be made must have heard from it.
 		for _, page := range ending {
 			if !hasRule(r.Rules(), page.Rule) && resolvedFor(page, s.Now(), otherDestinationsWait-revisionMargin) {
@@ -57,9 +50,6 @@ func (s *Scheduler) namesakes(ctx context.Context, r Replica, tenant string, to 
 
 // resolutions implements notify.DispatcherConfig.Resolutions.
 func (s *Scheduler) resolutions(ctx context.Context, r *ownerPartition, tenant string, to uint64, opening []*rulestate.Page) []notify.Namesake {
-	if !s.cfg.allows(release.OrderedNamesakes) {
-		return nil
-	}
 	places := s.placesOfNamesakes(r.Rules(), tenant, opening)
 	s.askers.addPlaces(places, r.ID(), tenant, opening, s.cfg.Clock.Mono())
 	if s.cfg.Clock.Mono()-r.ledSince < notify.LongestOnItsWay {
@@ -156,7 +146,7 @@ func (s *Scheduler) hasAlert(source *catalog.RuleGroup, name []byte) bool {
 // that has been resolved, and the resolution that is left to it would never be sent.
 func (s *Scheduler) serveNamesakes(ctx context.Context, _ rpc.NodeID, request namesakesRequest) ([]notify.Namesake, error) {
 	var ops []rulestate.Op
-	if request.From != nil && s.cfg.allows(release.LoggedAskers) {
+	if request.From != nil {
 		ops = append(ops, rulestate.Asker{Tenant: request.Tenant, From: *request.From, At: s.present()})
 	}
 	r, err := s.confirmedLeader(ctx, request.Partition, ops...)

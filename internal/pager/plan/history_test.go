@@ -169,26 +169,6 @@ func TestAnAlertThatStillFiresStaysInTheSharedGroup(t *testing.T) {
 	require.Equal(t, []string{`1h0m30s a/webhook[0] {host="2"} firing Down2 (first notification)`}, w.run(atTime(2*time.Hour)))
 }
 
-func TestRecordsHaveNoNewFieldsBeforeTheUpgradeIsFinalized(t *testing.T) {
-	w := newWorld(t)
-	w.configure(oneRoute("group_by: [host]"))
-	w.post([]string{"Down host=1", "Down host=2"}, atTime(forLong))
-	planner := New(w.config, w.configuredAt)
-	planner.OldRecords = true
-	planAt := func(at time.Duration) Plan {
-		p, err := planner.Plan(t.Context(), w.state.Tenant("t"), atTime(at), amconfig.RecordBytes, func(uint64) bool { return false })
-		require.NoError(t, err)
-		return p
-	}
-	require.Nil(t, planAt(0).Change)
-	notifications := planAt(time.Minute).Notifications
-	require.Len(t, notifications, 2)
-	for _, n := range notifications {
-		require.Empty(t, n.Sent(nil, "").Guests)
-		require.Zero(t, n.Failed(w.now, "down").BegunAt)
-	}
-}
-
 func TestAMutedAlertPagesAnewOnceTheRestOfItsGroupHasEnded(t *testing.T) {
 	w := newWorld(t)
 	w.configure(`{route: {receiver: a}, receivers: [{name: a, webhook_configs: [{url: "http://a", send_resolved: false}]}]}`)

@@ -226,9 +226,6 @@ func (w *planning) consider(ctx context.Context, g *Group, in *amconfig.Integrat
 // begin returns a record that says when its group began to wait, and stores it unless the flush is due already. The alert that
 // began the wait cannot say that, since its next spell of firing replaces it.
 func (w *planning) begin(r *pagerstate.Record, at, due int64) *pagerstate.Record {
-	if w.planner.OldRecords {
-		return r
-	}
 	r = proto.CloneOf(r)
 	r.BegunAt = at
 	if due > w.now {
@@ -275,9 +272,7 @@ func (w *planning) flush(n *Notification, members []*Alert, told map[uint64]bool
 	r.Failure = nil
 	r.Firing = nil
 	r.BegunAt = 0
-	if !w.planner.OldRecords {
-		r.Guests = n.Group.guests
-	}
+	r.Guests = n.Group.guests
 	r.Open = len(n.Firing) > 0 || slices.ContainsFunc(members, func(a *Alert) bool { return a.FiresAt(w.now) })
 	n.after = r
 	n.Reason = w.reason(n, told)

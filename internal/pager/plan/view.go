@@ -42,8 +42,6 @@ const reachPerAlert, spareReach = 32, 4096
 type Planner struct {
 	// Revision is that of the configuration in the catalog.
 	Revision uint64
-	// OldRecords keeps the plans from using release.GroupMemory.
-	OldRecords bool
 	// AlertBytes, unless it is 0, is the room that the tenant's alerts have.
 	AlertBytes int64
 	// Unproven is how far ahead the time may be. Silences are kept that much longer.

@@ -6,7 +6,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/ruler/notify"
 )
 
@@ -42,7 +41,7 @@ type memory struct {
 
 func (a *Announcer) recall() memory {
 	m := memory{alerts: map[key]notify.Alert{}, led: map[model.Partition]Replica{}, ledIn: map[key][]model.Partition{}}
-	if a.replicas == nil || !a.notifier.Allows(release.Announcements) {
+	if a.replicas == nil {
 		return m
 	}
 	for _, r := range a.replicas() {

@@ -42,7 +42,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	series "github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/ruler/link"
 )
@@ -94,8 +93,6 @@ type Config struct {
 	Pagers Pagers
 	// ExternalLabels, if set, returns the labels to add to those of a tenant's alerts that lack them.
 	ExternalLabels func(tenant string) map[string]string
-	// ClusterVersion says which formats may be written. Without it, all may.
-	ClusterVersion func() release.Version
 	// Cluster is the cluster's ID, by which its nodes know their testimonies. Without it, they read none.
 	Cluster uint64
 	// Link is the address of the UI, into which an alert's generatorURL points. It may be empty.
@@ -158,11 +155,6 @@ func NewClient(cfg Config) *Client {
 		rpc.HandleJSON(cfg.Network, methodRelayStatus, c.serveStatus)
 	}
 	return c
-}
-
-// Allows reports whether the cluster is at a version, or a later one.
-func (c *Client) Allows(v release.Version) bool {
-	return c.cfg.ClusterVersion == nil || c.cfg.ClusterVersion() >= v
 }
 
 // Destinations returns where a tenant's alerts go: to its own Alertmanagers and its pager, or else to the cluster's Alertmanagers.

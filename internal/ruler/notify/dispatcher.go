@@ -14,7 +14,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/wakeup"
 )
 
@@ -280,8 +279,7 @@ func (d *Dispatcher) deliver(ctx context.Context, r route, state *routeState, re
 // confirmedPages returns a tenant's pages once the log has confirmed that this node leads, and has stamped them. Those that
 // were opened just after that are left for the next task.
 func (d *Dispatcher) confirmedPages(ctx context.Context, tenant string) ([]*rulestate.Page, error) {
-	stamps := d.Client.Allows(release.StampedPages)
-	unstamped := func(p *rulestate.Page) bool { return stamps && !p.Stamped }
+	unstamped := func(p *rulestate.Page) bool { return !p.Stamped }
 	var ops []rulestate.Op
 	if slices.ContainsFunc(d.State.Pages(tenant), unstamped) {
 		ops = append(ops, rulestate.Stamp{Tenant: tenant, External: d.Client.externalLabels(tenant)})
@@ -319,15 +317,11 @@ func (d *Dispatcher) news(r route, state *routeState, p plan) []notification {
 	for _, page := range p.lingering {
 		if before[page.ID] {
 			state.toldEnd[page.ID] = true
-		} else if d.tellsEnds(r) {
+		} else if IsPager(r.destination) {
 			news = append(news, notification{Page: page, purpose: asRepeat})
 		}
 	}
 	return news
-}
-
-func (d *Dispatcher) tellsEnds(r route) bool {
-	return IsPager(r.destination) && d.Client.Allows(release.LateAlertEnds)
 }
 
 func (s *routeState) noteEnds(batch []notification) {
@@ -357,7 +351,7 @@ func (d *Dispatcher) send(ctx context.Context, r route, batch []notification, co
 	for i, n := range batch {
 		alerts[i] = n.alert(d.Expr(n.Rule))
 		alerts[i].EndsAt = firingUntil(r.destination, max(now, n.StartsAt))
-		if n.purpose != asResolved && d.tellsEnds(r) {
+		if n.purpose != asResolved && IsPager(r.destination) {
 			alerts[i].overAt = n.EndsAt
 		}
 		switch n.purpose {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/crashguard"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -129,7 +128,7 @@ type statusReply struct {
 // statusByAnyNode reads an Alertmanager's status by the way that its alerts take. It fails only if there was no answer.
 func (c *Client) statusByAnyNode(ctx context.Context, destination, tenant string) (statusReply, error) {
 	relay := c.presentRelay(destination)
-	if relay == 0 || !c.Allows(release.RelayedStatus) {
+	if relay == 0 {
 		return c.statusDirectly(ctx, destination, tenant)
 	}
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
@@ -198,7 +197,7 @@ func (d *Dispatcher) checkAhead(ctx context.Context, r route, state *routeState,
 	}
 	op := rulestate.Deliver{Tenant: r.tenant, To: to, Unchecked: p.wronglyChecked}
 	for _, page := range p.newlyChecked {
-		if d.Client.Allows(release.CheckedTurns) && late(page) {
+		if late(page) {
 			op.Checked = append(op.Checked, page.ID)
 		}
 	}
