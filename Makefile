@@ -5,7 +5,7 @@ TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-sim test-e2e test-slow test-faults check-promises lint proto tools raced clean
+.PHONY: build run test test-sim test-e2e test-slow test-faults check-promises lint docs proto tools raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -57,6 +57,10 @@ lint: tools $(NODE_MODULES)
 	go vet -tags faults,e2e,slow ./...
 	bin/staticcheck ./...
 	bin/staticcheck -tags faults,e2e,slow ./...
+
+## docs: regenerates the known issues and the journal's lists from its pages.
+docs:
+	go test -count=1 ./test/layout -run GeneratedLists -rewrite
 
 ## proto: regenerates the Go code of every .proto file. That code is committed, so building does not need this.
 proto:

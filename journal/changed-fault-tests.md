@@ -605,7 +605,7 @@ Both matter only in a cluster that began alone, and for the 13 minutes that were
 
 ## A step forwards may be a suspension
 
-Three cases in `internal/heartbeat` demanded that a step of the clock forwards delays nothing. A node cannot tell that from [a suspension](bug-k4-suspended-machine.md), after which it must wait for its senders.
+Three cases in `internal/heartbeat` demanded that a step of the clock forwards delays nothing. A node cannot tell that from [a suspension](bugs/k4-suspended-machine.md), after which it must wait for its senders.
 
 | Case | Before | Now |
 |---|---|---|
@@ -621,7 +621,7 @@ and the rows still demand no false page and no short window. The scenario's last
 
 ## A leap is proven only with senders
 
-`TestALeapIsProvenOnlyByHoursOfRunning` and `TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan` demanded that a cluster without any sender destroy by a new date after six hours, which is bug [K13](bug-k13-wrong-date-for-six-hours.md).
+`TestALeapIsProvenOnlyByHoursOfRunning` and `TestANodeThatWasDownForLongTakesTheWordOfThoseThatRan` demanded that a cluster without any sender destroy by a new date after six hours, which is bug [K13](bugs/k13-wrong-date-for-six-hours.md).
 Each now has a sender that agrees with the date. Their times and checks are as they were, and they have moved to the slow tests. The simulated nodes of `internal/heartbeat` can now be suspended and can ask for the time, and those of the ruler have a proven time.
 
 A second reader agrees. The old tests demanded K13 itself. Every wait and bound is the same, and the sender comes before the five hours in which nothing may be proven, so that check is no easier. The case without a sender is kept, with the opposite demand, in `TestALeapThatSendersDoNotShareIsNeverProven`.
@@ -646,16 +646,16 @@ A second reader agrees. The old tests demanded K13 itself. Every wait and bound 
 | `TestSimulationWithBytesLeftInTheCache` in `test/sim/logs` | New, beside `TestSimulation`, with which it shares its faults. A failed sync leaves the machine running | The old one cuts the power with every failed sync, and so could not meet bug D1 |
 
 A second reader checked the rows above the last three, and the simulation. The change of S5's rule group was less strict: the first case also demands an alert that needs nothing of the lost block, which is not wrong.
-It is back as `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, and marked as [D15](bug-d15-lost-block-stops-a-group.md). The others are as strict about what is promised, and every other first case on
+It is back as `TestOneLostBlockStopsNoAlertThatDoesNotNeedIt`, and marked as [D15](bugs/d15-lost-block-stops-a-group.md). The others are as strict about what is promised, and every other first case on
 real processes that the table names also passes as it was written. The new mode of the simulation draws no random number unless it is switched on, so the old seeds are as they were.
 The first two of the last three rows are the reader's own changes.
 
-Another reader checked those two, and ran them. The copy's other secret changes no check, and both tests still demand that the bucket notice the copy. A copy with the same secret does not get that far, by the fix of [L7](bug-l7-a-copy-of-a-cluster-takes-writes.md).
+Another reader checked those two, and ran them. The copy's other secret changes no check, and both tests still demand that the bucket notice the copy. A copy with the same secret does not get that far, by the fix of [L7](bugs/l7-a-copy-of-a-cluster-takes-writes.md).
 The test of the old disk is stricter: it keeps its demand with a log that has passed the saved index, and adds that a true successor keeps nothing. The first case of D9 has since become a helper that it shares with D19, with the same steps.
 
 ## Waits that end on evidence
 
-These demanded that a wait end while its sign lasted, which is bug [F2](bug-f2-waits-ended-on-a-timer.md). None had its timing, load or seeds changed.
+These demanded that a wait end while its sign lasted, which is bug [F2](bugs/f2-waits-ended-on-a-timer.md). None had its timing, load or seeds changed.
 
 | Test | It demanded | It now demands |
 |---|---|---|
@@ -671,7 +671,7 @@ The simulation's early passes now call the function that `scan` calls, and its c
 
 ## Tests of floods and of memory, as they moved in
 
-The tests that first showed [X1](bug-x1-labels-counted-too-low.md), [X4](bug-x4-compressing-for-strangers.md), [X5](bug-x5-decoding-without-a-bound.md), [X9](bug-x9-stalled-upload-buffer.md), [Q2](bug-q2-planning-at-every-level.md) and [C1](bug-c1-rush-of-handshakes.md) ran alone, and some asserted real time.
+The tests that first showed [X1](bugs/x1-labels-counted-too-low.md), [X4](bugs/x4-compressing-for-strangers.md), [X5](bugs/x5-decoding-without-a-bound.md), [X9](bugs/x9-stalled-upload-buffer.md), [Q2](bugs/q2-planning-at-every-level.md) and [C1](bugs/c1-rush-of-handshakes.md) ran alone, and some asserted real time.
 None was changed because it failed. Each form below fails on the old program, and those of X4 and X5 also passed in their first form.
 
 | Test | Was | Is |
@@ -682,13 +682,13 @@ None was changed because it failed. Each form below fails on the old program, an
 | `TestARushOfHandshakesIsWorkedOff` | 1,000 of 2,500 senders are served in 40 s | All are served in three minutes. Three in four signatures must still be of use |
 
 A second reader compared these with their first forms, and ran the first forms of X4, X5, X9, X1, Q2 and C1 on the fixed program. The new forms are looser about real time, which no test may assert here, and otherwise as strict.
-Three cases are kept only as shorter tests: [N3](bug-n3-error-that-is-not-text.md)'s takes seven minutes, [K9](bug-k9-costly-key-exchange.md)'s has 8,000 clients, and [Q11](bug-q11-sorting-cannot-pause.md)'s asserts real time. The shorter tests check each cause, and not its effect on a cluster.
+Three cases are kept only as shorter tests: [N3](bugs/n3-error-that-is-not-text.md)'s takes seven minutes, [K9](bugs/k9-costly-key-exchange.md)'s has 8,000 clients, and [Q11](bugs/q11-sorting-cannot-pause.md)'s asserts real time. The shorter tests check each cause, and not its effect on a cluster.
 
-`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` demanded what caused [X16](bug-x16-unseen-tenant-behind-a-flood.md). It is now `TestSlowHandshakesHoldEveryTenant`, with the same three cases, and `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` is marked as an open bug's. A second reader agrees. A hold of only the tenants seen at an address pages falsely for one that was not seen. All three cases now demand the hold of every tenant, and the marked test keeps its load and limits.
+`TestSlowHandshakesHoldOnlyTheFewTenantsOfAWastefulAddress` demanded what caused [X16](bugs/x16-unseen-tenant-behind-a-flood.md). It is now `TestSlowHandshakesHoldEveryTenant`, with the same three cases, and `TestAFloodOfHandshakesHoldsNoTenantAtAnotherAddress` is marked as an open bug's. A second reader agrees. A hold of only the tenants seen at an address pages falsely for one that was not seen. All three cases now demand the hold of every tenant, and the marked test keeps its load and limits.
 
 ## A change of half adds one point
 
-Four tests stop the halves of a pair in turn, and required what the old merge did: as many points as one server has, and gaps of up to one and a half intervals. That is [bug Q6](bug-q6-pair-has-no-rate.md), whose page shows that no merge can keep both the count and the gaps of one server.
+Four tests stop the halves of a pair in turn, and required what the old merge did: as many points as one server has, and gaps of up to one and a half intervals. That is [bug Q6](bugs/q6-pair-has-no-rate.md), whose page shows that no merge can keep both the count and the gaps of one server.
 Their histories and seeds are as they were.
 
 | Test | Required | Requires now |
@@ -697,19 +697,19 @@ Their histories and seeds are as they were.
 | `TestAPairLooksLikeOneSenderThatNeverFailed` | N points, give or take one. Gaps between 0.4 and 1.5 intervals | N+1, give or take one. No gap of over an interval, and only two shorter ones away from the ends |
 | `TestPairsAndDeltasAreReadWholeFromBlocksAndAreDeleted` | Exactly 1,440 points | Exactly 1,441 |
 | `TestMerge` | In six cases, that the first point of a gap is left out | That it is there |
-| `TestMerge` | That of one point from each half, only the preferred one's is shown | Both, which is [bug Q5](bug-q5-pair-hides-points.md) |
+| `TestMerge` | That of one point from each half, only the preferred one's is shown | Both, which is [bug Q5](bugs/q5-pair-hides-points.md) |
 
 The least gap of 0.4 intervals was there to prevent false resets. `TestAPairIsNoWorseThanOneHealthyServer` now checks for those directly, with skewed clocks.
 The second test also reads the wider margin, and `TestAnAnswerAboutAPairDependsNeitherOnTheRangeNorOnAResharding` checks the narrow one through the real reader.
 
-The first case of [Q10](bug-q10-one-sender-taken-for-a-pair.md) passed on any of three outcomes, one of which was a 400. It now requires that 400, and that all the points can be read.
+The first case of [Q10](bugs/q10-one-sender-taken-for-a-pair.md) passed on any of three outcomes, one of which was a 400. It now requires that 400, and that all the points can be read.
 
 A second reader agrees, by reading. N points in the time of N scrapes, with no gap of over an interval, must all lie on one schedule, so the old figures ruled out a `rate` over two intervals. The new counts are as exact as the old, the limit on gaps is tighter, and the new first test requires that `rate` at every second. What the least gap guarded against did not show in their own histories with skewed clocks. The test of Q10 is stricter than its first case.
-But the old counts did state something that users rely on, and it is lost. It now has a marked test, as [Q17](bug-q17-flaky-half-counts-extra.md).
+But the old counts did state something that users rely on, and it is lost. It now has a marked test, as [Q17](bugs/q17-flaky-half-counts-extra.md).
 
 ## Short runs of the preferred half are left out
 
-`FuzzMergedPointsAreInOrderAndAreTheHalvesOwn` required that the merge show every point of the preferred half. That was never promised, and it rules out any fix of [Q17](bug-q17-flaky-half-counts-extra.md). It now requires that each is shown, or has shown points within `Far` on both sides. The tests that bound each gap by one interval are unchanged, and `TestMerge` has a run that must be left out and one that must not.
+`FuzzMergedPointsAreInOrderAndAreTheHalvesOwn` required that the merge show every point of the preferred half. That was never promised, and it rules out any fix of [Q17](bugs/q17-flaky-half-counts-extra.md). It now requires that each is shown, or has shown points within `Far` on both sides. The tests that bound each gap by one interval are unchanged, and `TestMerge` has a run that must be left out and one that must not.
 
 A second reader agrees that the old assertion was wrong, but the new one let the merge leave a hole of half an hour. They made it stricter. A preferred point may be missing only if another half has points on both sides of it, no more than a third of `Far` apart, and the merge's gap there is at most twice that half's. It passed 47,000 runs of the fuzzer.
 
@@ -717,11 +717,11 @@ A second reader agrees that the old assertion was wrong, but the new one let the
 
 `TestAnEstimateSaysSoToWhoeverReadsIt`, `TestAnEstimateDoesNotInventAReset` and `TestAnEstimateSaysSoOnThePages` were changed to ask for an estimate with `resolution=auto`, when that ceased to be the default.
 
-A second reader disagreed. The old tests were not wrong: they stated what a client gets that sends no parameter, and the change [refused such a client's long dashboards](bug-q18-long-dashboards-were-refused.md). It was undone, and the three tests are as they were.
+A second reader disagreed. The old tests were not wrong: they stated what a client gets that sends no parameter, and the change [refused such a client's long dashboards](bugs/q18-long-dashboards-were-refused.md). It was undone, and the three tests are as they were.
 
 ## A point from the future after a restart
 
-`TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` and one line of `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` demanded 503 for a point from the future on a restarted node with a right clock. Senders are promised 400 for it, so that is bug [K30](bug-k30-future-point-after-a-restart.md). The line now demands the rejection. The rest of that test, in which a backlog outruns a clock that stood still, is unchanged. The first test has become two on real processes: one demands the 400, and the other the 503 for such a backlog. They no longer demand 503 where the clock stood still and no backlog shows it, which [K10](bug-k10-slow-clock-alone.md) lists as open.
+`TestARestartedNodeRejectsAPointAsTooNewOnlyOnceASenderAgreesWithItsClock` and one line of `TestAClockThatStoodStillWhileEveryNodeWasOffRejectsNoPoint` demanded 503 for a point from the future on a restarted node with a right clock. Senders are promised 400 for it, so that is bug [K30](bugs/k30-future-point-after-a-restart.md). The line now demands the rejection. The rest of that test, in which a backlog outruns a clock that stood still, is unchanged. The first test has become two on real processes: one demands the 400, and the other the 503 for such a backlog. They no longer demand 503 where the clock stood still and no backlog shows it, which [K10](bugs/k10-slow-clock-alone.md) lists as open.
 
 A second reader agrees that the old tests were wrong. Senders are promised the 400, and a restart with a right clock is no exception to it. The new ones had lost one check, though: that a request with a good point beside the one from the future gets 400. It is back, for 15 requests in a row, and passes. The 503 that is no longer demanded protected good points under a clock that stood still. K10's page shows that a node cannot tell the two cases apart.
 
@@ -752,7 +752,7 @@ A second reader compared each with its old form, and agrees. None has lost a che
 
 ## Recovery with reports
 
-`tidemark recover` now [needs every survivor's report](bug-l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
+`tidemark recover` now [needs every survivor's report](bugs/l4-recover-splits-a-partition.md) when there are several. `TestAClusterIsRecoveredFromAMinority` and `TestRecoverNamesALostNodeThatWasAlreadyReplaced` pass those, and assert what they did before. The first also requires a refusal without them.
 `TestForceRevivesAGroupThatLostItsMajority` no longer asks the log which groups have lost their majority. That question, with "two of three are a majority", has moved to `internal/cluster/recovery`.
 
 The tests that first showed L4, L9, L10, L11 and L16 pass the reports too. Those of L10 also put the healthy survivor's copy of the catalog back, or nothing would be lost. That of L11 is now two, for tenants and for series. The test of L14 injects its read errors in the process, and no longer with strace.
@@ -762,7 +762,7 @@ A second reader judged these to be right, and as strict. The first forms of the 
 
 ## A stuck sender holds wide alerts
 
-These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behind-a-waiting-sender.md) and [F11](bug-f11-hosts-of-a-stuck-relay.md). No check of false or missed pages was touched.
+These demanded a page that could be false: see bugs [H8](bugs/h8-new-series-behind-a-waiting-sender.md) and [F11](bugs/f11-hosts-of-a-stuck-relay.md). No check of false or missed pages was touched.
 
 | Test | It demanded | It now demands |
 |---|---|---|
@@ -771,13 +771,13 @@ These demanded a page that could be false: see bugs [H8](bug-h8-new-series-behin
 | `TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone`, without addresses | That the dead host page while the other is stuck | No page until that is mended, and then only the dead host's |
 | `TestAStuckSenderHoldsOnlySeriesThatCouldBeItsOwn`, another target that reports for itself | That it not wait, though it stopped at the same moment | That it wait. Three new cases must not: it stopped earlier, or later, or has another address |
 | Six outlooks in the watermark's scenarios | | The same, "with strangers" |
-| The test of [W14](bug-w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same, but for series that also have `job` and `instance`. The ruler's tests now tag each series' sender as an intake would |
+| The test of [W14](bugs/w14-new-series-of-a-known-host.md), as it was first written | No false page, for series that had only `host`, though its story is of a Prometheus | The same, but for series that also have `job` and `instance`. The ruler's tests now tag each series' sender as an intake would |
 
 A second reader found the first row weaker than it had to be: those pages no longer had any target, even once the sender was mended. They are doubtful again in both checkers, with their 110 s counted from when that sender has delivered the window, and one lateness more.
 Seed 1 misses that target in the simulation, with 327 to 1,020 s, and it missed the old one before these fixes too. In the run that was traced, aggregates took some five minutes to catch up after a hold of twenty. The change to `tidemark-lab verify` was not played at true speed.
-The last row is narrower than the first form of that test, which still fails: its host reports for itself, and that case stays open, with a marked test, as part of [F15](bug-f15-series-not-tied-to-their-sender.md).
+The last row is narrower than the first form of that test, which still fails: its host reports for itself, and that case stays open, with a marked test, as part of [F15](bugs/f15-series-not-tied-to-their-sender.md).
 The other rows demanded a page that a relay or a new pod makes false, and each new test still demands that page once the sender is mended, or beside a case that must not wait. They were judged from their diffs.
-Playing the scenarios of the first row, which CI does not, found [H14](bug-h14-a-late-voucher-skipped-a-transition.md).
+Playing the scenarios of the first row, which CI does not, found [H14](bugs/h14-a-late-voucher-skipped-a-transition.md).
 
 A third reader read both checkers as they now are (ec7579f and fcc4a02), against those of 18c2b0d, and did not play the scenarios to their end. The old demand was wrong, since a page within 110 s of the window is the one that H8 makes false.
 **The new one is looser in time for exactly those pages**, by as long as the failing sender took to deliver. That time comes from the checker's own record of acknowledgements, and never from Tidemark's word, and a point that is never acknowledged adds nothing.
@@ -786,7 +786,7 @@ The allowance is given to every aggregate over several hosts, even one that Tide
 
 ## A tenant that comes late after a start
 
-`TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bug-n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
+`TestATenantThatComesLateAfterAStartCanWrite` first showed [N9](bugs/n9-returning-tenant-paced.md). Its large tenant begins 30 s after a small one, and must not be paced. In `TestOneTenantsSurgeIsSlowedOnlyForOthersSake` a flood begins in the same way, and must be. The scheduler was told nothing else about either.
 The test now also gives the tenants' shares of the series, as a node does. Its load and its limits are as they were.
 
 A second reader ran the first form, which still fails, and agrees that it was wrong: a node gives its scheduler those shares, and without them the two tests ask for opposite answers to the same input. What the change leaves out, a node that holds none of the tenant's series, is on N9's page.
@@ -797,9 +797,9 @@ The [second checker](../test/promises/README.md) came into the project as it was
 
 | Stories | Change | Why |
 |---|---|---|
-| `recover-five`, `recover-behind`, `recover-stale`, `recover-choice`, `recover-reset` | Each survivor writes a report, and `recover` is given them all. Every `recover` must now exit with 0, which three of them did not ask | The command [requires the reports](bug-l4-recover-splits-a-partition.md) |
+| `recover-five`, `recover-behind`, `recover-stale`, `recover-choice`, `recover-reset` | Each survivor writes a report, and `recover` is given them all. Every `recover` must now exit with 0, which three of them did not ask | The command [requires the reports](bugs/l4-recover-splits-a-partition.md) |
 | `recover-reset` | `--reset` is given on both survivors, and not on one. An empty node that could not join is no survivor | With reports, every survivor takes the same flags. `recover` refuses an empty folder, which the story used to pass over |
-| `grow`, `grow-wipe`, `alone` | The single node is restarted with a `--join` as soon as the newcomers have started. The wait before the kill or the wipe counts from then | It [refuses newcomers](bug-l12-a-node-that-began-alone.md) until it has one |
+| `grow`, `grow-wipe`, `alone` | The single node is restarted with a `--join` as soon as the newcomers have started. The wait before the kill or the wipe counts from then | It [refuses newcomers](bugs/l12-a-node-that-began-alone.md) until it has one |
 | `alone` | That `--join` is taken away again before the node loses its disk. The new `alone-joined` keeps it | The story is about a node without one |
 | All | The receiver answers 400 to a request with the word "poison", and also stands in for Slack | For the new `pager-trouble`. No other story sends either |
 
@@ -820,7 +820,7 @@ Another reader read the changes to `grow-pause`, the last of which came after th
 
 ## Edits that take effect at their own time
 
-These came with the fix of [W19](bug-w19-an-edit-reaches-back-into-a-hold.md), in `internal/ruler`. Their stand-in for the catalog now keeps superseded revisions, unless `revisions` is out of order.
+These came with the fix of [W19](bugs/w19-an-edit-reaches-back-into-a-hold.md), in `internal/ruler`. Their stand-in for the catalog now keeps superseded revisions, unless `revisions` is out of order.
 
 | Test | Change | Why |
 |---|---|---|
@@ -849,7 +849,7 @@ A second reader agrees, and ran it three times. No assertion changed, and the fl
 
 ## A node that waits instead of exiting
 
-`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` keeps its fault on until the node has decided what to do with its disk. It knew two decisions, to exit and to put the disk aside, so it demanded the exit that is [L32](bug-l32-an-unreadable-disk-stops-a-node-that-starts-first.md).
+`TestReadsThatFailForAMomentOnTwoNodesLeaveTheClusterWhole` keeps its fault on until the node has decided what to do with its disk. It knew two decisions, to exit and to put the disk aside, so it demanded the exit that is [L32](bugs/l32-an-unreadable-disk-stops-a-node-that-starts-first.md).
 It now also goes on once the node logs that it keeps its disk. The fault and the assertion that every point comes back are unchanged.
 
 A second reader agrees, and ran the test once. The old wait could end only with an exit or a discarded disk, so a node that rightly keeps its disk and stays up would have failed it. The new log line is written at the very decision where the node used to exit,
@@ -871,7 +871,7 @@ The last assertion still requires that the node accepts the old token, so the te
 
 ## Fixtures for a second call about blocks, and for the ranks of saves
 
-The fixes of [D13](bug-d13-a-copy-of-the-bucket.md), [D18](bug-d18-blocks-from-before-going-back.md) and [D20](bug-d20-put-from-before-a-recovery.md) changed four fixtures. No seed, fault or demand has changed.
+The fixes of [D13](bugs/d13-a-copy-of-the-bucket.md), [D18](bugs/d18-blocks-from-before-going-back.md) and [D20](bugs/d20-put-from-before-a-recovery.md) changed four fixtures. No seed, fault or demand has changed.
 
 - The network of `TestReplicasKeepEveryPointThroughSealingAndFaults` sent every call to the one handler that was registered last. It now goes by the method.
 - `TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica` sealed before the follower's node existed. That node now runs from the start, and still opens its replica afterwards.
@@ -882,19 +882,19 @@ A second reader agrees. The first two changes only let the new call be answered,
 
 ## A failed restore is tried at cluster version 1
 
-Since the fix of [D14](bug-d14-killed-restore.md), a restore lifts no limit in a new cluster, so `TestARestoreThatFailsPutsTheLimitsBack` could no longer fail there. It now runs on the data folder of release 0.1.0, where the limits are still lifted. Its steps and its demand are the same.
+Since the fix of [D14](bugs/d14-killed-restore.md), a restore lifts no limit in a new cluster, so `TestARestoreThatFailsPutsTheLimitsBack` could no longer fail there. It now runs on the data folder of release 0.1.0, where the limits are still lifted. Its steps and its demand are the same.
 
 A second reader agrees, and saw it fail when the limits were not put back. In a new cluster, the test of a killed restore demands the same.
 
 ## The bucket at the end of the shard's simulation
 
-The simulation of three replicas demanded that the bucket have exactly the listed blocks, but looked only under the list's present ID. It now looks at every object, which found [D24](bug-d24-blocks-of-a-first-list-that-failed.md). Only the new test that loses blocks, and so changes IDs, left out the other IDs' unlisted objects. No seed, fault or load has changed.
+The simulation of three replicas demanded that the bucket have exactly the listed blocks, but looked only under the list's present ID. It now looks at every object, which found [D24](bugs/d24-blocks-of-a-first-list-that-failed.md). Only the new test that loses blocks, and so changes IDs, left out the other IDs' unlisted objects. No seed, fault or load has changed.
 
-A second reader agrees that the old check was too weak, and that the new one demands all that it did. The exception was not right, since it hid [D29](bug-d29-uploads-under-an-unknown-id.md). It is gone: in every test the bucket may end with only the listed blocks, the present list's saved copy and the pointer to that.
+A second reader agrees that the old check was too weak, and that the new one demands all that it did. The exception was not right, since it hid [D29](bugs/d29-uploads-under-an-unknown-id.md). It is gone: in every test the bucket may end with only the listed blocks, the present list's saved copy and the pointer to that.
 
 ## A stuck sender's address, and an observer's past
 
-The first two rows demanded a page that is false if the stuck sender has just got a new address, which is [F15](bug-f15-series-not-tied-to-their-sender.md).
+The first two rows demanded a page that is false if the stuck sender has just got a new address, which is [F15](bugs/f15-series-not-tied-to-their-sender.md).
 
 | Test | It demanded | It now demands |
 |---|---|---|
@@ -902,23 +902,23 @@ The first two rows demanded a page that is false if the stuck sender has just go
 | `TestAHostThatDiesAsAnotherGetsStuckIsPagedAlone`, with addresses | That the dead host page while the other is stuck | What it demands without addresses: no page until that is mended, and then only the dead host's. The new `TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone` demands the page of a host that dies later, while the other is still stuck |
 | One outlook in the watermark's scenarios | | The same, with a backlog that is "stuck" |
 | `TestEverySeriesThatAFailingSenderMayHoldIsAwaited` | Four cases, marked as failing | Two of them, and four new ones. The other two are unchanged and still marked, in `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` |
-| `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bug-f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
+| `TestOneDirectWriterDoesNotHideAnOutageAfterAStart`, of [F16](bugs/f16-direct-writer-after-a-start.md) | Some sign, from an observer without a past | A sign for the whole outage, from one whose probes succeeded before the restart. Without a past, its input is that of a wrong address, whose sign `TestASignEndsIfNoTenantStoppedWithIt` demands to end |
 
 A second reader agrees, from the diffs. A sender that moves just as it gets stuck gives the old rows' input, and their page is then false. Each still demands that page after the mend, or beside a case that must not wait.
 An observer without a past has the input of a wrong address, and the new test demands more of one that has a past.
 
 ## Handshakes that are turned away
 
-`TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt` and the marked `TestAConnectionThatIsTurnedAwayIsReportedAsMissed` wasted one handshake after another at an idle listener, and expected to be turned away. That is the cause of [X17](bug-x17-throttled-with-a-stranger.md): a node that had time for a handshake refused what may have been a sender.
+`TestAnAddressThatWastesHandshakesIsTurnedAwayUnlessTenantsUseIt` and the marked `TestAConnectionThatIsTurnedAwayIsReportedAsMissed` wasted one handshake after another at an idle listener, and expected to be turned away. That is the cause of [X17](bugs/x17-throttled-with-a-stranger.md): a node that had time for a handshake refused what may have been a sender.
 
 Both now have the line count as long, and assert what they did before. The second no longer calls `CatchUp` first, so the report must come before the connection is closed. `TestWastedHandshakesThatTheNodeHasTimeForHoldNobody` has the idle listener, and a slow test has the flood on a real node.
 
 A second reader agrees. The old tests demanded that an idle node refuse a connection, which was never promised and is the bug's cause. The new ones keep every assertion, the report is due sooner, and they saw it fail without that report.
-Counting an empty line as long hid one thing, that a line may be long for only a moment. That is [X27](bug-x27-a-burst-holds-every-tenant.md).
+Counting an empty line as long hid one thing, that a line may be long for only a moment. That is [X27](bugs/x27-a-burst-holds-every-tenant.md).
 
 ## A throttle begins with slow handshakes
 
-The same two tests expected to be turned away as soon as the line was long, which is the cause of [X27](bug-x27-a-burst-holds-every-tenant.md). They now first let a handshake wait until `CatchUp` reports it, forget that report, and assert what they did before.
+The same two tests expected to be turned away as soon as the line was long, which is the cause of [X27](bugs/x27-a-burst-holds-every-tenant.md). They now first let a handshake wait until `CatchUp` reports it, forget that report, and assert what they did before.
 `TestABurstOfWastedHandshakesThatTheNodeSoonSignsHoldsNobody` has their old setting.
 
 A second reader agrees that the old tests were wrong, since they demanded the very refusal that holds every tenant. But the new ones were less strict: they stretched the flood by hand, and still passed with a throttle that ends at once, or after hours.
@@ -935,7 +935,7 @@ The 404 keeps the default bound, which is the shortest, so no check on missed pa
 
 ## Series that stop with a lost node
 
-The fixes of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [F13](bug-f13-short-absence-short-wait.md) and [F14](bug-f14-failure-at-every-try.md) wait where these checks demanded giving up. No check on false pages, missed pages or early watermarks has changed, nor any seed or load, but for the one script that is named.
+The fixes of [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md), [F13](bugs/f13-short-absence-short-wait.md) and [F14](bugs/f14-failure-at-every-try.md) wait where these checks demanded giving up. No check on false pages, missed pages or early watermarks has changed, nor any seed or load, but for the one script that is named.
 
 | Check | It demanded | It then demanded |
 |---|---|---|
@@ -951,7 +951,7 @@ The simulation now orders a call that times out after a like one that begins at 
 
 The watermark's scenarios that show the earlier rules are unchanged, and now run at cluster version 3. The others only changed their wording, or list one more cause or trouble.
 
-A second reader checked each row. Several had been loosened to fit a fix that lost pages, which is [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md).
+A second reader checked each row. Several had been loosened to fit a fix that lost pages, which is [F18](bugs/f18-a-host-that-died-with-a-node-never-paged.md).
 
 | Check | Verdict |
 |---|---|
@@ -966,11 +966,11 @@ A second reader checked each row. Several had been loosened to fit a fix that lo
 To tell the two faults apart, a call to a process that was killed is now refused in the simulation, as it is on a real machine. It used to fail as one to a machine without power does.
 That reader wrote these restorations. A third agrees with them, from the diffs. Each takes an excuse away or brings an earlier limit back, and no seed or load changed.
 The simulation's `node-and-hosts-lost` now has another fault than at first, so it is not quite the old check: hosts that lose power with a node have no target, in `rack-lost`. That is right, since the same silence comes from senders that keep to a node which is cut off, but it is a cost. CI's list of fleets does not have `rack-lost`.
-The simulation takes the network's word for whether a process has ended, so it could not show [F19](bug-f19-no-lifeline-to-an-intake.md) or [F21](bug-f21-a-firewall-that-rejects-by-icmp.md).
+The simulation takes the network's word for whether a process has ended, so it could not show [F19](bugs/f19-no-lifeline-to-an-intake.md) or [F21](bugs/f21-a-firewall-that-rejects-by-icmp.md).
 
 ## A lifeline that times out
 
-`TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded` demanded that a peer count as ended if it refuses connections after its lifeline has timed out. A real firewall does just that to a node that runs, which is [F21](bug-f21-a-firewall-that-rejects-by-icmp.md).
+`TestAFirewallThatRejectsIsToldFromAProcessThatHasEnded` demanded that a peer count as ended if it refuses connections after its lifeline has timed out. A real firewall does just that to a node that runs, which is [F21](bugs/f21-a-firewall-that-rejects-by-icmp.md).
 It now demands the opposite. Its other three cases are unchanged.
 
 A second reader agrees. The old case demanded that a running node be given up, which ends in a false page. The test still demands that an orderly close counts as an end. They saw it fail when a timeout counts as one, and when nothing does.
@@ -978,18 +978,18 @@ What is given up is a quick page after a machine has lost power and come back wi
 
 ## Nodes that lose their machines
 
-A node now keeps its peers and its progress outside its data folder, for [L12](bug-l12-a-node-that-began-alone.md), [L20](bug-l20-founders-return-empty.md) and [L19](bug-l19-volume-saved-as-a-node-left.md). With those files, a wiped node waits where some tests in `test/cluster` need it to run alone, and other tests would pass without the protection that they are about.
+A node now keeps its peers and its progress outside its data folder, for [L12](bugs/l12-a-node-that-began-alone.md), [L20](bugs/l20-founders-return-empty.md) and [L19](bugs/l19-volume-saved-as-a-node-left.md). With those files, a wiped node waits where some tests in `test/cluster` need it to run alone, and other tests would pass without the protection that they are about.
 
 So the tests in `displaced_test.go`, `began_alone_test.go` and `founding_test.go` that take a grown node's or a founder's disk away now delete those files too, with `loseMachines`. The two earlier tests of a rolled-back volume in `old_disk_test.go` do so with `snapshotMachine`. That gives each the fault that it had before. Their timing and assertions are unchanged.
 
 The marked tests of L12, L20 and K8 pass with their faults as they were, and the first two assert more. Each has a new, marked neighbour for what is left. The test of S6 has one more assertion. That of L28 became a helper that takes the number of rounds, and is the same with one.
 
 A second reader compared each with its earlier form, and agrees. They only delete files that did not exist before, so the faults are the same, and each narrowed mark has a neighbour with the whole of the old assertion.
-None of them started a node as an outsider would, which hid [L35](bug-l35-a-nodes-command-misses-its-state.md). `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` has since become stricter, for [L37](bug-l37-a-fresh-start-waits-for-ever.md).
+None of them started a node as an outsider would, which hid [L35](bugs/l35-a-nodes-command-misses-its-state.md). `TestALocalClusterStartsAfreshOnceAllItsFoldersAreDeleted` has since become stricter, for [L37](bugs/l37-a-fresh-start-waits-for-ever.md).
 
 ## A sender that is always late
 
-These demanded that the watermark pass the points of a sender whose lateness is steady and known, which is [H17](bug-h17-a-sender-that-is-always-late.md).
+These demanded that the watermark pass the points of a sender whose lateness is steady and known, which is [H17](bugs/h17-a-sender-that-is-always-late.md).
 
 | Test | It demanded | It now demands |
 |---|---|---|
@@ -1003,28 +1003,28 @@ The fault no longer strikes a tenant whose clocks have only just gone slow, in t
 
 ## Health checks that stop with one tenant
 
-The row "checks and one of two tenants stop" of `TestSignsOfAnOutage` demanded a sign that holds every tenant, which is [H19](bug-h19-a-tenant-that-feigns-an-outage.md). It now demands none, and a new row demands it for three tenants of six.
+The row "checks and one of two tenants stop" of `TestSignsOfAnOutage` demanded a sign that holds every tenant, which is [H19](bugs/h19-a-tenant-that-feigns-an-outage.md). It now demands none, and a new row demands it for three tenants of six.
 That the one tenant is still held is demanded by `TestADirectWriterDoesNotHideAnOutageOfTheBalancer`, which is unchanged.
 
 A second reader agrees that the old row was wrong: it demanded a sign by which one tenant could hold all. The new row alone is less strict, since it would pass with no wait at all. The simulation makes up for that, as it judges the stopped tenant's watermark against every point that its senders hold.
-What is really given up is a tenant that writes both ways, as H19's page says. No test had restarts during that wait, which hid [H24](bug-h24-restarts-forgot-a-wait.md).
+What is really given up is a tenant that writes both ways, as H19's page says. No test had restarts during that wait, which hid [H24](bugs/h24-restarts-forgot-a-wait.md).
 
 ## A release is not forgotten
 
-`TestEverythingIsForgottenInTheEnd` demanded that a partition forget a release after an hour, which is [H25](bug-h25-a-released-wait-came-back.md). It is now `TestEverythingButATenantsLastReleaseIsForgottenInTheEnd`. It demands that exactly one release is left, and that the rest of the snapshot is as small as a new one.
+`TestEverythingIsForgottenInTheEnd` demanded that a partition forget a release after an hour, which is [H25](bugs/h25-a-released-wait-came-back.md). It is now `TestEverythingButATenantsLastReleaseIsForgottenInTheEnd`. It demands that exactly one release is left, and that the rest of the snapshot is as small as a new one.
 
 A second reader agrees that the old demand was wrong at cluster version 4, since a wait may be reported for longer than an hour. But the new test was less strict: nothing in it demanded that a release is still forgotten at version 3, where replicas of an older program must agree.
 It now runs at both versions. They saw it fail when a release is always kept, and when it never is.
 
 ## A snapshot cannot come faster than its limit
 
-Seed 2206 of the log's simulation failed with "no healing", with and without the fixes of [L18](bug-l18-the-smallest-messages-never-catch-up.md). A new node needed four snapshots of about 80 KB each, and might receive 64 KiB a second. Each was out of date when it arrived, as a log of 48 KiB turned over about once a second.
+Seed 2206 of the log's simulation failed with "no healing", with and without the fixes of [L18](bugs/l18-the-smallest-messages-never-catch-up.md). A new node needed four snapshots of about 80 KB each, and might receive 64 KiB a second. Each was out of date when it arrived, as a log of 48 KiB turned over about once a second.
 
 No system can heal within those limits at that pace. The test holds its clients to an estimate of what the limits carry, and that estimate left out the limit on snapshots. It now counts it, where it is the slower of the two ways in which a fetch takes time. The least pace, the time to heal and all checks are unchanged.
 
 Of the 2,000 calms of the first 500 seeds, 524 are now held below their full pace, where 516 were. Those seeds and seed 2206 pass.
 
-A second reader disagreed in part. It is not true that no system can heal there: the same history healed once the node fetched one snapshot at a time. That was a bug, [L38](bug-l38-snapshots-that-share-the-limit-all-come-late.md), which is fixed and has a story at the full pace.
+A second reader disagreed in part. It is not true that no system can heal there: the same history healed once the node fetched one snapshot at a time. That was a bug, [L38](bugs/l38-snapshots-that-share-the-limit-all-come-late.md), which is fixed and has a story at the full pace.
 The estimate did need the limit, since in that seed's last calm a single snapshot takes about 1.4 s and the log lasts about one. But it had divided the limit among all the groups, and now leaves each at least half, which is nowhere looser. With the whole limit for each, that calm still did not heal.
 With the first change in place, the story of L18 still failed at seed 41 without its fix.
 
@@ -1038,11 +1038,11 @@ A fourth reader agrees with this last change. The time allowed for a transfer is
 
 [The check at version 4](promise-check-at-version-4.md) changed two things in it. No story's timing, load or faults changed.
 
-**A delta that is sent again with another value.** Its senders repeat 3% of their requests with other values, to see that the first stay. Since the fix of [Y9](bug-y9-deltas-of-one-series.md), such a request gets 400 if it has an OTLP delta, and the judge took that for a good write that was refused.
+**A delta that is sent again with another value.** Its senders repeat 3% of their requests with other values, to see that the first stay. Since the fix of [Y9](bugs/y9-deltas-of-one-series.md), such a request gets 400 if it has an OTLP delta, and the judge took that for a good write that was refused.
 The judge now works out from the record whether another delta of that series and millisecond had been acknowledged before the request was sent. If so, it demands the 400 with `conflicting_deltas`, or a 503 or no answer, and a 2xx fails. The request's other points are then owed, as beside any bad point. Every other 400 fails as before, and the first value must still stay.
 
 **What a node keeps outside its folder.** All nodes would have shared the user's folder for state, and each now has its own. A wiped disk leaves that folder alone, so the stories with a wipe now test the peers file and the progress file too.
-With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bug-l12-a-node-that-began-alone.md).
+With `--new-machines` a wipe deletes it as well, which leaves a node as little as it had before those files existed. `alone` fails in that way, as it did before, which is what is left of [L12](bugs/l12-a-node-that-began-alone.md).
 
 A second reader agrees with both. The old judge was wrong to demand a 2xx for a delta that does not count. Given made-up records, the new one fails such a delta's 2xx, its 400 for another reason, and a `conflicting_deltas` for a first delta or a true retry.
 It has one flaw, which no sender meets: it takes the refused value for an acknowledged one, so it would misjudge the first value if that were sent again after the refusal. A sender repeats a request at most once, after its last retry.
@@ -1050,29 +1050,29 @@ Keeping the state through a wipe is what a lost disk really does, but it leaves 
 
 ## A restore of points that expire on purpose
 
-With `--items` and a backup, `verify` demanded that a restore leave nothing out, though one tenant's points expire meanwhile. That is [P31](bug-p31-verify-restored-points-that-expire.md). It now raises that tenant's retention in the new cluster first, and demands the same. No run in CI has both.
+With `--items` and a backup, `verify` demanded that a restore leave nothing out, though one tenant's points expire meanwhile. That is [P31](bugs/p31-verify-restored-points-that-expire.md). It now raises that tenant's retention in the new cluster first, and demands the same. No run in CI has both.
 
 A second reader agrees, by reading. The restore was right to say that it had left points out, so the old demand was wrong. Only that tenant's retention is raised, and any other point that is left out still fails the run.
 A restore that wrongly took a point for expired would not show in that tenant, but the old check could not tell that from a right one either.
 
 ## Accepting the loss after a recovery
 
-Since [L55](bug-l55-a-recovery-leaves-short-answers.md), answers are marked after `recover` until the operator accepts the loss. The tests of `test/cluster` that demand a complete answer after a recovery, and the second checker's stories of recoveries,
+Since [L55](bugs/l55-a-recovery-leaves-short-answers.md), answers are marked after `recover` until the operator accepts the loss. The tests of `test/cluster` that demand a complete answer after a recovery, and the second checker's stories of recoveries,
 now take that step of the procedure once the nodes are up, and again after a restore, and then demand all that they did. Their faults, limits and loads are the same. The step is one more change of the catalog. The tests that read no points do not take it.
 
 A second reader agrees, but for one story. The step is part of the documented procedure, and it ends no mark but that of a recovery. The records of `recover-behind` and `recover-stale` have only complete answers after it.
-`recover-reset` did not take the step again after its restore, so its last answers were marked and the judge asked nothing of them. That was [C16](bug-c16-a-story-that-read-only-marked-answers.md), and it now does.
+`recover-reset` did not take the step again after its restore, so its last answers were marked and the judge asked nothing of them. That was [C16](bugs/c16-a-story-that-read-only-marked-answers.md), and it now does.
 
 ## The voters that a leader lists
 
-`TestAReplacementThatTheLeaderListsCanStandInForThatLeader` took all of the leader's voters for listed, as the admin API did. Since [L49](bug-l49-a-replacement-is-listed-too-early.md) the API leaves out the unannounced ones, and so does the test. Its moments and faults are the same. It now also demands that the replacement is listed at some of them.
+`TestAReplacementThatTheLeaderListsCanStandInForThatLeader` took all of the leader's voters for listed, as the admin API did. Since [L49](bugs/l49-a-replacement-is-listed-too-early.md) the API leaves out the unannounced ones, and so does the test. Its moments and faults are the same. It now also demands that the replacement is listed at some of them.
 
 A second reader agrees. The promise is about what is listed, and no protocol can make the followers know of a commit at the moment that the leader does. The test fails if the leader reports nobody as unannounced, and its new demand rules out a fix that never lists the replacement.
 It repeats the admin API's rule and does not call it, so `TestOnlyVotersThatCanStandInForTheLeaderAreListed` now tests that side.
 
 ## A stall that is aimed
 
-`lagging-partition` demands that its fault would have fooled a fixed delay. In one cluster of 27 the stalled partition had none of the series that the rules read, which is [C8](bug-c8-a-stall-that-missed-the-rules.md).
+`lagging-partition` demands that its fault would have fooled a fixed delay. In one cluster of 27 the stalled partition had none of the series that the rules read, which is [C8](bugs/c8-a-stall-that-missed-the-rules.md).
 The stall now passes over a partition that has less than its even share of those. Its seed, load, timing and demands are the same. It is always a partition of the same tenant, and never one with fewer watched series than before, but no longer always that tenant's first.
 `partition-down`, `slow-replay` and `three-failures` still stall the first.
 
@@ -1080,7 +1080,7 @@ A second reader agrees. The fault is the same, and can only fall on more of what
 
 ## Items go by the run's time
 
-With `--items`, silences, alerts and points were dated by the machine's wall clock, and judged by the run's time, which is monotonic. After a step of that clock, the checker demanded that an alert be gone whose end it had put in the nodes' future. See [C9](bug-c9-a-silence-after-a-step-of-all-clocks.md).
+With `--items`, silences, alerts and points were dated by the machine's wall clock, and judged by the run's time, which is monotonic. After a step of that clock, the checker demanded that an alert be gone whose end it had put in the nodes' future. See [C9](bugs/c9-a-silence-after-a-step-of-all-clocks.md).
 They are now dated by the run's time, as the senders' points always were. Without a step the two are the same, and no check changed. With a step of 95 s, `--items --faults none --seed 25` failed before and passes now.
 It passes without the fix of C9 too, so that has a test of its own. The mix of seed 25 in CI also passed across such a step.
 
@@ -1089,95 +1089,95 @@ What `verify` no longer meets by chance, a client that shares a step, is met on 
 
 ## A direct writer and the load balancer's address
 
-Since the second step of [F22](bug-f22-a-direct-writer-hides-a-lost-intake.md), the simulation's checks and writes have addresses. The direct writer of `TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode` was given the load balancer's, so that it still needs the first step.
+Since the second step of [F22](bugs/f22-a-direct-writer-hides-a-lost-intake.md), the simulation's checks and writes have addresses. The direct writer of `TestADirectWriterDoesNotHideThatRequestsHangOnTheirWayToANode` was given the load balancer's, so that it still needs the first step.
 The marked `TestADirectWriterDoesNotHideThatTwoTenantsHaveLostAnIntake` asked a part that knows no addresses. Its story is now played in the simulation twice: with another address, where it passes, and with the same, where it is marked.
 `TestANodeThatTheBalancerCannotReachHoldsItsTenants` shares its body with a new test, and so sends one more write each round to a node that is not cut off. No limit, timing or seed changed.
 
 A second reader agrees that each is as strict as before. With the load balancer's address, the first test still fails once the first step is undone. The marked story now asks that no watermark is early, which is the promise itself, where the old one asked only for a sign. The extra write goes to a node that already got one each round.
-The section leaves out that a later commit had the whole last tenant write directly, in the new tests and the marked one. That hides the loss no less, and the row of F24 then failed on a real bug, [F26](bug-f26-a-quiet-route-was-missed-too-late.md), which was fixed with the test as it stood.
+The section leaves out that a later commit had the whole last tenant write directly, in the new tests and the marked one. That hides the loss no less, and the row of F24 then failed on a real bug, [F26](bugs/f26-a-quiet-route-was-missed-too-late.md), which was fixed with the test as it stood.
 
 ## A builder that restarts on its own disk
 
-`TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` reopened the replica on a copy of its disk, and left its block cache on the old one. No node has its folders on two file systems, and with the fix of [D32](bug-d32-a-restart-loses-a-disputed-copy.md) the snapshot failed for that reason alone.
+`TestABuilderThatRestartsBeforeItsSnapshotKeepsADisputedBlock` reopened the replica on a copy of its disk, and left its block cache on the old one. No node has its folders on two file systems, and with the fix of [D32](bugs/d32-a-restart-loses-a-disputed-copy.md) the snapshot failed for that reason alone.
 The test now reopens the replica on the same disk, from the same snapshot, and asserts that the block is then gone. Its other demands are the same, and without the fix it fails as it did before.
 
 A second reader agrees. With the download taken out, it fails with the marked symptom, "the refilled replica lacks the point", so what the builder left on its disk does not rescue it. It no longer drops what was not synced, but the old copy was made straight after the snapshot, and the story is about a restart.
 
 ## A late exemplar whose sender has hung up
 
-`TestALateExemplarStaysDeleted` waited for the 204 that came after a second without the exemplar, and then deleted the series. Since [D34](bug-d34-acknowledged-exemplars-were-dropped.md) the answer comes only once the link has healed, so the test would have passed without any late call.
-Its senders now hang up after that second. The cut is the same 2 s, and the deletion came 0.95 s before it healed. It deletes all sixteen series, and not one, and demands that none has an exemplar. It fails with a program in which exemplars do not follow the order of deletions, which was the cause of [Z8](bug-z8-late-exemplar.md).
+`TestALateExemplarStaysDeleted` waited for the 204 that came after a second without the exemplar, and then deleted the series. Since [D34](bugs/d34-acknowledged-exemplars-were-dropped.md) the answer comes only once the link has healed, so the test would have passed without any late call.
+Its senders now hang up after that second. The cut is the same 2 s, and the deletion came 0.95 s before it healed. It deletes all sixteen series, and not one, and demands that none has an exemplar. It fails with a program in which exemplars do not follow the order of deletions, which was the cause of [Z8](bugs/z8-late-exemplar.md).
 
 A second reader agrees. The acknowledgement that the old test waited for was itself the bug. With a program that proposes exemplars without that order, the new one failed three times of three, each with a deleted exemplar in the answer. Like the old one, it only logs that the deletion came before the link healed, so on a very slow machine it can pass without a late call.
 
 ## A delta just before a loss
 
-The second checker's judge demanded a 2xx for a delta that conflicts with an acknowledged one, if that one came within a second of the loss that `recover` follows. That is [P33](bug-p33-a-delta-just-before-a-loss.md). It now demands the 400 with `conflicting_deltas` there, or a 503 or no answer, as it does everywhere else. No story's timing, load or faults changed.
+The second checker's judge demanded a 2xx for a delta that conflicts with an acknowledged one, if that one came within a second of the loss that `recover` follows. That is [P33](bugs/p33-a-delta-just-before-a-loss.md). It now demands the 400 with `conflicting_deltas` there, or a 503 or no answer, as it does everywhere else. No story's timing, load or faults changed.
 
 A second reader agrees. The old demand was wrong, and the new one allows no more answers than it did. Both writes must lie around the loss, and the nodes are stopped before `recover`, so the first delta cannot have been lost yet. The record fails again if that 400 is changed to a 200.
 
 ## What displaces a node that is alone
 
-`TestWhatDisplacesANodeThatIsAlone` demanded that a disk is discarded if its note of lone writes is from before its cluster grew. Since [L59](bug-l59-a-clock-set-back-discards-writes.md) it demands that of the notes that the cluster's catalog has, and that the disk is kept for any other.
+`TestWhatDisplacesANodeThatIsAlone` demanded that a disk is discarded if its note of lone writes is from before its cluster grew. Since [L59](bugs/l59-a-clock-set-back-discards-writes.md) it demands that of the notes that the cluster's catalog has, and that the disk is kept for any other.
 
 A second reader found the old test wrong, since a clock that is set back gives such a note to writes that the cluster lacks. The new one is stricter about loss: it tries forty notes where there were two, and keeps the disk wherever the old one did. It no longer demands a rejoin without the operator for a disk from before cluster version 5, which is a recorded cost of the fix.
 It failed with each of six wrong rules: the old one, keeping every disk that has a note, keeping one that has none, comparing with the latest note, forgetting an only voter, and believing another cluster's notes.
 
 ## The operator chooses the bucket's deletions
 
-Since [L80](bug-l80-a-copy-at-the-same-addresses.md), `recover` refuses to guess whose deletions the bucket has. So `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` gives it `--repeat-deletions=all`. `TestRecoverRepeatsNoDeletionOfACopyOfTheCluster` requires the refusal, and then gives `none`. Both look for the new wording of the signs of a copy. Their faults, and the points that they demand, are the same.
+Since [L80](bugs/l80-a-copy-at-the-same-addresses.md), `recover` refuses to guess whose deletions the bucket has. So `TestRecoverRepeatsTheDeletionsThatOnlyTheBucketKnowsOf` gives it `--repeat-deletions=all`. `TestRecoverRepeatsNoDeletionOfACopyOfTheCluster` requires the refusal, and then gives `none`. Both look for the new wording of the signs of a copy. Their faults, and the points that they demand, are the same.
 
 A second reader agrees. The faults and the counts of points are unchanged, and the old demand that `recover` decide by itself was wrong, since L80 shows that it cannot. With `none`, the second test no longer shows that `recover` tells a copy's deletions apart. But it demands the sign of a copy on each of them and the refusal without a choice, so a `recover` that repeated them unasked would still fail it.
 
 ## An isolated node and one that is being removed
 
-The second checker's `isolate`, `restart-isolated` and `shatter` left open the link to a node that was being removed, which then relayed. That is [P35](bug-p35-an-isolated-node-had-a-relay.md). They now cut that link too. No claim, timing, load or draw from the seed changed.
+The second checker's `isolate`, `restart-isolated` and `shatter` left open the link to a node that was being removed, which then relayed. That is [P35](bugs/p35-an-isolated-node-had-a-relay.md). They now cut that link too. No claim, timing, load or draw from the seed changed.
 `grow` no longer meets by chance a node whose only relay is removed.
 
 A second reader agrees, from the diff and the journal, and did not play the story again. G9 is about a node that can't reach a majority, and one with a relay can (O8), so the old fault did not set up what its claim assumed. The new one cuts every link that the old one did, and the claim is untouched.
 
 ## A deleted series of a tenant that is full
 
-`verify --delete` demanded that a tenant's alerts catch up by themselves while its own deletion had got a sender stuck on `max_series`, which was never promised. That is [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md).
+`verify --delete` demanded that a tenant's alerts catch up by themselves while its own deletion had got a sender stuck on `max_series`, which was never promised. That is [P37](bugs/p37-verify-deleted-a-series-of-a-full-tenant.md).
 After the faults it now lifts that limit, if the holds name no series but those that it has deleted. The load, the faults, the waits and the checks are the same, and every point and page is still owed. A sender that is stuck on any other series, and is named by a hold, keeps the limit in place.
 
 A second reader agrees, from the code and the documents, and did not run `verify` again. The brief asks only that a write at a limit be refused with a retryable error, and lets alerts be delayed. G16 is for a tenant within its limits, and D3 frees a deleted series' room without keeping it for that series. R16 says that a hold ends by itself, but this sender is alive and its points are only late, so to end its hold would risk a false page. The old demand could therefore fail a correct server.
-A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sender that a hold names with any other series. [Two things go unseen](bug-p37-verify-deleted-a-series-of-a-full-tenant.md#how-it-was-attacked), which the old check could not tell from correct behaviour either.
+A hold that outlasts the lifting still fails `alerts-stalled`, and so does a sender that a hold names with any other series. [Two things go unseen](bugs/p37-verify-deleted-a-series-of-a-full-tenant.md#how-it-was-attacked), which the old check could not tell from correct behaviour either.
 
 ## A restore brings the mark of a reset
 
-Since [L75](bug-l75-a-backup-drops-the-mark.md), a cluster that is restored from one with an unaccepted loss marks its answers too. `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne` resets a partition, restores the bucket into a new cluster, and demands a complete answer there.
+Since [L75](bugs/l75-a-backup-drops-the-mark.md), a cluster that is restored from one with an unaccepted loss marks its answers too. `TestARestoreFromTheBucketGivesALaterTenantNothingOfADeletedOne` resets a partition, restores the bucket into a new cluster, and demands a complete answer there.
 It now accepts the loss in the new cluster first. Its faults, and the points that it demands and forbids, are the same.
 A second reader found it as strict. Accepting a loss only ends a mark, and can neither add a point nor hide one. The test still demands a complete answer with the later tenant's points, and the count that the restore prints.
 
 ## A sole survivor's retention
 
-With the fix of [L81](bug-l81-a-sole-survivor-confirms-no-retention.md), `TestASoleSurvivorConfirmsItsRetention` first waits until the catalog shows the lost nodes as removed, which the survivor proposes as it starts. A 503 before that is right, since
+With the fix of [L81](bugs/l81-a-sole-survivor-confirms-no-retention.md), `TestASoleSurvivorConfirmsItsRetention` first waits until the catalog shows the lost nodes as removed, which the survivor proposes as it starts. A 503 before that is right, since
 they may only be silent. It still makes one request, and demands 200.
 A second reader found it as strict. The wait is for evidence that does not depend on the fix, and with the fix taken out the test still fails with the bug's 503.
 
 ## Two tests that failed by chance
 
-`TestARestoreBringsBackThePointsOfBothHalves` writes its points two minutes earlier ([C24](bug-c24-a-count-that-depended-on-the-tests-speed.md)), and the tests of the throttle on handshakes wait until the connections of their setup have closed
-([C25](bug-c25-a-leftover-handshake-in-the-line.md)). No fault, limit or demand changed.
+`TestARestoreBringsBackThePointsOfBothHalves` writes its points two minutes earlier ([C24](bugs/c24-a-count-that-depended-on-the-tests-speed.md)), and the tests of the throttle on handshakes wait until the connections of their setup have closed
+([C25](bugs/c25-a-leftover-handshake-in-the-line.md)). No fault, limit or demand changed.
 
 ## A simulated process that has had no lifeline
 
-In the simulation of alerts, a process that started after a node had ended, or after a firewall had come up, was told which of the two it was. A real one cannot know. For [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) it now gets the error that a real one gets. No check, timing, load or draw from the seed changed.
+In the simulation of alerts, a process that started after a node had ended, or after a firewall had come up, was told which of the two it was. A real one cannot know. For [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md) it now gets the error that a real one gets. No check, timing, load or draw from the seed changed.
 
 A second reader agrees that it is as strict. The simulation now tells a restarted node less than it did, and no more than `rpc` would. The new fields decide only that error, and no check reads them or `refuses`. Both stories that set a firewall also set when it came up.
 It is still kinder than a real network in one way: a process that started before the fault always has a lifeline, even if it has never reached the node. The `mixed` runs of `make test-sim` pass with all the seeds of CI.
 
 ## Slow tests that failed by chance
 
-After [D45](bug-d45-a-lagging-listing-stops-sealing.md) we ran the slow tests many times on crowded cores. The test behind D45 was right, and is unchanged. These were wrong. None has lost a fault or an assertion.
+After [D45](bugs/d45-a-lagging-listing-stops-sealing.md) we ran the slow tests many times on crowded cores. The test behind D45 was right, and is unchanged. These were wrong. None has lost a fault or an assertion.
 
 | Test | Before | Now |
 |---|---|---|
-| `TestAnAnswerThatARecoveryLeftShortSaysSo`, `TestAClusterIsRecoveredFromAMinority` | Killed the recovered node once the partitions had their replicas | Also wait until all nodes are `up`, as the guide says ([C20](bug-c20-a-test-that-killed-the-catalogs-only-replica.md)) |
-| `TestRecoverKeepsTheSurvivorThatHasMost` | Took a saved catalog for granted after 2 s | Waits for it ([C21](bug-c21-a-test-that-slept-for-a-saved-catalog.md)) |
-| `TestARestoreGivesWhatTheSourceAnswered` | Gave sealing 25 s | First lets a backlog of periods drain ([C22](bug-c22-a-test-that-restored-before-sealing-caught-up.md)) |
-| Those that lose a machine | Deleted the nodes' state folder file by file | Move it away ([C23](bug-c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)) |
+| `TestAnAnswerThatARecoveryLeftShortSaysSo`, `TestAClusterIsRecoveredFromAMinority` | Killed the recovered node once the partitions had their replicas | Also wait until all nodes are `up`, as the guide says ([C20](bugs/c20-a-test-that-killed-the-catalogs-only-replica.md)) |
+| `TestRecoverKeepsTheSurvivorThatHasMost` | Took a saved catalog for granted after 2 s | Waits for it ([C21](bugs/c21-a-test-that-slept-for-a-saved-catalog.md)) |
+| `TestARestoreGivesWhatTheSourceAnswered` | Gave sealing 25 s | First lets a backlog of periods drain ([C22](bugs/c22-a-test-that-restored-before-sealing-caught-up.md)) |
+| Those that lose a machine | Deleted the nodes' state folder file by file | Move it away ([C23](bugs/c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)) |
 | `TestACopiedFolderDoesNotTakeAnEmptyNodeForTheOneItAwaits` | Failed once on the 503 of the node that was joining again, which is the right answer until it has | Asks each node until it has a complete answer. A short one fails the test as before, and a 503 or no connection does not |
 | `TestARecoveryFromAReplicaThatMissedAMergeKeepsWhatThatReplicaHad`, `TestARehearsalDoesNotBreakARestoreFromTheBucket` | One wait of three minutes, for a merge and then for the deletion of its inputs | One such wait for each |
 | `TestARehearsalDoesNotBreakARestoreFromTheBucket` | Took a block for sealed after 4 s | Also waits for that block |
@@ -1186,8 +1186,8 @@ The last two rows come from reading, and not from a failure. By the compactor's 
 
 ## Three causes of chance failures in `test/e2e`
 
-The hosts of the tests of stuck senders go on measuring during an upload of over half a second ([C26](bug-c26-a-slow-upload-left-a-true-gap.md)). The Prometheus that is stuck on the series limit has a flush deadline of an hour, so that it stays stuck
-([C27](bug-c27-prometheus-freed-itself.md)). `putRules` tries again after a 503 ([C28](bug-c28-a-test-did-not-retry-its-rules.md)). The faults, the waits and the pages that the tests demand are the same.
+The hosts of the tests of stuck senders go on measuring during an upload of over half a second ([C26](bugs/c26-a-slow-upload-left-a-true-gap.md)). The Prometheus that is stuck on the series limit has a flush deadline of an hour, so that it stays stuck
+([C27](bugs/c27-prometheus-freed-itself.md)). `putRules` tries again after a 503 ([C28](bugs/c28-a-test-did-not-retry-its-rules.md)). The faults, the waits and the pages that the tests demand are the same.
 
 ## A second reader's verdicts on C20 to C29
 
@@ -1207,7 +1207,7 @@ They read each change beside its test. They also ran the tests of C21 and C24, t
 | C29 | Yes. It had a data race. | Yes. No step or assertion changed. |
 | Two waits for a merge and a deletion | Yes. The compactor's schedule allows nearly all of the three minutes. | The assertions are the same. The setup may take six minutes in all, so a slower collection would show later here. |
 | The copied folder | Yes. A node that joins again may answer 503. | It was not: it had come to accept every error, also a 500. It now fails on any status but 503, and asks every 100 ms as it first did. |
-| The mark of [D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it let a missing page pass. The mark [has since been taken off](#a-hold-that-was-no-refusal). |
+| The mark of [D47](bugs/d47-no-page-after-a-hold-on-a-crowded-machine.md) | Nobody has shown that, and its page does not claim it. | No. Its steps are the same and a wrong page fails it, but it let a missing page pass. The mark [has since been taken off](#a-hold-that-was-no-refusal). |
 
 A third reader, who wrote neither change, compared the copied folder's loop with the `check` that it replaces. **It is as strict about what is promised.** Both give each node the same time, ask as often, and judge every answer of 200 alike,
 so one that is short and calls itself complete fails at once. Any status but 200 and 503 fails too. What is new is that a 503, or a request that gets no answer, is asked again, and only while the process runs and until the old deadline.
@@ -1215,13 +1215,13 @@ Neither is a wrong answer, and a node that is catching up may give both. It is l
 
 ## An alert beside the recorder of a series that is left out
 
-In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bug-w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
+In the scenario `short-inputs`, the rule `Unrecorded` now goes on with the value that was left out, by [W22's fix](bugs/w22-a-total-with-left-out-series-misses-a-breach.md). So the text of its error has changed in what the scenario expects.
 It must still show an error and send no page, and nothing else has changed.
 A second reader agrees: the scenario still compares every page and every error exactly, and `load unless each` would page if the value were not used. The suspension that the line used to show is still demanded of `High`.
 
 ## A hold that was no refusal
 
-The two tests in `test/cluster/edits_in_a_hold_slow_test.go` meant to hold their tenant by refusing its sender. But they had it answered with 400, so the hold ended by itself after 25 s ([D47](bug-d47-no-page-after-a-hold-on-a-crowded-machine.md)).
+The two tests in `test/cluster/edits_in_a_hold_slow_test.go` meant to hold their tenant by refusing its sender. But they had it answered with 400, so the hold ended by itself after 25 s ([D47](bugs/d47-no-page-after-a-hold-on-a-crowded-machine.md)).
 Their tenant now has `over_series_limit` at `retry` in place of `reject`. That makes Tidemark send `TidemarkSeriesLimit`, which is the one alert that they leave out of what they compare. The pages that they demand, the sender, the lateness and the horizon are the same.
 
 Both now also demand that the watermark is before the breach when they are about to lift the limit. `TestEditsThatFillTheCatalogInAHoldLoseNoPageAndTheCommandWaitsForRoom` waits until 28 s for that, so its hold is longer, and it has lost its mark.
@@ -1235,25 +1235,25 @@ It did suggest that a horizon's wait is owed after a 400, which happens only if 
 
 | The program is made to | The test fails with |
 |---|---|
-| Ask for no namesakes, which is [W27](bug-w27-a-renamed-group-resolves-its-successor.md) | Three resolutions in place of one |
-| Give up a revision when there is no room, which is [W25](bug-w25-an-edit-without-a-kept-revision.md) | An edit that is never refused |
-| End `rules apply` at the first refusal, which is [W34](bug-w34-a-large-apply-stops-halfway.md) | The command's exit code |
+| Ask for no namesakes, which is [W27](bugs/w27-a-renamed-group-resolves-its-successor.md) | Three resolutions in place of one |
+| Give up a revision when there is no room, which is [W25](bugs/w25-an-edit-without-a-kept-revision.md) | An edit that is never refused |
+| End `rules apply` at the first refusal, which is [W34](bugs/w34-a-large-apply-stops-halfway.md) | The command's exit code |
 
 ## A total that waits for a lost block
 
 Three tests of a lost block were given `@ end()` in a total, to keep it from being evaluated early. A second reader found them as strict as before, since it changes no result of an instant query.
-The change that needed it [has been taken out](bug-d15-lost-block-stops-a-group.md#what-failed-first), so they are as they were.
+The change that needed it [has been taken out](bugs/d15-lost-block-stops-a-group.md#what-failed-first), so they are as they were.
 
 ## The simulated witness
 
-The simulated Alertmanager that keeps silences now also says when it started, as a real one does ([W71](bug-w71-a-testimony-for-a-receiver-of-alerts.md)). No fault, time or assertion has changed.
+The simulated Alertmanager that keeps silences now also says when it started, as a real one does ([W71](bugs/w71-a-testimony-for-a-receiver-of-alerts.md)). No fault, time or assertion has changed.
 A second reader agrees. It serves its status only in the tests that turn its silences on, and their demands for a page and against one are as they were.
 
 ## The marked tests of gaps
 
-The marked tests of [W45](bug-w45-a-second-gap-replaces-the-first.md) and [W49](bug-w49-a-gap-between-groups-that-read-each-other.md) were rewritten with their fixes. A second reader found that each keeps its first case and demands more.
+The marked tests of [W45](bugs/w45-a-second-gap-replaces-the-first.md) and [W49](bugs/w49-a-gap-between-groups-that-read-each-other.md) were rewritten with their fixes. A second reader found that each keeps its first case and demands more.
 
-That of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md) now revives the catalog by the code that `recover` uses, where it had imitated that. Its first case has the same times and demand, and there are three more.
+That of [W57](bugs/w57-a-revived-catalog-forgets-a-gap.md) now revives the catalog by the code that `recover` uses, where it had imitated that. Its first case has the same times and demand, and there are three more.
 `TestARevisionIsKeptUntilItIsFinished` and the test that is now `TestARecoveredCatalogKeepsItsRevisions` demanded that a revived catalog has no revisions of a deleted group, which was the bug.
 They now demand that those are kept and dated.
 A second reader agrees with all three. W57's first case has the same rules, hole and times, and now also demands that every revision is finished. The three cases that are not marked fail if a recovery drops the revisions.
@@ -1261,11 +1261,11 @@ The catalog's two tests lost no other assertion. Dropping the revisions served t
 
 ## A bucket that is swapped
 
-Six places in the tests of `shard` give a replica another bucket by `Replace`, where they assigned a field ([C29](bug-c29-a-bucket-swapped-under-a-call.md)). Nothing else about them changed.
+Six places in the tests of `shard` give a replica another bucket by `Replace`, where they assigned a field ([C29](bugs/c29-a-bucket-swapped-under-a-call.md)). Nothing else about them changed.
 
 ## A ready node that is not yet up
 
-`TestANodeWithANewDiskIsNotReadyWhileItIsBeingFilled` demanded that a node is listed as `up` as soon as it is ready, which since L49 comes a round trip later ([C47](bug-c47-ready-a-round-trip-before-up.md)).
+`TestANodeWithANewDiskIsNotReadyWhileItIsBeingFilled` demanded that a node is listed as `up` as soon as it is ready, which since L49 comes a round trip later ([C47](bugs/c47-ready-a-round-trip-before-up.md)).
 At that moment it now demands that the node has been promoted in both groups, and is `syncing` or `up`. It still stops the next node at once and demands that a write succeeds, and then it demands `up`. Its load, faults and timing are the same.
 With the fix of L2 taken out, it fails on the promotions and on the write.
 A second reader agrees. It no longer demands `up` at the moment of readiness, which is not promised, and is as strict about what is: the write still follows the stop with no wait.
@@ -1274,12 +1274,12 @@ It passed four more times of four, all at once on three crowded cores.
 
 ## A node that is told the tenants' shares
 
-`TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` lost its mark with the fix of [N9](bug-n9-returning-tenant-paced.md). Its node still holds none of the tenant's series, and is now told the cluster's shares, as a real one is. Its load and what it demands are the same.
+`TestATenantThatComesLateToANodeWithoutItsSeriesCanWrite` lost its mark with the fix of [N9](bugs/n9-returning-tenant-paced.md). Its node still holds none of the tenant's series, and is now told the cluster's shares, as a real one is. Its load and what it demands are the same.
 A second reader agrees. The old test gave the scheduler nothing by which to tell that tenant from a flood, and the two new lines are those by which a real node is told.
 
 ## Replicas that fall silent together
 
-[An attempt at C5](bug-c5-slow-replicas-taken-for-a-cut.md#what-failed) let three tests wait 4 s for the first marked answer, where they allowed one: `TestACutIsStillMarkedWithinASecond`, `TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond` and `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond`. It also had `TestAWideProbeAsksMajoritiesFirst` wait four times as long before it counts the calls. Its author argued that promise Q2 allows the 4 s.
+[An attempt at C5](bugs/c5-slow-replicas-taken-for-a-cut.md#what-failed) let three tests wait 4 s for the first marked answer, where they allowed one: `TestACutIsStillMarkedWithinASecond`, `TestAMajorityLostInTheMiddleOfAReadIsMarkedWithinASecond` and `TestWithoutAMajorityTheAnswerIsMarkedWithinASecond`. It also had `TestAWideProbeAsksMajoritiesFirst` wait four times as long before it counts the calls. Its author argued that promise Q2 allows the 4 s.
 
 A second reader disagreed. The replacements had the same faults and a looser limit, so they were not as strict. All four tests are back as they were, and the attempt is undone.
 
@@ -1291,52 +1291,52 @@ One claim is weak: any failure of a query with `partial_response=false` satisfie
 
 ## Rescued points from different lists
 
-`TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` lost its mark with the fix of [D26](bug-d26-rescued-points-come-last.md), and now shares its steps with the marked test of what is left.
+`TestARescuedPointStandsThoughTheFollowersHaveDifferentLists` lost its mark with the fix of [D26](bugs/d26-rescued-points-come-last.md), and now shares its steps with the marked test of what is left.
 For one commit it demanded only some garbage, where it had demanded exactly the merge's two inputs. Commit 4cfbd8c9 put that back.
 A second reader agrees with it as it is now. It has the same points, adoptions and lost block, and still demands two points. It compares them with what was read before the second value was sent, where it compared them with each other, which is as strict.
 It fails without the fix, on the value after the rescue.
 
 ## Fake replicas that name their voters
 
-With the fix of [P61](bug-p61-newcomers-confirm-a-list.md), the fake replicas of the tests of `ruler` name all three nodes as voters, where they named none. No fault, time or assertion has changed.
+With the fix of [P61](bugs/p61-newcomers-confirm-a-list.md), the fake replicas of the tests of `ruler` name all three nodes as voters, where they named none. No fault, time or assertion has changed.
 A second reader agrees. A real replica names its voters, and one that names none would now say that it has no vote. With three holders that all vote, both ways to confirm a list need two answers, as the old count did, so a deposed leader alone still confirms nothing.
 These fakes have no newcomers, so only the tests of P60 and P61 cover those.
 
 ## Three cores for each fault run
 
-`make test-faults` runs one cluster for every three cores, where it ran one for each, after nearly every run failed on a busy host ([C48](bug-c48-fault-runs-starved-on-a-busy-host.md)). No run's limits, timing, workload or seed has changed, and nor has the checker.
+`make test-faults` runs one cluster for every three cores, where it ran one for each, after nearly every run failed on a busy host ([C48](bugs/c48-fault-runs-starved-on-a-busy-host.md)). No run's limits, timing, workload or seed has changed, and nor has the checker.
 A second reader agrees. Each of the 29 windows with a false page had a scrape that was still in the test when the lateness ran out, which the promise does not cover. In one, that scrape waited behind a request whose delay the record cannot place.
 Each run is judged as strictly as before. But the stage as a whole puts less load on the machine, so it is less likely to find a bug that needs starved nodes. The missed pages and stalled writes of the failed stage were not traced.
 
 ## A successor that asks for resolutions
 
-`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` lost its mark with the fix of [W27](bug-w27-a-renamed-group-resolves-its-successor.md). Its successor's dispatcher is now given the new question, as a scheduler gives it.
+`TestAResolutionThatIsOnItsWaySparesTheSuccessorsPage` lost its mark with the fix of [W27](bugs/w27-a-renamed-group-resolves-its-successor.md). Its successor's dispatcher is now given the new question, as a scheduler gives it.
 Its times and assertions are the same, and it fails if the dispatcher does not ask. It shares its steps with the marked test of what is left.
 A second reader agrees. They saw it fail without the question, and the marked test fail for the ended page.
 
 ## Merged gaps
 
-`TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bug-w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
+`TestEveryGapOfALargeGroupIsRemembered`, a marked test of [W44](bugs/w44-a-gap-is-forgotten.md), demanded 700 entries in the catalog for 700 gaps. The fix merges some, so it now demands for each of the 700 an entry that covers its metric, its span and its cause, after a save and a load.
 It has two larger cases, and demands that a metric without a hole is spared while there is room for the hashes. `TestAHoleIsRememberedByANodeWhoseCatalogLacksTwoChanges` lost its mark, and now also demands that its reader does not wait.
 A second reader agrees. The count of 700 demanded a way of storing them, and the cover of each is what a reader needs. The second test only gained a demand. Both fail without their fixes.
-For [W83](bug-w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. Another reader agrees. The old demand for the longest interval was that bug itself. Each place that uses a dropped gap's interval adds it to the end or the cause, and the helper still demands both of those by themselves too.
-`TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` and `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` only lost their marks, with fixes of [W81](bug-w81-a-failing-recorder-moves.md) and [W25](bug-w25-an-edit-without-a-kept-revision.md).
-So did `TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot`, with one of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). For that, the helper `reviveCatalog` now gives its copy a cluster version and a number of partitions. A second reader agrees: a real copy has both, the helper still goes through `Restarted`, and no assertion changed. The test pages falsely without the waiting.
+For [W83](bugs/w83-a-merged-gap-takes-the-longest-interval.md), that reader changed the cover: it compares the end and the cause each with the interval added, as readers do, where it compared the intervals alone. Another reader agrees. The old demand for the longest interval was that bug itself. Each place that uses a dropped gap's interval adds it to the end or the cause, and the helper still demands both of those by themselves too.
+`TestNoReaderGoesByTheShortLastPointsOfARecorderWhoseSuccessorFails` and `TestAGroupThatNeverRanPagesThoughItIsDeletedAndTheCatalogIsRevived` only lost their marks, with fixes of [W81](bugs/w81-a-failing-recorder-moves.md) and [W25](bugs/w25-an-edit-without-a-kept-revision.md).
+So did `TestAReaderThatOutlastsARecoveryWaitsForTheGapOfARecorderThatDidNot`, with one of [W57](bugs/w57-a-revived-catalog-forgets-a-gap.md). For that, the helper `reviveCatalog` now gives its copy a cluster version and a number of partitions. A second reader agrees: a real copy has both, the helper still goes through `Restarted`, and no assertion changed. The test pages falsely without the waiting.
 
 ## Exemplars in one entry
 
-`TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bug-d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were.
+`TestManyExemplarsAreStoredWhereCommitsAreSlow` was the marked test of [D37](bugs/d37-exemplars-behind-slow-commits.md). `Store` has a new argument, the memory that its caller has set aside, and the test passes `MemoryToStore` as an intake with room does. Its sizes, times and assertions are as they were.
 
-A second reader found it as strict as before. But the fix was taken back for [Z35](bug-z35-one-entry-of-exemplars-blocked-a-link.md), so the test has its old form and its mark again, and the two tests of the single entry are gone.
+A second reader found it as strict as before. But the fix was taken back for [Z35](bugs/z35-one-entry-of-exemplars-blocked-a-link.md), so the test has its old form and its mark again, and the two tests of the single entry are gone.
 
 ## An edit of which no revision is kept
 
-`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` lost its mark with a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), and shares its steps with the marked test of what is left. Its times and its demand are the same.
+`TestAnEditDuringAHoldLosesNoPageEvenIfNoRevisionIsKept` lost its mark with a fix of [W25](bugs/w25-an-edit-without-a-kept-revision.md), and shares its steps with the marked test of what is left. Its times and its demand are the same.
 It has a second host, which stays below both of its thresholds. A second reader agrees: only the first host can make its page, and it fails without the fix.
 
 ## Former voters and a list
 
-The marked test of [P62](bug-p62-former-voters-confirm-a-list.md) had two of three voters miss every change of membership, with no restart. The log cannot reach that state, since it begins no change before a majority knows of the last, and queries rest on the same rule.
+The marked test of [P62](bugs/p62-former-voters-confirm-a-list.md) had two of three voters miss every change of membership, with no restart. The log cannot reach that state, since it begins no change before a majority knows of the last, and queries rest on the same rule.
 `TestADeposedLeaderAndAFormerVoterConfirmNoList` keeps its holders, its deposed leader and its demand. The follower now either knows of the first change, or has forgotten it in a restart. Two more cases add a present voter. All five fail without the fix.
 Its fake replicas, which the tests of P60 and P61 share, now say that they have caught up.
 
@@ -1344,7 +1344,7 @@ A second reader agrees. `reconcileMembers` proposes no change until a majority h
 
 ## A restored process that is killed at once
 
-The marked test of [L12](bug-l12-a-node-that-began-alone.md) kept the peers file hidden until the node had been killed, and put the old note back after the only write. That stood for a process that had not yet read the file, but it also undid whatever a node could do before a write.
+The marked test of [L12](bugs/l12-a-node-that-began-alone.md) kept the peers file hidden until the node had been killed, and put the old note back after the only write. That stood for a process that had not yet read the file, but it also undid whatever a node could do before a write.
 `TestARestoredProcessThatIsKilledAtOnceKeepsItsWrites` has the same steps and the same demand. It shows the file, as a restored process has it from its first moment, and then writes once more and kills the node at once.
 Without the fix it fails unless the periodic read falls between those steps, so a test in `internal/server` has the same case without that read.
 `TestALoneNodeStopsThoughItsPeersFileHangs` only shares its pipe with a new test.
@@ -1354,7 +1354,7 @@ So the old test is back, unchanged and with its mark, as `TestARestoredProcessTh
 
 ## A restored process and the mark of its folder
 
-`TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` lost its mark with a fix of [L12](bug-l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file). A lone node now writes to its folder for state, so the real folder could no longer be renamed into that place. It is now put there by a link, as a mount would cover what is below it.
+`TestARestoredProcessThatNeverSeesItsPeersFileKeepsItsWrites` lost its mark with a fix of [L12](bugs/l12-a-node-that-began-alone.md#a-restored-process-that-never-sees-its-peers-file). A lone node now writes to its folder for state, so the real folder could no longer be renamed into that place. It is now put there by a link, as a mount would cover what is below it.
 The first case has the old steps and the old demand. In a second, the process sees its folder until it is restored. Both fail if marks are not compared.
 The two tests that share its helper now start the process with the folder for state from before the growth, where it had none. With none, the fix would let them pass whatever the process did. Two tests in `internal/server` set the mark that their node would have.
 
@@ -1362,7 +1362,7 @@ A second reader agrees. The first case has the old steps, and all keep the old d
 
 ## A disk without a mark
 
-`TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark` demanded that a disk without a mark be discarded, though its log ends where no run did. A restored process of such a build leaves the same disk with acknowledged writes on it, which promise O5 says are kept ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md)).
+`TestAFirstNodeRejoinsFromARunningCopyOfABuildThatLeftNoMark` demanded that a disk without a mark be discarded, though its log ends where no run did. A restored process of such a build leaves the same disk with acknowledged writes on it, which promise O5 says are kept ([L97](bugs/l97-an-earlier-builds-copy-had-no-mark.md)).
 `TestARestoredProcessOfABuildThatLeftNoMarkKeepsItsWrites` takes its place, with the opposite demand. The end of `requireRestoredProcessKeepsWrites` became `requireDiskKept`, with the same steps.
 
 A second reader agrees that the new test is right, and that both cannot pass. But the old one was not wrong, since promise G18 demands what it did. So it is back with its steps and its demand, marked for L97. It first reads the node's verdict in its log, so that it fails at once.
@@ -1370,22 +1370,22 @@ Another reader agrees. It has the steps and the last demand that it had at 75586
 
 ## A copy and the records of deletions
 
-`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bug-l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.
+`TestACopyOfTheClusterLeavesTheOriginalsDeletionsInTheBucket` lost its mark with the fix of [L70](bugs/l70-a-recovery-repeats-a-copys-deletions.md). It has the same deletion, addresses and demands. Each leader now renews a real claim and takes turns for two minutes, where it took one turn, since the fix goes by that claim.
 The leader of `TestTheBucketComesToHaveTheDeletionsOfTheCatalog` is told that it may delete.
 
 A second reader agrees. One turn would pass only because a new claim allows nothing for 40 s, so two minutes are stricter. The test fails if the leader ignores its claim.
 
 ## A recorder that a revived catalog never had
 
-`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bug-w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. A second reader agrees. The hole is still within the reader's range, and it fails without either the former gaps or their handover.
+`TestAHoleIsRememberedThoughTheRevivedCatalogNeverHadItsRecorder` lost its mark with a fix of [W57](bugs/w57-a-revived-catalog-forgets-a-gap.md). It gained a restart and a second case, in which the group is deleted first, so its recovery comes 400 s later. A second reader agrees. The hole is still within the reader's range, and it fails without either the former gaps or their handover.
 
 ## A total that still cannot be evaluated early
 
-Since [D15](bug-d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` fires while its group waits for a block. Two tests of `internal/ruler/lost_block_test.go` used it to show whether the group waits, so theirs is now `sum(each @ end()) > 5`, which has the same values and is never evaluated early.
+Since [D15](bugs/d15-lost-block-stops-a-group.md) was narrowed, `sum(each) > 5` fires while its group waits for a block. Two tests of `internal/ruler/lost_block_test.go` used it to show whether the group waits, so theirs is now `sum(each @ end()) > 5`, which has the same values and is never evaluated early.
 The marked test keeps the plain sum, and has lost its mark. No time or assertion has changed.
 A second reader agrees. With the plain sum, an early pass could page where those tests mean to show that the group goes on. In a group's own window, `@ end()` is that window.
 
-The early totals were then taken out, for [W95](bug-w95-a-late-write-hides-a-deletion.md). So those two tests have their plain sum again, and the marked test its mark, just as before.
+The early totals were then taken out, for [W95](bugs/w95-a-late-write-hides-a-deletion.md). So those two tests have their plain sum again, and the marked test its mark, just as before.
 Four tests that had come with the early totals, and demanded an early total, went with them: `TestTotalsBesideALostBlockPageOnlyForWhatIsTrue`, `TestTotalsBesideALostBlockPageAsTheyWouldWithoutTheLoss`,
 `TestATotalBesideALostBlockDoesNotPageForADeletionWithinAPass` and, on real nodes, `TestATotalPagesWhileAnotherAlertOfItsGroupWaitsForALostBlock`.
 
@@ -1394,7 +1394,7 @@ But the first two also demanded that no page is false, and that every true one c
 
 ## A change of bucket outlasts a restart
 
-`TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bug-d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same.
+`TestANodeKnowsThatItLastRanWithAnotherBucket` demanded that a node's second run with a new `--bucket` know of no change. That was a gap of [D27](bugs/d27-majority-with-a-copy-of-the-bucket.md). As `TestANodeKnowsThatItHasRunWithAnotherBucket` it now demands the opposite, and that the nodes which have followed are remembered until the next change. Its other assertions are the same.
 
 A second reader agrees. The old assertion demanded the gap itself, since a node that forgets the change drops its copies while a replica is silent. What it guarded, that the waiting ends, is still checked by `TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered`. The new one failed with the change forgotten at a restart.
 
@@ -1406,11 +1406,11 @@ A second reader agrees. It keeps every step and demand, adds two, and failed for
 
 ## A pointer that can never be read
 
-Two tests of [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) became the helpers `goBackWithoutThePointer` and `salvageWithoutThePointer`, which the marked tests of D59 and D60 share.
+Two tests of [P63](bugs/p63-an-unreadable-pointer-stops-sealing.md) became the helpers `goBackWithoutThePointer` and `salvageWithoutThePointer`, which the marked tests of D59 and D60 share.
 A second reader agrees. The first only names the cluster version. The second gains a bucket that can lag, which passes everything through until it is frozen, and the old test never freezes it. No step or demand is gone.
 
-With the first fix of [D59](bug-d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demanded the doubt at cluster version 6 too, where it had demanded that there be none.
-A second reader disagreed. The old demand was right: it kept a new format from the last release, which misread it ([D62](bug-d62-a-doubt-that-an-older-release-misread.md)). The test is as it was before.
+With the first fix of [D59](bugs/d59-a-block-in-doubt.md), `TestANewLeaderMendsAPointerThatCanNeverBeReadAndCollectsDeletedPoints` demanded the doubt at cluster version 6 too, where it had demanded that there be none.
+A second reader disagreed. The old demand was right: it kept a new format from the last release, which misread it ([D62](bugs/d62-a-doubt-that-an-older-release-misread.md)). The test is as it was before.
 
 With that, `goBackWithoutThePointer` gained a follower, which collects in two new tests. The two older tests keep every step and demand.
 A second reader agrees. The same replica collects in those two, and each still fails without its fix: one if the leader does not remember its doubt, and the other if the list does not record it.
@@ -1418,16 +1418,16 @@ A second reader agrees. The same replica collects in those two, and each still f
 
 ## Milestones
 
-The fix of [D61](bug-d61-a-stale-leader-sets-the-pointer-back.md) adds objects to the bucket. Two checks in `internal/shard` that nothing else is left there now allow for the last list's own milestones, and for no other: the end of the simulation in `history_test.go`, and `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead`, which also lost its mark.
+The fix of [D61](bugs/d61-a-stale-leader-sets-the-pointer-back.md) adds objects to the bucket. Two checks in `internal/shard` that nothing else is left there now allow for the last list's own milestones, and for no other: the end of the simulation in `history_test.go`, and `TestAnUploadThatTheLogNeverAcceptedIsCollectedThoughThePointerCanNeverBeRead`, which also lost its mark.
 
 With milestones an unreadable `latest` leaves no doubt. So the tests of a doubt in `unreadable_pointer_test.go` now set the cluster version for every replica, where they set it for one or for none. Those that use `missAMergeInDoubt` run at version 7. Those that use `goBackWithoutThePointer`, `salvageWithoutThePointer` or `saveAsAStaleLeader`, and were not marked, run at versions 7 and 8. No demand has changed.
 
 A second reader agrees. Both checks leave out only the names that the last list must keep, so a milestone or a block that is left behind still fails them. Each test that was moved to version 7 needs a doubt, and those of `missAMergeInDoubt` also pass at version 8, except the one that demands that a deletion waits. `TestAWholeRescueStandsAgainstABlockThatBeganBeforeAnUpgrade` only shares a helper now.
-With the fix of [D69](bug-d69-an-unread-milestone-counts-as-absent.md), the restore's test of milestones moved into a helper and gained a second bucket. It demands the same. Another second reader agrees: the objects, the empty listing and both demands are unchanged, and the first bucket answers as the old one did.
+With the fix of [D69](bugs/d69-an-unread-milestone-counts-as-absent.md), the restore's test of milestones moved into a helper and gained a second bucket. It demands the same. Another second reader agrees: the objects, the empty listing and both demands are unchanged, and the first bucket answers as the old one did.
 
 ## A restart beside a dead node, and a list
 
-`TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bug-p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.
+`TestARestartMarksNoList` demanded that a list be confirmed by one replica and one that is starting, while the third is silent. That is [P69](bugs/p69-a-starting-replica-confirms-a-list.md) itself: the silent and the starting one may have committed a window that neither answer has. Promise Q1 covers one failed node, and this has two.
 The test now demands that a restart of any one of three marks no list, and that none is marked beside a dead node once the replica has caught up. The old case is in `TestAReplicaThatHasNotCaughtUpSinceItsStartConfirmsNoList`, with the opposite demand.
 The fake replicas of the package's other tests now say that they have caught up, which they never did.
 
@@ -1435,33 +1435,33 @@ A second reader agrees. The old case had a dead node and one whose position does
 
 ## More places for routes, and horizons of over an hour
 
-The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, in place of 256 ([H30](bug-h30-a-tenant-with-many-routes-is-late.md)). They demand the same. The simulation's test with 256 hosts is as it was, and has a twin with 4,096.
+The tests of `heartbeat/ingress` that go by `maxRoutes` now play 4,096 places, in place of 256 ([H30](bugs/h30-a-tenant-with-many-routes-is-late.md)). They demand the same. The simulation's test with 256 hosts is as it was, and has a twin with 4,096.
 `TestASenderWithAHorizonOfOverAnHourIsAwaitedForAllOfIt` lost its mark, and now also demands that the wait ends. `TestASenderWithALongHorizonIsAwaitedThroughFailuresAsFarApart` has a third horizon, of 4,000 s.
 
-A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
+A second reader agrees. No demand is gone, and both tests of horizons fail without the fix. The twin with 4,096 hosts fails if a tenant without a place is not held. They also read the marked test of [Z34](bugs/z34-a-stream-of-deletions-shuts-out-a-slow-write.md), whose loop became `postUntilTaken` with the same limit and the same pause.
 
 ## Notes of delivered pages, and removed groups
 
-`TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bug-w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
+`TestAPartitionThatIsResetRepeatsNoOldPage` lost its mark with the fix of [W91](bugs/w91-a-reset-partition-repeats-old-pages.md), and its steps for the reset moved into a helper. Its times and its demand are the same.
 A second reader agrees with that, but undid the fix, so the test has its mark again. The tests of the notes went with them, as did the marked test of the last minutes, which this one covers. Those that demand an owed page are now in `reset_test.go`, without their demand that no old page is repeated.
 Another reader agrees with the undoing, since a lost page is worse than a repeated one. The two tests that moved keep their times, seeds and demands for owed pages, and the marked test keeps the other demand. Of those that went, `TestAPartitionThatIsResetTakesUpTheAlertsThatWereUnderWay` also demanded an owed page and a resolution, which need no notes. It is back with those demands, and passes.
 A further reader compared it with the test that went, and agrees. Its cases, points and times are the same. It lacks only the demands that no other page comes, which are the bug that the marked test shows.
 
-With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), the nodes of the ruler's simulated world restart from a snapshot that lists the removed groups. A second reader agrees: that world plays the newest cluster version, whose real nodes write that snapshot, and no test's times or demands changed.
+With a fix of [W25](bugs/w25-an-edit-without-a-kept-revision.md), the nodes of the ruler's simulated world restart from a snapshot that lists the removed groups. A second reader agrees: that world plays the newest cluster version, whose real nodes write that snapshot, and no test's times or demands changed.
 The old format is left to `TestNoRemovedGroupPassesForOneThatNeverRan`, and to a marked test of W25.
 
 ## A late page whose routes are asked for ahead
 
-`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` lost its mark with the fix of [W23](bug-w23-a-long-group-interval-outside.md). Its group used to evaluate one window at the start of the breach and the next at its end, an hour later.
+`TestAPageThatBeganLateDoesNotOutlastItsSilenceWhileItsRoutesAreAskedFor` lost its mark with the fix of [W23](bugs/w23-a-long-group-interval-outside.md). Its group used to evaluate one window at the start of the breach and the next at its end, an hour later.
 It now evaluates one every ten seconds, as a group that has caught up does, because the dispatcher tells a late page by its group's last window. The silence now ends after 10 s, where it was 30 s, and there are two more cases.
 
-A second reader does not agree that the old test was wrong. Its history is that of a group with an interval of an hour, and it still failed with the fix, which is [W106](bug-w106-a-long-interval-hides-a-late-page.md).
+A second reader does not agree that the old test was wrong. Its history is that of a group with an interval of an hour, and it still failed with the fix, which is [W106](bugs/w106-a-long-interval-hides-a-late-page.md).
 The new test is stricter for short intervals, but did not cover that. So the old one is back beside it, unchanged but for its name, as `TestALatePageOfAGroupWithALongIntervalDoesNotOutlastItsSilence`.
 Another reader compared it with the test at 755861b2, and agrees. Only the name and the mark differ, and it passes.
 
 ## Askers without an age
 
-With the fix of [W117](bug-w117-a-jump-of-time-forgets-the-askers.md), no date ends an asker. So `TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns` no longer demands that one is gone after a minute. It demands that a much later date removes no other asker, and that `over` removes only the one that it names.
+With the fix of [W117](bugs/w117-a-jump-of-time-forgets-the-askers.md), no date ends an asker. So `TestASnapshotKeepsTheLatestAskersAndTheCheckedTurns` no longer demands that one is gone after a minute. It demands that a much later date removes no other asker, and that `over` removes only the one that it names.
 That askers do go is now shown by `TestAnAskerIsForgottenOnceItsLastResolutionCanNoLongerBeOnItsWay`. `TestAClockThatIsAheadMakesNoLeaderForgetWhoHasAskedForNamesakes` reads them by the new method, and
 the body of `TestASuccessorsPageDoesNotOvertakeAResolutionThatItsNewLeaderHasNotHeardOf` has become a helper. Both assert what they did.
 
@@ -1490,13 +1490,13 @@ Another reader agrees with these conditions. Each is joined to the old ones by "
 
 ## Losses that are remembered, late witnesses, and a table of checkers
 
-The two marked tests of long horizons in `watermark` ([F14](bug-f14-failure-at-every-try.md)) now play cluster version 8, which the fix needs, and also demand that the wait ends. `TestAWitnessThatAnswersLateIsStillHeard` only lost its mark.
-The tests of `heartbeat/ingress` ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)) went by the bounds of two lists that are gone, and now name the same 4,096 themselves. One checked the length of the list of writers, and checks the number of routes in its place.
+The two marked tests of long horizons in `watermark` ([F14](bugs/f14-failure-at-every-try.md)) now play cluster version 8, which the fix needs, and also demand that the wait ends. `TestAWitnessThatAnswersLateIsStillHeard` only lost its mark.
+The tests of `heartbeat/ingress` ([F25](bugs/f25-strangers-kept-a-load-balancer-from-being-followed.md)) went by the bounds of two lists that are gone, and now name the same 4,096 themselves. One checked the length of the list of writers, and checks the number of routes in its place.
 
 A second reader agrees with all of these. The two tests of long horizons keep their stories and their demands, and version 7 cannot meet those without replicas drifting apart. The bound on routes is the only one left for the test of writers to check.
 
-That reader made two changes. `TestASenderIsAwaitedThroughShortOutagesInARow` demanded a wait of 150 minutes with the default horizon, and now demands 70. The rest is still demanded by the marked `TestASenderIsAwaitedThroughHoursOfShortOutages`, since to meet it lost a page ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)).
-And three stories of the simulation had dropped some tenants' rules so that their seeds would replay. The cause is [mended](bug-p14-sender-keeps-to-a-cut-off-node.md#how-it-was-attacked), and they keep all rules now.
+That reader made two changes. `TestASenderIsAwaitedThroughShortOutagesInARow` demanded a wait of 150 minutes with the default horizon, and now demands 70. The rest is still demanded by the marked `TestASenderIsAwaitedThroughHoursOfShortOutages`, since to meet it lost a page ([F36](bugs/f36-short-outages-held-every-tenant-for-good.md)).
+And three stories of the simulation had dropped some tenants' rules so that their seeds would replay. The cause is [mended](bugs/p14-sender-keeps-to-a-cut-off-node.md#how-it-was-attacked), and they keep all rules now.
 
 A further reader agrees with both. The old demand of 150 minutes and the dead host's page have the same log, so no program can meet both. The marked test keeps its story and its demand for the watermark, which never goes back. The shorter one still goes past version 7's hour, and the case with a long horizon is unchanged. The three stories only gained rules to check, and passed and replayed in two runs each.
 That reader changed one call in `TestLeavingOutLikeLossesChangesNoResult`, for a method that moved. It demands the same.
@@ -1504,7 +1504,7 @@ Another reader agrees. The test still compares each loss with every later one, a
 
 ## Earlier builds and a list
 
-With the fix of [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership.
+With the fix of [P72](bugs/p72-an-earlier-builds-answer-confirms-a-list.md), no answer to a list is counted without its membership.
 
 - `TestAnEarlierBuildsLeaderAndAFormerVoterConfirmNoList` and `TestAnEarlierBuildsLeaderAndTwoFormerVotersConfirmNoList` handed such answers straight to the count. Their cases, on both sides, are now among those of `TestAMinorityWithAnEarlierBuildConfirmsNoList` and `TestAMajorityWithAnEarlierBuildConfirmsAList`, which ask over a network and do not choose the order of the answers.
 - The model in `list_model_test.go` still tries two orders. An earlier build now differs there only while it is starting, and both of its tests have lost their exceptions for one.
@@ -1515,25 +1515,25 @@ The model demands more than it did, and the four answers are now those that a no
 
 ## A pair's wrong clocks
 
-The bound of P32 was [taken out again](bug-q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own.
+The bound of P32 was [taken out again](bugs/q52-a-bound-on-rates-put-ratios-off.md). `TestAPairsRateIsEvenThoughItsClocksDiffer` has its mark back, and `TestAPairsRateIsEvenWhereverItsHalvesOverlap`, which came with the bound, went with it. `TestAPairWhoseHalvesBothMissAScrapeIsNoWorseThanOneServerThatDoes` now has true clocks. Its histories with wrong ones are unchanged in a marked test of their own.
 
 A second reader agrees. The bound turned an error of a few percent into false pages, so the old bug was not the worse. The first test is as it was before the bound. The split one draws the same random numbers in both halves, and the marked half has the old clocks and demands.
 The test that went demanded what the marked one does, for more offsets and more exactly. The tests of pairs pass.
 
 ## A write on its way to a later tenant
 
-`TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant` lost its mark with the leader's question of [P11](bug-p11-request-outlives-tenant.md). It has the same times and demand, and also demands the 503. A marked twin plays an intake of 0.1.0.
+`TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant` lost its mark with the leader's question of [P11](bugs/p11-request-outlives-tenant.md). It has the same times and demand, and also demands the 503. A marked twin plays an intake of 0.1.0.
 A second reader agrees: the steps only moved into helpers, the twin keeps the old demand for what is left, and the test fails without the question.
 
 ## Deleting a held group before an upgrade is finalized
 
-With a fix of [W25](bug-w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable.
+With a fix of [W25](bugs/w25-an-edit-without-a-kept-revision.md), `TestAHeldGroupCannotBeEditedUntilTheUpgradeIsFinalized` lost the case which demanded 202 for such a deletion, since that lost the group's waiting pages. `TestAHeldGroupIsDeletedOnlyByForceUntilTheUpgradeIsFinalized` demands 503 there, and 202 with `force=true`, so a group must still be removable.
 
 A second reader agrees. The old case demanded the very answer that lost the pages. The new test has the same held group, for the group and for its namespace, and also checks that a refused deletion leaves the group and that a taken one removes it. The eight other cases are unchanged.
 
 ## A host that is silent through a run of restarts
 
-`disturbed` demanded that no window be more than a horizon and one evaluation late in a rolling restart, however long that went on. For a tenant with a host that stopped with a restart, that demands the false page of [F14](bug-f14-failure-at-every-try.md) ([C57](bug-c57-late-pages-in-a-long-upgrade.md)).
+`disturbed` demanded that no window be more than a horizon and one evaluation late in a rolling restart, however long that went on. For a tenant with a host that stopped with a restart, that demands the false page of [F14](bugs/f14-failure-at-every-try.md) ([C57](bugs/c57-late-pages-in-a-long-upgrade.md)).
 For such a tenant alone, the same time now counts from the last restart in a row that found the host silent. Every other window has the old limit, and the old forgeries are unchanged. So are the seeds, the load and the timing.
 
 A second reader finds that **the old limit was wrong, and that the new one was too loose.** They tightened it.
@@ -1551,12 +1551,12 @@ Another reader agrees with the tightening. The new forgery gets past the earlier
 
 ## Slow dashboards that end the search
 
-`TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp`, the marked test of [C53](bug-c53-dashboards-as-a-node-catches-up.md), stops asking after a query of 5 s, so that a busy machine cannot make it time out.
+`TestDashboardsStayFastWhileANodeOnTheSameCoresCatchesUp`, the marked test of [C53](bugs/c53-dashboards-as-a-node-catches-up.md), stops asking after a query of 5 s, so that a busy machine cannot make it time out.
 
 A second reader agrees, by reading. The limit is still 200 ms, so a round that stops early has already failed, and every round that passes still has its twenty queries. The round before the node wakes only gives a figure for the message. The load is unchanged.
 
 ## A missing milestone that cannot be looked up
 
-`TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp` was the marked test of [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md). It failed the lookup of milestone 16, and accepted an error or the latest list. With the fix it fails each of 32 milestones in turn, and demands the latest list, no other, and no error.
+`TestARestoreFindsTheLatestListThoughAMissingMilestoneCannotBeLookedUp` was the marked test of [D79](bugs/d79-a-missing-milestone-is-taken-to-be-there.md). It failed the lookup of milestone 16, and accepted an error or the latest list. With the fix it fails each of 32 milestones in turn, and demands the latest list, no other, and no error.
 
 A second reader agrees that it is stricter. Milestone 16 is among the 32, with the same bucket and the same error, and whatever passes now would have passed before. It fails without the fix.

@@ -39,7 +39,7 @@ and lateness was 1 s, so a healthy watermark is about 2 s old. Each figure is th
 | 600 connections with 140 kB of headers, on 2 GiB | 5.9 s | Parsing took the processors. Long headers are now read slowly while there are many strangers. | 3.1 s |
 
 A full accept queue is a real trade-off, because the kernel may then be dropping real senders that nobody sees. Freezing is safe, but gives a stranger the switch. So the node looks at who opened the recent connections.
-If many tenants did, it is overloaded and sends no heartbeat, as before. If one did, that tenant is held. If strangers did, nothing is, unless [the queue stays full](bug-h18-a-full-accept-queue.md).
+If many tenants did, it is overloaded and sends no heartbeat, as before. If one did, that tenant is held. If strangers did, nothing is, unless [the queue stays full](bugs/h18-a-full-accept-queue.md).
 
 **Still open.** During such floods a new connection waited for up to 2.5 s, and one of 28 requests timed out after 5 s. With TLS, 3,000 reconnecting clients with long headers still used up the processors and froze the watermarks;
 that was measured before long headers were slowed, but on a node of that size TLS hides them until they are refused anyway. Both need a limit on the rate of connections in front of the node, though [handshakes from one address](second-attack.md#handshakes) have since been limited.

@@ -61,15 +61,15 @@ For the cores and for write p50 and p99, every new run was above every old one.
 
 This list comes from the bugs' pages, not from a profile, and other fixes lie between the two commits too.
 
-- **Taking a write.** [X5](bug-x5-decoding-without-a-bound.md) takes one more lock, twice. [K2](bug-k2-good-points-rejected.md) makes two comparisons. [L6](bug-l6-later-tenant.md) makes three small allocations, and adds four bytes or a few more to each batch in the log.
-- **Forwarding it.** [Z19](bug-z19-abandoned-write.md) makes a system call, under the forwarder's lock, each time that some of a write's batches are sent. With [L5](bug-l5-late-copies.md), every entry of points takes a lock and reads the term.
-- **New series.** With [X1](bug-x1-labels-counted-too-low.md), a leader hashes each label once more.
-- **Replication.** [P3](bug-p3-old-disk-forks-the-log.md) adds 9 to 17 bytes to each batch of messages, and an idle node syncs its log about twice a second. [F2](bug-f2-waits-ended-on-a-timer.md) adds fields to ticks, heartbeats, snapshots and outlooks.
-- **Blocks.** With [S1](bug-s1-long-labels-in-blocks.md), a tenant's labels or postings of over 16 MiB are written to the disk once more.
+- **Taking a write.** [X5](bugs/x5-decoding-without-a-bound.md) takes one more lock, twice. [K2](bugs/k2-good-points-rejected.md) makes two comparisons. [L6](bugs/l6-later-tenant.md) makes three small allocations, and adds four bytes or a few more to each batch in the log.
+- **Forwarding it.** [Z19](bugs/z19-abandoned-write.md) makes a system call, under the forwarder's lock, each time that some of a write's batches are sent. With [L5](bugs/l5-late-copies.md), every entry of points takes a lock and reads the term.
+- **New series.** With [X1](bugs/x1-labels-counted-too-low.md), a leader hashes each label once more.
+- **Replication.** [P3](bugs/p3-old-disk-forks-the-log.md) adds 9 to 17 bytes to each batch of messages, and an idle node syncs its log about twice a second. [F2](bugs/f2-waits-ended-on-a-timer.md) adds fields to ticks, heartbeats, snapshots and outlooks.
+- **Blocks.** With [S1](bugs/s1-long-labels-in-blocks.md), a tenant's labels or postings of over 16 MiB are written to the disk once more.
 
 ### Not measured
 
-These runs had no faults, no overload and no starved start. So they say nothing about the longer waits for pages of F2 and [Q4](bug-q4-pair-pages-for-one-half.md), the connections that [C4](bug-c4-senders-that-ignore-retry-after.md) keeps busy in an overload, P3's waits at a restart, or the case of [C6](bug-c6-starved-start.md).
+These runs had no faults, no overload and no starved start. So they say nothing about the longer waits for pages of F2 and [Q4](bugs/q4-pair-pages-for-one-half.md), the connections that [C4](bugs/c4-senders-that-ignore-retry-after.md) keeps busy in an overload, P3's waits at a restart, or the case of [C6](bugs/c6-starved-start.md).
 
 ## The second batch
 
@@ -113,17 +113,17 @@ In the other four runs, both new ones were above both old ones in the cores, in 
 
 This list comes from "What it cost" on the bugs' pages, not from a profile.
 
-- **Taking a write.** [C7](bug-c7-kept-back-after-a-long-wait.md) makes one more system call for each refusal that may be kept back. By the pages, an ordinary write that is accepted does no more work.
-- **The log.** With [L19](bug-l19-volume-saved-as-a-node-left.md), a node writes 85 bytes five times a second, with no sync.
-- **Queries.** [X26](bug-x26-a-panic-keeps-a-lock.md) and [X28](bug-x28-an-index-listing-keeps-its-lock.md) make one deferred call for each stride of series. With [P23](bug-p23-expired-points-in-an-election.md), a query that reaches the retention takes one more round of calls if the catalog is away.
-- **Rules.** [X19](bug-x19-a-crash-repeats-itself.md) names and labels each evaluation, which took about half a microsecond and 8 allocations. [X29](bug-x29-another-nodes-rule-crashes-again.md) hashes and labels a rule's requests to other nodes. With [H17](bug-h17-a-sender-that-is-always-late.md), a tenant with a sender that is always late has its other alerts evaluated early, which takes more processor time.
-- **Watermarks.** With [H15](bug-h15-a-sample-of-tenants-that-have-left.md), an observer follows up to 160 tenants, where it followed 32. [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) and [F18](bug-f18-a-host-that-died-with-a-node-never-paged.md) add fields to snapshots, and F18 adds one to ticks and an idle connection between nodes.
-- **Blocks and the catalog.** [D13](bug-d13-a-copy-of-the-bucket.md) makes a call to each other replica for each new block, and [D27](bug-d27-majority-with-a-copy-of-the-bucket.md) one for each copy that is dropped. With a bucket, [D21](bug-d21-busy-copy-overwrites-the-catalog.md) changes the catalog up to once more in ten seconds.
+- **Taking a write.** [C7](bugs/c7-kept-back-after-a-long-wait.md) makes one more system call for each refusal that may be kept back. By the pages, an ordinary write that is accepted does no more work.
+- **The log.** With [L19](bugs/l19-volume-saved-as-a-node-left.md), a node writes 85 bytes five times a second, with no sync.
+- **Queries.** [X26](bugs/x26-a-panic-keeps-a-lock.md) and [X28](bugs/x28-an-index-listing-keeps-its-lock.md) make one deferred call for each stride of series. With [P23](bugs/p23-expired-points-in-an-election.md), a query that reaches the retention takes one more round of calls if the catalog is away.
+- **Rules.** [X19](bugs/x19-a-crash-repeats-itself.md) names and labels each evaluation, which took about half a microsecond and 8 allocations. [X29](bugs/x29-another-nodes-rule-crashes-again.md) hashes and labels a rule's requests to other nodes. With [H17](bugs/h17-a-sender-that-is-always-late.md), a tenant with a sender that is always late has its other alerts evaluated early, which takes more processor time.
+- **Watermarks.** With [H15](bugs/h15-a-sample-of-tenants-that-have-left.md), an observer follows up to 160 tenants, where it followed 32. [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md) and [F18](bugs/f18-a-host-that-died-with-a-node-never-paged.md) add fields to snapshots, and F18 adds one to ticks and an idle connection between nodes.
+- **Blocks and the catalog.** [D13](bugs/d13-a-copy-of-the-bucket.md) makes a call to each other replica for each new block, and [D27](bugs/d27-majority-with-a-copy-of-the-bucket.md) one for each copy that is dropped. With a bucket, [D21](bugs/d21-busy-copy-overwrites-the-catalog.md) changes the catalog up to once more in ten seconds.
 
 ### What these runs leave out
 
-They had no faults, no overload, no restart and no pairs of senders. So they say nothing about the later pages of [F13](bug-f13-short-absence-short-wait.md), [F14](bug-f14-failure-at-every-try.md), P14 and H17, P14's counting of series while a node is lost, C7's refusals, or the second reading of a pair with [Q17](bug-q17-flaky-half-counts-extra.md).
-Nor do they cover the floods of handshakes of [X17](bug-x17-throttled-with-a-stranger.md), a restore, a recovery or an upgrade. Each run's steady minute is too short to judge the work on blocks.
+They had no faults, no overload, no restart and no pairs of senders. So they say nothing about the later pages of [F13](bugs/f13-short-absence-short-wait.md), [F14](bugs/f14-failure-at-every-try.md), P14 and H17, P14's counting of series while a node is lost, C7's refusals, or the second reading of a pair with [Q17](bugs/q17-flaky-half-counts-extra.md).
+Nor do they cover the floods of handshakes of [X17](bugs/x17-throttled-with-a-stranger.md), a restore, a recovery or an upgrade. Each run's steady minute is too short to judge the work on blocks.
 
 ## The third batch
 
@@ -154,7 +154,7 @@ The medians went from 27.4 ms to 28.1 for dashboard p99, from 73.4 ms to 73.8 fo
 | 6 | after | 3.6 | 24.7 | 42.6 | 73.7 | 90.6 | 4.36 | 7.13 | 19 s |
 
 No new median in this table lies above its old range. In each run, none of 5,012 answers was wrong, all 29 pages came, and none was false.
-The runs had no faults, no pairs of senders, no deltas and no exemplars. So they say nothing about what the fixes of [Y9](bug-y9-deltas-of-one-series.md), [P32](bug-p32-a-pairs-rate-dips.md) and [D37](bug-d37-exemplars-behind-slow-commits.md) cost.
+The runs had no faults, no pairs of senders, no deltas and no exemplars. So they say nothing about what the fixes of [Y9](bugs/y9-deltas-of-one-series.md), [P32](bugs/p32-a-pairs-rate-dips.md) and [D37](bugs/d37-exemplars-behind-slow-commits.md) cost.
 
 ### With a node paused
 
@@ -196,9 +196,9 @@ In the ten seconds after the pause, write p99 was higher in every new run than i
 No new median in this table lies above its old range. In each run, no answer was wrong, all 29 pages came, and none was false.
 The median page took 29 to 36 s where it had taken 27 to 30, and the slowest 45 to 46 s where it had taken 44 to 46. The first of those is the middle one of only 29 pages, so we cannot tell whether it is a cost.
 
-These runs cover what [Z19](bug-z19-abandoned-write.md) and [F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md) add to every write, and what the fixes to gaps add to every rule.
-They had no faults, no deletions, no pairs of senders and no single node. So they say nothing about the slower deletions of Z19, the rates of [Q40](bug-q40-a-pair-stretches-a-burst.md), or the files that a single node reads before each write for [L12](bug-l12-a-node-that-began-alone.md).
-The last few fixes came after `e39f27b8`, and of those [H30](bug-h30-a-tenant-with-many-routes-is-late.md) changes work that is done under a lock which every write takes.
+These runs cover what [Z19](bugs/z19-abandoned-write.md) and [F25](bugs/f25-strangers-kept-a-load-balancer-from-being-followed.md) add to every write, and what the fixes to gaps add to every rule.
+They had no faults, no deletions, no pairs of senders and no single node. So they say nothing about the slower deletions of Z19, the rates of [Q40](bugs/q40-a-pair-stretches-a-burst.md), or the files that a single node reads before each write for [L12](bugs/l12-a-node-that-began-alone.md).
+The last few fixes came after `e39f27b8`, and of those [H30](bugs/h30-a-tenant-with-many-routes-is-late.md) changes work that is done under a lock which every write takes.
 
 ### On a single node
 
@@ -224,34 +224,34 @@ These are the fixes after `755861b2`, of cluster version 8. Each bug's page has 
 
 **Availability.**
 
-- Until an upgrade from 0.1.0 is finalized, editing or deleting a held rule group gets 503 ([W25](bug-w25-an-edit-without-a-kept-revision.md)). So does a write for a tenant's name that has been used before, while its leader cannot call its intake ([P11](bug-p11-request-outlives-tenant.md)).
-- Beside a dead node, lists of rules and alerts are marked in more cases while a second replica starts ([P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), [P72](bug-p72-an-earlier-builds-answer-confirms-a-list.md)).
-- More copies of a running disk wait for the operator ([L97](bug-l97-an-earlier-builds-copy-had-no-mark.md), [L100](bug-l100-a-mark-that-was-left-behind.md), [L102](bug-l102-a-mark-in-two-files.md)).
-- After a doubt, a partition finishes no deletion while it lacks a block that may yet be salvaged ([D60](bug-d60-no-salvage-after-a-new-id.md)).
+- Until an upgrade from 0.1.0 is finalized, editing or deleting a held rule group gets 503 ([W25](bugs/w25-an-edit-without-a-kept-revision.md)). So does a write for a tenant's name that has been used before, while its leader cannot call its intake ([P11](bugs/p11-request-outlives-tenant.md)).
+- Beside a dead node, lists of rules and alerts are marked in more cases while a second replica starts ([P68](bugs/p68-a-list-waits-for-holders-without-a-replica.md), [P72](bugs/p72-an-earlier-builds-answer-confirms-a-list.md)).
+- More copies of a running disk wait for the operator ([L97](bugs/l97-an-earlier-builds-copy-had-no-mark.md), [L100](bugs/l100-a-mark-that-was-left-behind.md), [L102](bugs/l102-a-mark-in-two-files.md)).
+- After a doubt, a partition finishes no deletion while it lacks a block that may yet be salvaged ([D60](bugs/d60-no-salvage-after-a-new-id.md)).
 
 **Delay.**
 
-- Short outages of the load balancer in a row hold aggregates and absences for up to 75 minutes, where that was 60 ([F36](bug-f36-short-outages-held-every-tenant-for-good.md)), and without end if nodes keep restarting too ([F38](bug-f38-restarts-among-feigned-outages.md)).
-- A host that dies in a run of restarts pages a horizon after the last, also if one node restarts twice ([F43](bug-f43-a-second-restart-ended-a-run.md)). In one long upgrade, windows were up to 197 s late ([C57](bug-c57-late-pages-in-a-long-upgrade.md)).
-- Strangers at very many addresses can make a tenant with over 4,096 routes minutes late, where they could cause a false page ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md), [H30](bug-h30-a-tenant-with-many-routes-is-late.md)).
-- After a slow write was refused, its tenant's deletions take from 3 to 9 s, for up to half an hour if the sender retries seldom. One that cannot be made gets its 503 after 19 s in place of 10 ([Z34](bug-z34-a-stream-of-deletions-shuts-out-a-slow-write.md), [Z37](bug-z37-deletions-shut-out-a-sender-that-retries-seldom.md)).
-- The readers of a recording rule that has moved in a gap wait for up to five minutes, until its successor has had a result ([W81](bug-w81-a-failing-recorder-moves.md)).
-- A late page's resolution is 3 s later where an Alertmanager's status hangs ([W23](bug-w23-a-long-group-interval-outside.md)). A tenant's new pages can wait for up to 15 s after a change of leader that follows a question about namesakes ([W27](bug-w27-a-renamed-group-resolves-its-successor.md)).
+- Short outages of the load balancer in a row hold aggregates and absences for up to 75 minutes, where that was 60 ([F36](bugs/f36-short-outages-held-every-tenant-for-good.md)), and without end if nodes keep restarting too ([F38](bugs/f38-restarts-among-feigned-outages.md)).
+- A host that dies in a run of restarts pages a horizon after the last, also if one node restarts twice ([F43](bugs/f43-a-second-restart-ended-a-run.md)). In one long upgrade, windows were up to 197 s late ([C57](bugs/c57-late-pages-in-a-long-upgrade.md)).
+- Strangers at very many addresses can make a tenant with over 4,096 routes minutes late, where they could cause a false page ([F25](bugs/f25-strangers-kept-a-load-balancer-from-being-followed.md), [H30](bugs/h30-a-tenant-with-many-routes-is-late.md)).
+- After a slow write was refused, its tenant's deletions take from 3 to 9 s, for up to half an hour if the sender retries seldom. One that cannot be made gets its 503 after 19 s in place of 10 ([Z34](bugs/z34-a-stream-of-deletions-shuts-out-a-slow-write.md), [Z37](bugs/z37-deletions-shut-out-a-sender-that-retries-seldom.md)).
+- The readers of a recording rule that has moved in a gap wait for up to five minutes, until its successor has had a result ([W81](bugs/w81-a-failing-recorder-moves.md)).
+- A late page's resolution is 3 s later where an Alertmanager's status hangs ([W23](bugs/w23-a-long-group-interval-outside.md)). A tenant's new pages can wait for up to 15 s after a change of leader that follows a question about namesakes ([W27](bugs/w27-a-renamed-group-resolves-its-successor.md)).
 
 **Work.**
 
-- Each request takes about two more system calls as its headers are read ([Z36](bug-z36-reading-the-headers-lost-a-writes-date.md)). A write from an address that is not followed takes a hash and four looks into a table of 2 MiB ([F25](bug-f25-strangers-kept-a-load-balancer-from-being-followed.md)).
-- A leader makes one more pass over each message's batches, at about 12 ns for each ([P11](bug-p11-request-outlives-tenant.md)), and a batch with new series takes a few more allocations ([P77](bug-p77-a-paused-intake-keeps-the-room-for-new-series.md)).
-- A tick that may record a loss names every tenant. With 5,000 in a partition it had 94 kB, and took 10 ms to apply beside 80 losses. The worst case that was played took 438 ms ([F14](bug-f14-failure-at-every-try.md)).
-- A partition keeps about 25 more small objects in the bucket, and writes one or a few with each list ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md)).
+- Each request takes about two more system calls as its headers are read ([Z36](bugs/z36-reading-the-headers-lost-a-writes-date.md)). A write from an address that is not followed takes a hash and four looks into a table of 2 MiB ([F25](bugs/f25-strangers-kept-a-load-balancer-from-being-followed.md)).
+- A leader makes one more pass over each message's batches, at about 12 ns for each ([P11](bugs/p11-request-outlives-tenant.md)), and a batch with new series takes a few more allocations ([P77](bugs/p77-a-paused-intake-keeps-the-room-for-new-series.md)).
+- A tick that may record a loss names every tenant. With 5,000 in a partition it had 94 kB, and took 10 ms to apply beside 80 losses. The worst case that was played took 438 ms ([F14](bugs/f14-failure-at-every-try.md)).
+- A partition keeps about 25 more small objects in the bucket, and writes one or a few with each list ([D61](bugs/d61-a-stale-leader-sets-the-pointer-back.md)).
 
 **Formats and protocols.** Only the last line takes effect before a cluster is finalized at version 8.
 
-- The bucket has milestones ([D61](bug-d61-a-stale-leader-sets-the-pointer-back.md)).
-- The watermark's ticks and snapshots have the longest horizon and presumed ends ([F14](bug-f14-failure-at-every-try.md), [P14](bug-p14-sender-keeps-to-a-cut-off-node.md)).
-- The rule state has rules' results, groups' earlier intervals, removed groups, askers, checked turns, and hashes for long names in gaps ([W81](bug-w81-a-failing-recorder-moves.md), [W113](bug-w113-a-finished-revision-takes-its-interval.md), [W25](bug-w25-an-edit-without-a-kept-revision.md), [W27](bug-w27-a-renamed-group-resolves-its-successor.md), [W23](bug-w23-a-long-group-interval-outside.md), [W57](bug-w57-a-revived-catalog-forgets-a-gap.md)). The catalog's gaps have a result too.
-- Nodes have the new requests `alert.recordings` and `alert.gaps` ([W81](bug-w81-a-failing-recorder-moves.md), [W90](bug-w90-rules-wait-for-a-revived-catalog.md)).
-- They also have `forward.generation`, and new fields in `alert.progress`, which earlier builds do not serve or ignore ([P11](bug-p11-request-outlives-tenant.md), [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md)).
+- The bucket has milestones ([D61](bugs/d61-a-stale-leader-sets-the-pointer-back.md)).
+- The watermark's ticks and snapshots have the longest horizon and presumed ends ([F14](bugs/f14-failure-at-every-try.md), [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md)).
+- The rule state has rules' results, groups' earlier intervals, removed groups, askers, checked turns, and hashes for long names in gaps ([W81](bugs/w81-a-failing-recorder-moves.md), [W113](bugs/w113-a-finished-revision-takes-its-interval.md), [W25](bugs/w25-an-edit-without-a-kept-revision.md), [W27](bugs/w27-a-renamed-group-resolves-its-successor.md), [W23](bugs/w23-a-long-group-interval-outside.md), [W57](bugs/w57-a-revived-catalog-forgets-a-gap.md)). The catalog's gaps have a result too.
+- Nodes have the new requests `alert.recordings` and `alert.gaps` ([W81](bugs/w81-a-failing-recorder-moves.md), [W90](bugs/w90-rules-wait-for-a-revived-catalog.md)).
+- They also have `forward.generation`, and new fields in `alert.progress`, which earlier builds do not serve or ignore ([P11](bugs/p11-request-outlives-tenant.md), [P68](bugs/p68-a-list-waits-for-holders-without-a-replica.md)).
 
 ### Measured
 

@@ -9,13 +9,13 @@ The pages, with their starts and ends, must be the same, and so must the points 
 
 The tenant has seven or eight groups, with joins, a `limit`, a `query_offset` and a chain of recorders. The edits relabel, regroup and rename a recorder, split an alert into a recorder and a reader, and add alerts.
 
-It found [W17](bug-w17-a-moved-rule-leaves-its-old-series.md) in its first run. After that fix, 200 histories agreed. CI plays four, and `-histories` plays more.
+It found [W17](bugs/w17-a-moved-rule-leaves-its-old-series.md) in its first run. After that fix, 200 histories agreed. CI plays four, and `-histories` plays more.
 
-`TestAHoldChangesNothingInWhenAnEditTakesEffect` came with the fix of [W19](bug-w19-an-edit-reaches-back-into-a-hold.md). Its edits also change thresholds and intervals, and move the recorder to a running group, or delete it first. Both tests now compare the edited metric's points too. Their watermark and their storage are stand-ins.
+`TestAHoldChangesNothingInWhenAnEditTakesEffect` came with the fix of [W19](bugs/w19-an-edit-reaches-back-into-a-hold.md). Its edits also change thresholds and intervals, and move the recorder to a running group, or delete it first. Both tests now compare the edited metric's points too. Their watermark and their storage are stand-ins.
 
 ## Against Alertmanager
 
 `TestReceiversAreToldWhatAlertmanagerWouldTellThem`, in `internal/pager/plan`, gives the same random routes, alerts and silences to the planner and to Alertmanager's own dispatcher, inhibitor, silencer and notification log, in fake time.
 Each notification must be the same to the millisecond. A small stage before Alertmanager's pipeline gives it two of [the differences that we intend](../docs/pager.md#differences-from-alertmanager).
 
-It found [W20](bug-w20-a-muted-alert-does-not-page-anew.md). After that fix, 2,000 histories agreed. CI plays 40. Receivers never fail in it, and the configuration never changes.
+It found [W20](bugs/w20-a-muted-alert-does-not-page-anew.md). After that fix, 2,000 histories agreed. CI plays 40. Receivers never fail in it, and the configuration never changes.

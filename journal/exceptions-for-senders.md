@@ -5,12 +5,12 @@ The exceptions' numbers are not those of the bugs whose ids begin with X. Every 
 
 | Exception | Gone | Left |
 |---|---|---|
-| X1, a sender that reaches no node | A flood of connections ([H18](bug-h18-a-full-accept-queue.md)) | One sender's own way, and a queue in front |
-| X2, a sender later than the lateness | One that is always late, by up to a horizon ([H17](bug-h17-a-sender-that-is-always-late.md), [H21](bug-h21-late-senders-without-a-steady-age.md)) | Its first late points, and greater ages |
-| X9, new series | Those at a stuck sender ([H8](bug-h8-new-series-behind-a-waiting-sender.md)), and those of a scraped or named target ([W14](bug-w14-new-series-of-a-known-host.md)) | Those in a request that names nobody |
-| X10, a stuck relay or a new address | All ([F11](bug-f11-hosts-of-a-stuck-relay.md), [F15](bug-f15-series-not-tied-to-their-sender.md)) but one case | A host that seems to report for itself, and stops later than an unknown sender |
+| X1, a sender that reaches no node | A flood of connections ([H18](bugs/h18-a-full-accept-queue.md)) | One sender's own way, and a queue in front |
+| X2, a sender later than the lateness | One that is always late, by up to a horizon ([H17](bugs/h17-a-sender-that-is-always-late.md), [H21](bugs/h21-late-senders-without-a-steady-age.md)) | Its first late points, and greater ages |
+| X9, new series | Those at a stuck sender ([H8](bugs/h8-new-series-behind-a-waiting-sender.md)), and those of a scraped or named target ([W14](bugs/w14-new-series-of-a-known-host.md)) | Those in a request that names nobody |
+| X10, a stuck relay or a new address | All ([F11](bugs/f11-hosts-of-a-stuck-relay.md), [F15](bugs/f15-series-not-tied-to-their-sender.md)) but one case | A host that seems to report for itself, and stops later than an unknown sender |
 | X11, a point out of its rhythm | In a silence, unless the series is written by a timer, and in a request that names its target (F15) | In a request that names nobody |
-| X12, the load balancer | The ten minutes and the hour ([F2](bug-f2-waits-ended-on-a-timer.md)), and each outage with a sign ([F16](bug-f16-direct-writer-after-a-start.md), [H15](bug-h15-a-sample-of-tenants-that-have-left.md), [H16](bug-h16-health-checks-that-stopped.md)) | One or two tenants, without any sign. Without `--external-url`, a tenant that also writes straight to a node ([H19](bug-h19-a-tenant-that-feigns-an-outage.md#what-it-cost)) |
+| X12, the load balancer | The ten minutes and the hour ([F2](bugs/f2-waits-ended-on-a-timer.md)), and each outage with a sign ([F16](bugs/f16-direct-writer-after-a-start.md), [H15](bugs/h15-a-sample-of-tenants-that-have-left.md), [H16](bugs/h16-health-checks-that-stopped.md)) | One or two tenants, without any sign. Without `--external-url`, a tenant that also writes straight to a node ([H19](bugs/h19-a-tenant-that-feigns-an-outage.md#what-it-cost)) |
 | X15, backfill and a clock that is ahead | A clock that is ahead by up to a horizon, once senders write (H17) | The rest |
 
 ## No sign at all: X1, X2 and X12
@@ -19,7 +19,7 @@ Let a host stop for good at a time *t*. The brief demands its page, so that come
 They may be rejected by a firewall (X1, X12), wait in a proxy that has not yet opened a connection to a node (X1), or wait in the sender (X2). Up to *t* + *w* the nodes get the same packets in both histories, so the page comes in both.
 Only a wait without end is never false, and then no dead host would ever page. A tenant chooses *w* with `lateness_seconds`.
 
-[P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) has this in full, and `TestALoneTenantWhoseSendersReachNothingPagesNobody` shows it, marked.
+[P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) has this in full, and `TestALoneTenantWhoseSendersReachNothingPagesNobody` shows it, marked.
 The outages that do leave a sign are in `TestABalancerThatIsDownForOverAnHourPagesNobody`, `TestADirectWriterDoesNotHideAnOutageOfTheBalancer` and `TestACutUplinkPagesNobody`.
 
 ## A sender that is always far behind: X2
@@ -30,7 +30,7 @@ Its requests are the same as those of a host with a true clock and a long path. 
 
 ## A request that names nobody: X9, X10 and X11
 
-Tidemark knows that some request failed, and the series in question looks whole. [F15](bug-f15-series-not-tied-to-their-sender.md#what-is-left-and-why-no-fix-is-possible) shows that waiting would hold every alert whose own series have arrived, and lists three weak signs that are not used.
+Tidemark knows that some request failed, and the series in question looks whole. [F15](bugs/f15-series-not-tied-to-their-sender.md#what-is-left-and-why-no-fix-is-possible) shows that waiting would hold every alert whose own series have arrived, and lists three weak signs that are not used.
 `TestASeriesThatLooksWholeAwaitsARequestThatNamesNobody` shows it, marked. What is gone is in `TestNewSeriesBehindAWaitingSenderAreAwaited`, `TestANewSeriesOfAKnownHostIsAwaited`, `TestTheOtherHostsOfAStuckRelayAreAwaited` and `TestEverySeriesThatAFailingSenderMayHoldIsAwaited`.
 
 ## Backfill, and a clock that is ahead: X15

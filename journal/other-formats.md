@@ -58,7 +58,7 @@ One bit of the series' ID repeats it, so the nodes need not look at labels to ch
 | As metadata is, in the background | No wait | "Written" would be a guess |
 | **In the tenant's first partition, once the points are stored** | Requests without any do no more work. One exact bound for the tenant | A request with exemplars waits for a second commit, and a busy tenant's all go through one log |
 
-Only the last was built. If the second commit failed, the request at first still succeeded, since a 503 would hold the tenant's alerts for the sake of a trace's ID. That lost acknowledged data, and since [D34](bug-d34-acknowledged-exemplars-were-dropped.md) it gets 503.
+Only the last was built. If the second commit failed, the request at first still succeeded, since a 503 would hold the tenant's alerts for the sake of a trace's ID. That lost acknowledged data, and since [D34](bugs/d34-acknowledged-exemplars-were-dropped.md) it gets 503.
 The store is in every snapshot of its partition, which is why it is limited to megabytes. Prometheus also keeps only its newest, in memory.
 
 ## Compliance

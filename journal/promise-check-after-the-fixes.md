@@ -8,24 +8,24 @@ The last run was on 3d49825 with local changes. The fixes that came later, such 
 |---|---|---|
 | Held | 87 | Some only in part, or only after one of the fixes below. The list says which |
 | Broke in a run, by a bug that is still open | 18 | B1, B5, B6, B10, B11, B13, G1, G2, G4, G6, G10, G18, Q3, R1, R14, P1, D8, O11 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 23 | B9, G7, G11, G16, S2, S4, S7, S9, Q5, R5, R11, R12, D1, D4, D6, D7, D17, D18, O3, A1, A4, A9, A12 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 23 | B9, G7, G11, G16, S2, S4, S7, S9, Q5, R5, R11, R12, D1, D4, D6, D7, D17, D18, O3, A1, A4, A9, A12 |
 | Not checked | 4 | B2, B14, G15, G20 |
 
 ## What broke
 
 | Bug | What was seen | Now |
 |---|---|---|
-| [P22](bug-p22-an-election-refused-writes.md) | An election in the catalog refused some writes for 3 s. It came with the fix of Z9 | Fixed |
-| [P23](bug-p23-expired-points-in-an-election.md) | Complete answers had expired points. It came with the fix of S2 | **Open** |
-| [P24](bug-p24-growth-left-the-catalog-for-last.md) | Three nodes were `up` while the catalog was on one disk | Fixed |
-| [P25](bug-p25-deleting-from-no-tenant-in-an-outage.md) | `tenant delete` reported success for a tenant that never existed. The fix of U11 had missed the case | Fixed |
-| [P26](bug-p26-silence-dated-by-a-wrong-clock.md) | An acknowledged silence muted nothing. The fix of K1 had missed the case | Fixed |
-| [P27](bug-p27-up-before-the-growth-had-ended.md) | Three nodes were `up` while partitions still needed the first | Fixed |
-| [P28](bug-p28-edit-after-503.md) | An edit of a rule group that got 503 undid its later deletion. The fix of P20 had missed the catalog | Fixed |
-| [P29](bug-p29-revoking-no-token.md) | `token revoke` reported success for a token that never existed | Fixed |
-| [P14](bug-p14-sender-keeps-to-a-cut-off-node.md), [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | False pages, as at 18c2b0d. What is left of P16 had no test and was not among the known issues | **Open** |
-| [L12](bug-l12-a-node-that-began-alone.md) | A first node whose `--join` had been taken away served an empty disk as complete | **Open** |
-| [F15](bug-f15-series-not-tied-to-their-sender.md) | A series' watermark passed a point on its way. Its host had sent at gaps of 15 to 18 s six times, and then after 8 s, just as the load balancer went down | **Open** |
+| [P22](bugs/p22-an-election-refused-writes.md) | An election in the catalog refused some writes for 3 s. It came with the fix of Z9 | Fixed |
+| [P23](bugs/p23-expired-points-in-an-election.md) | Complete answers had expired points. It came with the fix of S2 | **Open** |
+| [P24](bugs/p24-growth-left-the-catalog-for-last.md) | Three nodes were `up` while the catalog was on one disk | Fixed |
+| [P25](bugs/p25-deleting-from-no-tenant-in-an-outage.md) | `tenant delete` reported success for a tenant that never existed. The fix of U11 had missed the case | Fixed |
+| [P26](bugs/p26-silence-dated-by-a-wrong-clock.md) | An acknowledged silence muted nothing. The fix of K1 had missed the case | Fixed |
+| [P27](bugs/p27-up-before-the-growth-had-ended.md) | Three nodes were `up` while partitions still needed the first | Fixed |
+| [P28](bugs/p28-edit-after-503.md) | An edit of a rule group that got 503 undid its later deletion. The fix of P20 had missed the catalog | Fixed |
+| [P29](bugs/p29-revoking-no-token.md) | `token revoke` reported success for a token that never existed | Fixed |
+| [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md), [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | False pages, as at 18c2b0d. What is left of P16 had no test and was not among the known issues | **Open** |
+| [L12](bugs/l12-a-node-that-began-alone.md) | A first node whose `--join` had been taken away served an empty disk as complete | **Open** |
+| [F15](bugs/f15-series-not-tied-to-their-sender.md) | A series' watermark passed a point on its way. Its host had sent at gaps of 15 to 18 s six times, and then after 8 s, just as the load balancer went down | **Open** |
 
 **One failure was not traced.** With the fix of P27, one turn of `grow-pause` did not see a leader for every partition within 10 s. The two other nodes logged that they led all 32 partitions six seconds into the pause,
 and the wait itself took 14 s, so it may have been the listing that was slow. The machine's load was about 80. The story did not record its answers then. It does now, and the later runs held, which does not explain it.
@@ -160,4 +160,4 @@ and that of P29 at 3d49825, where `++` adds that of P28. New seeds found new bug
 - The promises about speed (B2, B14 and G15), beyond the 10 s that `verify` allows a burst's neighbours. A replica that cannot apply an entry (G20), since no client or fault can make one.
 - Power cuts, real S3, real senders, hours of load, and pairs whose halves have different timestamps.
 - Most of the exceptions X1 to X30. The list says which.
-- The price of [Z9](bug-z9-final-refusals.md): without the catalog, a sender whose every request has a bad point gets 503. Its page admits that, and it narrows O9, but no story plays it.
+- The price of [Z9](bugs/z9-final-refusals.md): without the catalog, a sender whose every request has a bad point gets 503. Its page admits that, and it narrows O9, but no story plays it.

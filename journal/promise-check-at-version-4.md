@@ -7,7 +7,7 @@ After [the last check](promise-check-after-the-fixes.md) came the fixes of clust
 |---|---|---|
 | Held | 87 | B3, B7, B8, B12, G3, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L3, L4, L5, L6, L7. Some only in part, as the list says |
 | Broke in a run | 23 | B1, B4, B5, B6, B9, B10, B11, B13, G1, G2, G4, G6, G7, G10, G16, G17, G18, Q1, R1, R14, P1, O1, O11 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 20 | G11, S2, S3, S4, S7, S8, S9, Q3, R5, R8, R12, R16, D1, D4, D6, D8, O3, A1, A4, A9 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 20 | G11, S2, S3, S4, S7, S8, S9, Q3, R5, R8, R12, R16, D1, D4, D6, D8, O3, A1, A4, A9 |
 | Not checked | 2 | B2, B14 |
 
 Of those that broke in a run, O1 broke by a bug that is now fixed, and B4, B9, G7, G16, G17 and Q1 only [while the nodes were starved](#the-starved-minutes). The other 16 broke by L12 or P16.
@@ -17,13 +17,13 @@ S3, S8, R8 and R16 are newly counted under the known issues, since F15, Q7 and X
 
 | Bug | What was seen | Now |
 |---|---|---|
-| [P30](bug-p30-a-replaced-newcomer-was-promoted.md) | A newcomer lost its disk while one node grew to three, and a partition never had a leader again. It came with the fix of L25 | Fixed |
-| [P31](bug-p31-verify-restored-points-that-expire.md) | `verify --items` took a restore that rightly left out expired points for a failure | Fixed |
-| [L12](bug-l12-a-node-that-began-alone.md) | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. With the file, the story that broke last time holds | **Open** |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | A false page, as before, when no sender of the only tenant reached any node | **Open** |
+| [P30](bugs/p30-a-replaced-newcomer-was-promoted.md) | A newcomer lost its disk while one node grew to three, and a partition never had a leader again. It came with the fix of L25 | Fixed |
+| [P31](bugs/p31-verify-restored-points-that-expire.md) | `verify --items` took a restore that rightly left out expired points for a failure | Fixed |
+| [L12](bugs/l12-a-node-that-began-alone.md) | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. With the file, the story that broke last time holds | **Open** |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | A false page, as before, when no sender of the only tenant reached any node | **Open** |
 
 The other three open bugs that showed last time did not: `late-split` paged nobody (P14), `expiry` showed no expired point (P23), and `balancer-down-no-url` had no early watermark (F15).
-A part of [P14](bug-p14-sender-keeps-to-a-cut-off-node.md) was opened again during the check, by the fix of F18. No story plays that part.
+A part of [P14](bugs/p14-sender-keeps-to-a-cut-off-node.md) was opened again during the check, by the fix of F18. No story plays that part.
 
 ### The starved minutes
 
@@ -32,9 +32,9 @@ In one of them the median query went from 4 ms to 1.3 s, for all tenants alike a
 a write or a query that got no answer before its client gave up, a late window, or a list of rules that was marked because the catalog had not answered in the one second that it is given.
 No point was lost in them, no unmarked answer was short, and no page was false.
 
-That is what [C6](bug-c6-starved-start.md) and the exceptions X24 and X28 describe, though not at a start, and the promises count as broken. To test this account, each of the eight seeds was played once more with cores to spare, on a later commit, and each held. The tables have both runs.
+That is what [C6](bugs/c6-starved-start.md) and the exceptions X24 and X28 describe, though not at a start, and the promises count as broken. To test this account, each of the eight seeds was played once more with cores to spare, on a later commit, and each held. The tables have both runs.
 
-One of the eleven failures of `rolling-restart` needs a word more. Its three restarts took 33 s, and a window from just before them waited 137 s, until 92 s after the last. Since [F13](bug-f13-short-absence-short-wait.md) a window waits from the first restart until a horizon after the last,
+One of the eleven failures of `rolling-restart` needs a word more. Its three restarts took 33 s, and a window from just before them waited 137 s, until 92 s after the last. Since [F13](bugs/f13-short-absence-short-wait.md) a window waits from the first restart until a horizon after the last,
 as [the documents say](../docs/operating.md#rolling-restarts). `disturbed` allows a horizon and one evaluation, so it passes only if all the restarts together take under about 30 s. No promise on the list bounds that delay.
 
 ### An upgrade from the wrong program
@@ -51,9 +51,9 @@ A `+` after a commit means that `verify` also had the fix of P31.
 [The second checker was changed in two ways](changed-fault-tests.md#the-second-checker-at-version-4), and has four new stories:
 
 - `bad-entry`, for G20, garbles a committed entry in one node's log, under a good checksum. That replica halted and said so. With a second node down, answers were marked, and never short.
-- `deltas`, for [Y9](bug-y9-deltas-of-one-series.md), races two OTLP deltas for each millisecond while nodes fail. The one that counts must be acknowledged, and the other refused.
-- `late-always`, for [H17](bug-h17-a-sender-that-is-always-late.md), has a host whose points always take 40 s.
-- `edits-in-a-hold`, for [W25](bug-w25-an-edit-without-a-kept-revision.md), edits, renames and deletes rules while a breach is held. It does not fill the catalog.
+- `deltas`, for [Y9](bugs/y9-deltas-of-one-series.md), races two OTLP deltas for each millisecond while nodes fail. The one that counts must be acknowledged, and the other refused.
+- `late-always`, for [H17](bugs/h17-a-sender-that-is-always-late.md), has a host whose points always take 40 s.
+- `edits-in-a-hold`, for [W25](bugs/w25-an-edit-without-a-kept-revision.md), edits, renames and deletes rules while a breach is held. It does not fill the catalog.
 
 ## The 102 runs of the second checker
 

@@ -1,24 +1,24 @@
 # The promise check at version 5
 
 Someone who had written none of Tidemark checked [the list of promises](../docs/promises.md) again, as [last time](promise-check-at-version-4.md), with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
-Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those failed G9 by a fault of its story, and another broke L3 ([P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md)), which the table below does not count.
+Every node was a process of its own. Every story was played at least once, and the broad ones again at 4a34eaa6, which has most of the fixes of cluster version 5. A few short runs followed at 8631deed, and [15 more](#fifteen-later-runs) after that. One of those failed G9 by a fault of its story, and another broke L3 ([P36](bugs/p36-a-returning-quota-owner-trusts-an-old-count.md)), which the table below does not count.
 
 | Of the 132 promises | | |
 |---|---|---|
 | Held | 90 | B2, B3, B4, B7, B8, B14, G3, G5, G8, G9, G12, G13, G14, G15, G17, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R10, R11, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D7, D9, D10, D11, D12, D13, D14, D15, D16, D17, D18, D19, O1, O2, O4, O5, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, A12, L1, L2, L4, L5, L6, L7. Some only in part, as the list says |
 | Broke in a run | 26 | B1, B5, B6, B10, B11, B12, B13, G1, G2, G4, G6, G7, G10, G18, S2, S8, S9, Q1, R1, R14, P1, D4, D6, O11, A1, L3 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 16 | B9, G11, G16, S3, S4, S7, Q3, R5, R8, R12, R16, D1, D8, O3, A4, A9 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 16 | B9, G11, G16, S3, S4, S7, Q3, R5, R8, R12, R16, D1, D8, O3, A4, A9 |
 
 ## What broke
 
 | Bug | Promises | What was seen | Now |
 |---|---|---|---|
-| [P32](bug-p32-a-pairs-rate-dips.md) | S8 | A pair's `rate` dipped when one half took over from the other, and paged. This is new | **Open** |
-| [P34](bug-p34-an-election-marks-a-list-of-rules.md) | G7, Q1 | One list of rules was marked at a sound node, a second after another had returned from a split. This is new | **Open** |
-| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It then stopped serving and kept the write that it had taken, as O5 says, so it did not rejoin by itself | **Open** |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P10](bug-p10-deleted-pager.md), [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, B12, D4, D6, G4, P1, S2, S9 | Bugs of 0.1.0, [before an upgrade from it was finalized](#an-upgrade-under-faults) | Fixed once it is |
-| [P33](bug-p33-a-delta-just-before-a-loss.md) | None | The judge took a right refusal for a wrong one | Fixed |
+| [P32](bugs/p32-a-pairs-rate-dips.md) | S8 | A pair's `rate` dipped when one half took over from the other, and paged. This is new | **Open** |
+| [P34](bugs/p34-an-election-marks-a-list-of-rules.md) | G7, Q1 | One list of rules was marked at a sound node, a second after another had returned from a split. This is new | **Open** |
+| [L12](bugs/l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It then stopped serving and kept the write that it had taken, as O5 says, so it did not rejoin by itself | **Open** |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
+| [P10](bugs/p10-deleted-pager.md), [P11](bugs/p11-request-outlives-tenant.md), [Y9](bugs/y9-deltas-of-one-series.md) | A1, B12, D4, D6, G4, P1, S2, S9 | Bugs of 0.1.0, [before an upgrade from it was finalized](#an-upgrade-under-faults) | Fixed once it is |
+| [P33](bugs/p33-a-delta-just-before-a-loss.md) | None | The judge took a right refusal for a wrong one | Fixed |
 
 B4, B9, G16 and G17, which broke last time only on starved nodes, held in every run, and so did O1.
 
@@ -231,7 +231,7 @@ Another reader who had written none of Tidemark played these on twelve cores, up
 | e22ad67d | `recover --new-machines --seconds 60 --faults wipe` | 540024 | held |
 
 **Seed 540023** broke one claim, once, 93.5 s into the run. One node had been isolated for 15 s, from 2 s after the removal of another began. The claim is that a node which is cut off fails `/-/ready`. The cores were about 80% idle.
-The story was at fault, since it left the node a relay. That is [P35](bug-p35-an-isolated-node-had-a-relay.md).
+The story was at fault, since it left the node a relay. That is [P35](bugs/p35-an-isolated-node-had-a-relay.md).
 
 **Seed 540011** had broken nothing when we stopped it for lack of time, 6 min 43 s after its last fault and before its final read-back. The rules of the tenant that bursts had by then been held for nearly ten minutes, and it had been told of the wait.
 They waited for a roll call, with 12 of 743 series missing and 2 min 6 s left at most. The tenant was also still over `max_series`, with 4,270 series of 3,000, and a sender's refusals kept renewing a second hold. That run did not show whether these end.
@@ -244,13 +244,13 @@ A third reader played both again with the server of 71df85e2, two runs at a time
 |---|---|---|
 | `grow --new-machines --seconds 60 --faults wipe`, with P35 mended | 540023 | held, with the same faults |
 | `verify --items --delete --varied --speed 2 --duration 3m`, unchanged | 540011 | **Failed, `alerts-stalled`:** P37. A sender got stuck again, and one still was when the checker's 15 minutes of waiting ran out. We then stopped the run for lack of time, before its read-back |
-| The same, with [P37](bug-p37-verify-deleted-a-series-of-a-full-tenant.md) mended | 540011 | held |
+| The same, with [P37](bugs/p37-verify-deleted-a-series-of-a-full-tenant.md) mended | 540011 | held |
 
 Both holds of seed 540011 have one cause. The checker had deleted a whole series of a tenant that was full, so its host's next request had a new series and got 503 at every try. The roll call waited for series of the stuck hosts, and ended by itself after its ten minutes.
 The hold for the refusal lasts for as long as the sender is stuck, as it must. In the last run the limit was lifted, and the refusal's hold had gone 18 s later. The checker then released the roll call, as it does after any surge, and every page came.
 With no operator, the hold should end when the burst's series have been idle for 20 to 25 minutes. No run lasted so long, so for that we have only the code and the tests of `internal/intake`.
 
-The first run's 4,270 series of 3,000 are another matter, and a bug of the server: [P36](bug-p36-a-returning-quota-owner-trusts-an-old-count.md). They were not needed for the holds, since both later runs got stuck at just 3,000.
+The first run's 4,270 series of 3,000 are another matter, and a bug of the server: [P36](bugs/p36-a-returning-quota-owner-trusts-an-old-count.md). They were not needed for the holds, since both later runs got stuck at just 3,000.
 
 ## Not checked
 

@@ -9,21 +9,21 @@ No run that failed was played again in the hope that it would pass.
 |---|---|---|
 | Held. Some only in part, as the list says | 80 | B2, B3, B4, B7, B8, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O9, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L4, L5, L6, L7 |
 | Broke in a run | 25 | B1, B5, B6, B10, B11, B12, B13, B14, G1, G2, G4, G6, G10, G16, G18, S2, S9, R1, R14, P1, D4, D6, O5, O11, A1 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 27 | B9, G3, G7, G11, G17, S3, S4, S7, S8, Q1, Q3, R5, R8, R10, R11, R12, R13, R16, D1, D7, D8, D9, D18, O3, A4, A9, A12 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 27 | B9, G3, G7, G11, G17, S3, S4, S7, S8, Q1, Q3, R5, R8, R10, R11, R12, R13, R16, D1, D7, D8, D9, D18, O3, A4, A9, A12 |
 | Not checked | 0 | Some were checked only in part, and [much else was left out](#not-checked) |
 
 The list names the known issues for each promise. L56, W24 and W54 are open too, but we found no row whose words they break.
-D7 is counted for [P63](bug-p63-an-unreadable-pointer-stops-sealing.md), which a second reader found in the fix of D46.
+D7 is counted for [P63](bugs/p63-an-unreadable-pointer-stops-sealing.md), which a second reader found in the fix of D46.
 
 ## What broke
 
 | Bug | Promises | What was seen | Now |
 |---|---|---|---|
-| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It did not rejoin by itself, which the checker counts against O5. Last time we did not | **Open** |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new, and happened in two runs | Fixed since |
+| [L12](bugs/l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, and served the empty disk as complete. It did not rejoin by itself, which the checker counts against O5. Last time we did not | **Open** |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
+| [P50](bugs/p50-a-settled-resharding-refuses-a-bad-request.md) | G16, as the checker reads it | One request with a bad point got 503 as a resharding settled, and its 400 under a second later. This is new, and happened in two runs | Fixed since |
 | None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed), most of all around a pause | A [known limit](../docs/benchmarks.md), but worse than last time, and not traced |
-| [L6](bug-l6-later-tenant.md), [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In both stories of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name. So was one that a cut-off node took with the deleted tenant's token. And 15 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
+| [L6](bugs/l6-later-tenant.md), [P11](bugs/p11-request-outlives-tenant.md), [Y9](bugs/y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In both stories of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name. So was one that a cut-off node took with the deleted tenant's token. And 15 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
 
 Those upgrades were finalized 199 and 128 s into their runs, and the last requests at fault were sent at 193 and 117 s. What they had left could still be read afterwards. The upgrades from 8bdc62b0, at cluster version 5, held throughout.
 
@@ -33,7 +33,7 @@ G7, Q1, S8 and L3 broke in runs last time, and in none now. Known issues still b
 
 ## A new story
 
-`recover-marks` checks what the last check left out, which is the marks of [L55](bug-l55-a-recovery-leaves-short-answers.md) and [L75](bug-l75-a-backup-drops-the-mark.md). One node of three is killed while senders go on, the other two are then lost, and the first is recovered.
+`recover-marks` checks what the last check left out, which is the marks of [L55](bugs/l55-a-recovery-leaves-short-answers.md) and [L75](bugs/l75-a-backup-drops-the-mark.md). One node of three is killed while senders go on, the other two are then lost, and the first is recovered.
 Points, series and label names must be marked at every node, with a warning that names `loss_accepted_until`, and must fail with `partial_response=false`. So they must after two nodes have joined, after a wipe, and after all were killed.
 
 A full backup and one of the tenant are then each restored into a new cluster, which goes through the same faults and checks. In all three clusters, answers must be complete within ten seconds of the loss being accepted, and must have all that the recovery could not lose.
@@ -277,6 +277,6 @@ These looked for regressions while the last fixes were still being made.
 - Harborlight's own size, power cuts, real S3, real senders other than one Prometheus, and hours of load.
 - Work that crashes, a bucket that loses a block or is a copy, floods of handshakes, gaps in recorded series, a load balancer that loses one node, and a step of all clocks. No story has those faults, so their fixes have only their own tests. That includes most of the fixes to rules that came with version 6.
 - The marks of a recovery after a restore from the bucket, and in remote reads.
-- Whether a list of rules is marked without need during a recovery, as it was by [P60](bug-p60-lists-count-replicas-without-a-vote.md). The judge excuses any mark while a majority is away or being rebuilt.
+- Whether a list of rules is marked without need during a recovery, as it was by [P60](bugs/p60-lists-count-replicas-without-a-vote.md). The judge excuses any mark while a majority is away or being rebuilt.
 - `recover-five` and `crowded` with a wipe on a new machine. Their runs drew no wipe.
 - Most scenarios of page delay, and most of the exceptions X1 to X30. The list says which.

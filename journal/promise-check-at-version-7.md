@@ -7,22 +7,22 @@ Every node was a process of its own. No run that failed was played again in the 
 |---|---|---|
 | Held. Some only in part, as the list says | 78 | B3, B4, B7, B8, G3, G5, G8, G9, G12, G13, G14, G19, G20, S1, S5, S6, S10, S11, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R13, R15, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D9, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O10, O12, O13, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L5, L6, L7 |
 | Broke in a run | 24 | B1, B5, B6, B10, B11, B12, B13, B14, G1, G2, G4, G6, G10, G18, S2, S9, R1, R14, P1, D4, D6, O5, O11, A1 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 27 | B9, G7, G11, G16, G17, S3, S4, S7, S8, Q1, Q2, Q3, R5, R8, R10, R11, R12, R16, D1, D7, D8, D18, O3, O9, A4, A9, A12 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 27 | B9, G7, G11, G16, G17, S3, S4, S7, S8, Q1, Q2, Q3, R5, R8, R10, R11, R12, R16, D1, D7, D8, D18, O3, O9, A4, A9, A12 |
 | Not checked | 3 | B2, G15, L4 |
 
 All 64 stories were played at 91bcbbf5, after the last fix of the server, by another reader than the one who made [the early runs](#the-early-runs).
 The list names the known issues for each promise. L56, Q51, W24 and W54 are open too, but we found no row whose words they break.
 
-Since last time, G3, D9 and R13 have lost their last known issue, and G16 no longer broke in a run. Q2 and O9 have gained one: [P68](bug-p68-a-list-waits-for-holders-without-a-replica.md), and [W90](bug-w90-rules-wait-for-a-revived-catalog.md), which a fix caused.
+Since last time, G3, D9 and R13 have lost their last known issue, and G16 no longer broke in a run. Q2 and O9 have gained one: [P68](bugs/p68-a-list-waits-for-holders-without-a-replica.md), and [W90](bugs/w90-rules-wait-for-a-revived-catalog.md), which a fix caused.
 
 ## What broke
 
 | Bug | Promises | What was seen | Now |
 |---|---|---|---|
-| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P11](bug-p11-request-outlives-tenant.md), [Y9](bug-y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In the story of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name, and 11 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
-| None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed) as a paused node woke | A [known limit](../docs/benchmarks.md), and not traced then. It is now [C53](bug-c53-dashboards-as-a-node-catches-up.md) |
+| [L12](bugs/l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
+| [P11](bugs/p11-request-outlives-tenant.md), [Y9](bugs/y9-deltas-of-one-series.md) | A1, D4, D6, and B12, S2, S9 | In the story of an upgrade from 0.1.0, writes that overlapped their tenant's deletion were left for the next tenant of the name, and 11 deltas that did not count were acknowledged | Fixed once it is finalized, but for a part of Y9 |
+| None | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed) as a paused node woke | A [known limit](../docs/benchmarks.md), and not traced then. It is now [C53](bugs/c53-dashboards-as-a-node-catches-up.md) |
 
 That upgrade's finalization was asked for 191.0 s into the run. The story then kills a node at once, so it was first seen to have ended at 197.8 s. The last request at fault was sent at 191.5 s.
 In the same story at ac976856, those times were 147.8, 155.9 and 149.3 s, and 5 deltas were acknowledged. Every upgrade from 5b0c127d, at cluster version 6, held throughout.
@@ -206,12 +206,12 @@ The runs shared four cores, and had their disks in memory. A run was started onl
 
 | Bug | Promises | What was seen |
 |---|---|---|
-| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | As last time, a first node without a `--join` lost its disk and its peers file, and served the empty disk as complete |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11 | As last time, a false page when no sender of the only tenant reached any node |
-| [P67](bug-p67-a-list-from-newcomers-was-marked-late.md), new, and fixed since | Q2 | Every list of rules that only new replicas answered took 4 s to be marked. No checker judges that, and we saw it in [a case that we played again](#cases-that-were-played-again) |
-| [P66](bug-p66-requests-that-were-called-off-counted-as-failures.md), new, and fixed since | None | A healthy S3 bucket had one read in eight counted as a failure |
+| [L12](bugs/l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | As last time, a first node without a `--join` lost its disk and its peers file, and served the empty disk as complete |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11 | As last time, a false page when no sender of the only tenant reached any node |
+| [P67](bugs/p67-a-list-from-newcomers-was-marked-late.md), new, and fixed since | Q2 | Every list of rules that only new replicas answered took 4 s to be marked. No checker judges that, and we saw it in [a case that we played again](#cases-that-were-played-again) |
+| [P66](bugs/p66-requests-that-were-called-off-counted-as-failures.md), new, and fixed since | None | A healthy S3 bucket had one read in eight counted as a failure |
 
-No run met [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md), or any other known issue of that commit. The stories do not aim at most of them.
+No run met [P50](bugs/p50-a-settled-resharding-refuses-a-bad-request.md), or any other known issue of that commit. The stories do not aim at most of them.
 
 ### What had not been checked
 
@@ -226,10 +226,10 @@ Neither variant is in the repository.
 
 | Bug | Case | Result |
 |---|---|---|
-| [P34](bug-p34-an-election-marks-a-list-of-rules.md) | `storm` with seed 530302 | held |
-| [P61](bug-p61-newcomers-confirm-a-list.md) | The only voter is killed as two newcomers catch up. Three runs, after two in which our script never got the newcomers to join | Every list was marked, but late: P67. Without the fix, none was marked |
-| [D56](bug-d56-a-healthy-bucket-counted-failures.md) | Three nodes seal into a healthy bucket, which is later taken away. One run with a folder, and one with S3 | The judge found nothing in either record. With S3 the metric was wrong: P66 |
-| [D57](bug-d57-a-snapshot-hid-a-deletion-from-origins.md) | A leader misses a deletion, catches up from a snapshot and leads again | Every answer was right. Without the fix, two deltas that counted got 400 |
+| [P34](bugs/p34-an-election-marks-a-list-of-rules.md) | `storm` with seed 530302 | held |
+| [P61](bugs/p61-newcomers-confirm-a-list.md) | The only voter is killed as two newcomers catch up. Three runs, after two in which our script never got the newcomers to join | Every list was marked, but late: P67. Without the fix, none was marked |
+| [D56](bugs/d56-a-healthy-bucket-counted-failures.md) | Three nodes seal into a healthy bucket, which is later taken away. One run with a folder, and one with S3 | The judge found nothing in either record. With S3 the metric was wrong: P66 |
+| [D57](bugs/d57-a-snapshot-hid-a-deletion-from-origins.md) | A leader misses a deletion, catches up from a snapshot and leads again | Every answer was right. Without the fix, two deltas that counted got 400 |
 
 ### The 64 runs of the second checker
 

@@ -11,11 +11,11 @@ Every node was a process of its own. The runs shared four cores, which were at t
 
 | Bug | Promises | What was seen | Now |
 |---|---|---|---|
-| [C53](bug-c53-dashboards-as-a-node-catches-up.md), which had no page | B14 | Dashboards took over 200 ms for some seconds after a paused node woke, because the cores that it shares with the others were full | **Open**, with a marked test and a known issue |
-| [P11](bug-p11-request-outlives-tenant.md) | A1, D4, D6 | Before an upgrade from 0.1.0 was finalized, a write was left for a later tenant of the name | Narrowed. The rest is **open**, and had neither a marked test nor a known issue until now |
-| [Y9](bug-y9-deltas-of-one-series.md) | B12, S2, S9 | Before that finalization, a delta that did not count was acknowledged | **Open**. Its marked test and known issue covered only equal deltas, and now cover this too |
+| [C53](bugs/c53-dashboards-as-a-node-catches-up.md), which had no page | B14 | Dashboards took over 200 ms for some seconds after a paused node woke, because the cores that it shares with the others were full | **Open**, with a marked test and a known issue |
+| [P11](bugs/p11-request-outlives-tenant.md) | A1, D4, D6 | Before an upgrade from 0.1.0 was finalized, a write was left for a later tenant of the name | Narrowed. The rest is **open**, and had neither a marked test nor a known issue until now |
+| [Y9](bugs/y9-deltas-of-one-series.md) | B12, S2, S9 | Before that finalization, a delta that did not count was acknowledged | **Open**. Its marked test and known issue covered only equal deltas, and now cover this too |
 
-The last check's other broken promises lead to [L12](bug-l12-a-node-that-began-alone.md) and [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md), which each had a marked test and a known issue.
+The last check's other broken promises lead to [L12](bugs/l12-a-node-that-began-alone.md) and [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md), which each had a marked test and a known issue.
 
 ### Promise L4
 
@@ -28,14 +28,14 @@ Each got a story that aims at its case, under load. To see that a story can fail
 
 | Bug | Story | Seed | Result | At 5b0c127d |
 |---|---|---|---|---|
-| [D46](bug-d46-a-lagging-listing-hides-a-later-list.md), [D55](bug-d55-a-saved-list-hid-the-later-one.md) | A recovery from an old replica while the listing lags | 800014 | held | not played |
+| [D46](bugs/d46-a-lagging-listing-hides-a-later-list.md), [D55](bugs/d55-a-saved-list-hid-the-later-one.md) | A recovery from an old replica while the listing lags | 800014 | held | not played |
 | | The same, while `latest` gets 403 for 30 s | 800015 | held | The later block was deleted |
 | | The same, for 200 s | 800016 | held | not played |
-| [P63](bug-p63-an-unreadable-pointer-stops-sealing.md) | `latest` gets 500 until it is written again | 800004 | held | Nothing was sealed in 12 minutes |
-| [Z27](bug-z27-a-leader-with-an-old-exemplar-limit.md) | A replica that missed a larger limit is elected | 800006, 800011 | held, but for [a mistake of ours](#runs-that-failed-by-our-own-mistakes) in the first | Acknowledged exemplars were lost |
-| [Q41](bug-q41-a-delta-after-a-deletion-got-400.md) | Deltas race with deletions | 800008 | held | not played |
-| [Z15](bug-z15-far-caller-shut-out.md) | A far node changes silences beside a stream of near changes | 800007, 800012 | held | held too, but one change took 14 s |
-| [P50](bug-p50-a-settled-resharding-refuses-a-bad-request.md) | Bad points come as 18 reshardings settle | 800009 | held | Some got 503 |
+| [P63](bugs/p63-an-unreadable-pointer-stops-sealing.md) | `latest` gets 500 until it is written again | 800004 | held | Nothing was sealed in 12 minutes |
+| [Z27](bugs/z27-a-leader-with-an-old-exemplar-limit.md) | A replica that missed a larger limit is elected | 800006, 800011 | held, but for [a mistake of ours](#runs-that-failed-by-our-own-mistakes) in the first | Acknowledged exemplars were lost |
+| [Q41](bugs/q41-a-delta-after-a-deletion-got-400.md) | Deltas race with deletions | 800008 | held | not played |
+| [Z15](bugs/z15-far-caller-shut-out.md) | A far node changes silences beside a stream of near changes | 800007, 800012 | held | held too, but one change took 14 s |
+| [P50](bugs/p50-a-settled-resharding-refuses-a-bad-request.md) | Bad points come as 18 reshardings settle | 800009 | held | Some got 503 |
 
 ### By hand, at de519d15
 
@@ -53,11 +53,11 @@ We hold that the judge was wrong to ask for a second notification in [the run wi
 | Run | Seed | Result |
 |---|---|---|
 | `upgrade --seconds 150` from 0.1.0, to de519d15 with the new part of P11's fix | 800013 | **Failed before the finalization.** One write was left for a later tenant, and a node of 0.1.0 had taken it (P11). Six deltas that did not count were acknowledged (Y9) |
-| Three runs of `tidemark-lab bench --scale 0.5 --scenario pause` | 800100, 800101 twice | No wrong answer, and no false or missed page. The first did not measure the wake, since it waited for the paused node's profile. [C53](bug-c53-dashboards-as-a-node-catches-up.md) has the others |
+| Three runs of `tidemark-lab bench --scale 0.5 --scenario pause` | 800100, 800101 twice | No wrong answer, and no false or missed page. The first did not measure the wake, since it waited for the paused node's profile. [C53](bugs/c53-dashboards-as-a-node-catches-up.md) has the others |
 
 ### Eight runs part of the way through the fixes
 
-These ran at e86b1468, which has the first fixes of cluster version 8, among them the [milestones](bug-d61-a-stale-leader-sets-the-pointer-back.md) by which a leader finds the latest list.
+These ran at e86b1468, which has the first fixes of cluster version 8, among them the [milestones](bugs/d61-a-stale-leader-sets-the-pointer-back.md) by which a leader finds the latest list.
 
 | Story, or flags of `verify` | Seed | Result |
 |---|---|---|
@@ -84,30 +84,30 @@ Most of the stories and scenarios, B2 and G15, and the rest of what the last che
 People who had written none of Tidemark checked [the list of promises](../docs/promises.md) at 1a63d88c, with `tidemark-lab verify` and [the second checker](../test/promises/README.md), and with new seeds.
 Every node was a process of its own. Of 109 runs, 104 held and 5 failed, and none was played again. There were also one run of the benchmark, and four [to trace a failure](#four-runs-to-trace-n23).
 
-The program has changed three times since, by the small fixes of [D78](bug-d78-going-back-to-blocks-that-a-stale-leader-deletes.md), [D79](bug-d79-a-missing-milestone-is-taken-to-be-there.md) and [W122](bug-w122-a-faster-interval-shortens-an-earlier-gap.md). No run of this check had those. What is left of W122, and [W121](bug-w121-a-slow-successor-that-takes-nothing-over.md), were found after it, and are a false and a lost page of an alert that reads a recorded series.
+The program has changed three times since, by the small fixes of [D78](bugs/d78-going-back-to-blocks-that-a-stale-leader-deletes.md), [D79](bugs/d79-a-missing-milestone-is-taken-to-be-there.md) and [W122](bugs/w122-a-faster-interval-shortens-an-earlier-gap.md). No run of this check had those. What is left of W122, and [W121](bugs/w121-a-slow-successor-that-takes-nothing-over.md), were found after it, and are a false and a lost page of an alert that reads a recorded series.
 
 | Of the 132 promises, at 1a63d88c | | |
 |---|---|---|
 | Held. Some only in part, as the list says | 79 | B2, B3, B4, B7, B8, G5, G8, G9, G12, G13, G14, G15, G19, G20, S1, S5, S6, S10, S11, Q2, Q4, Q5, Q6, Q7, Q8, Q9, Q10, R2, R3, R4, R6, R7, R9, R13, P2, P3, P4, P5, P6, P7, P8, P9, D2, D3, D5, D10, D11, D12, D13, D14, D15, D16, D17, D19, O1, O2, O4, O6, O7, O8, O9, O10, O12, O14, A2, A3, A5, A6, A7, A8, A10, A11, L1, L2, L3, L4, L5, L6, L7 |
 | Broke in a run | 27 | B1, B5, B6, B9, B10, B11, B12, B13, B14, G1, G2, G4, G6, G7, G10, G18, S2, S9, Q1, R1, R14, P1, D4, D6, O5, O11, A1 |
-| Held in the runs, but broken by a [known issue](../README.md#known-issues), as we read its description | 26 | G3, G11, G16, G17, S3, S4, S7, S8, Q3, R5, R8, R10, R11, R12, R15, R16, D1, D7, D8, D9, D18, O3, O13, A4, A9, A12 |
+| Held in the runs, but broken by a [known issue](../docs/known-issues.md), as we read its description | 26 | G3, G11, G16, G17, S3, S4, S7, S8, Q3, R5, R8, R10, R11, R12, R15, R16, D1, D7, D8, D9, D18, O3, O13, A4, A9, A12 |
 | Not checked | 0 | None |
 
 The list names the known issues for each promise. D70, F39, L56, Q51, W24 and W54 are open too, but we found no row whose words they break.
 
-Since [version 7](promise-check-at-version-7.md), Q2 and O9 have lost their last known issue, and B2, G15 and L4 have been checked. B9, G7 and Q1 now broke in a run. G3 and D9 have gained a known issue, [D65](bug-d65-a-rescue-of-old-blocks-keeps-the-later-value.md).
-We also count R15 as broken by [K19](bug-k19-wrong-date-that-nobody-contradicts.md), and O13 by [L97](bug-l97-an-earlier-builds-copy-had-no-mark.md). Those bugs are not new, but the last check did not read them so.
+Since [version 7](promise-check-at-version-7.md), Q2 and O9 have lost their last known issue, and B2, G15 and L4 have been checked. B9, G7 and Q1 now broke in a run. G3 and D9 have gained a known issue, [D65](bugs/d65-a-rescue-of-old-blocks-keeps-the-later-value.md).
+We also count R15 as broken by [K19](bugs/k19-wrong-date-that-nobody-contradicts.md), and O13 by [L97](bugs/l97-an-earlier-builds-copy-had-no-mark.md). Those bugs are not new, but the last check did not read them so.
 
 ### What broke in the final check
 
 | Bug | Promises | What was seen | Now |
 |---|---|---|---|
-| [L12](bug-l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
-| [P16](bug-p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
-| [P11](bug-p11-request-outlives-tenant.md), [L6](bug-l6-later-tenant.md) | A1, D4, D6 | In the upgrade from 0.1.0, seven writes were left for a later tenant of the name, or acknowledged with a deleted tenant's token. A node of 0.1.0 had taken each | **Open** while such a node runs |
-| [Y9](bug-y9-deltas-of-one-series.md) | B12, S2, S9 | Deltas that did not count were acknowledged: seven before that upgrade was finalized, and five by 18c2b0d itself | **Open** until the finalization, and in part after it |
-| [N23](bug-n23-a-mended-cut-is-not-waited-for.md), newly found | B9, G7, Q1 | One node was killed as another's cut ended, and two reads at the third had no complete answer for about a second. Neither was silently short. 755861b2 does the same | **Open** |
-| [C53](bug-c53-dashboards-as-a-node-catches-up.md) | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed), most of all as a paused node woke | **Open** |
+| [L12](bugs/l12-a-node-that-began-alone.md) | B5, B6, B10, G1, G2, G4, G6, G18, R1, P1, O5, O11 | A first node without a `--join` lost its disk and its peers file, served the empty disk as complete, and did not rejoin by itself | **Open** |
+| [P16](bugs/p16-a-lone-tenant-that-reaches-nothing.md) | B1, B11, and with them B13, G10 and R14 | A false page when no sender of the only tenant reached any node | **Open** |
+| [P11](bugs/p11-request-outlives-tenant.md), [L6](bugs/l6-later-tenant.md) | A1, D4, D6 | In the upgrade from 0.1.0, seven writes were left for a later tenant of the name, or acknowledged with a deleted tenant's token. A node of 0.1.0 had taken each | **Open** while such a node runs |
+| [Y9](bugs/y9-deltas-of-one-series.md) | B12, S2, S9 | Deltas that did not count were acknowledged: seven before that upgrade was finalized, and five by 18c2b0d itself | **Open** until the finalization, and in part after it |
+| [N23](bugs/n23-a-mended-cut-is-not-waited-for.md), newly found | B9, G7, Q1 | One node was killed as another's cut ended, and two reads at the third had no complete answer for about a second. Neither was silently short. 755861b2 does the same | **Open** |
+| [C53](bugs/c53-dashboards-as-a-node-catches-up.md) | B14 | Dashboards took over 200 ms [on the stand-in](#the-promises-about-speed), most of all as a paused node woke | **Open** |
 
 ### The promises about speed
 
@@ -133,7 +133,7 @@ The runs shared one machine, up to 50 at a time, with their disks in memory, so 
 To end in time, we twice put the waiting runs in another order and started their queue again, and lowered that share to 17%. No run was cut short, and no seed, limit or judge was changed.
 The idle time fell to 3% at the least, and the machine's host took up to 22% of the cores' time for itself. We traced no failure to that.
 
-Both checkers had changed since version 7, before this check: the judge of [a page with a later start](changed-fault-tests.md#a-page-with-a-later-start), and that of [a wait in a run of restarts](bug-c57-late-pages-in-a-long-upgrade.md).
+Both checkers had changed since version 7, before this check: the judge of [a page with a later start](changed-fault-tests.md#a-page-with-a-later-start), and that of [a wait in a run of restarts](bugs/c57-late-pages-in-a-long-upgrade.md).
 
 ### The 86 runs of the second checker
 
@@ -260,7 +260,7 @@ Between them they drew every kind of fault that `verify list` names but `hidden-
 
 ### Four runs to trace N23
 
-A new story kills a node just as another's cut ends, five times in each run. All four runs failed as 810096 did, and in no other way. [N23](bug-n23-a-mended-cut-is-not-waited-for.md) compares them.
+A new story kills a node just as another's cut ends, five times in each run. All four runs failed as 810096 did, and in no other way. [N23](bugs/n23-a-mended-cut-is-not-waited-for.md) compares them.
 
 | Server | Seed | Reads without a complete answer |
 |---|---|---|

@@ -7,20 +7,20 @@ So we repeated them on seven cores that were kept crowded, and read the new test
 
 | Test | Cause |
 |---|---|
-| `TestARestoreBringsBackThePointsOfBothHalves` | [C24](bug-c24-a-count-that-depended-on-the-tests-speed.md): its count depended on how long it had taken |
-| The tests of the throttle in `conntrack` | [C25](bug-c25-a-leftover-handshake-in-the-line.md): a connection of their setup could still be in the line |
-| `TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone` | [C26](bug-c26-a-slow-upload-left-a-true-gap.md): its hosts measured nothing during a slow upload |
-| `TestATenantFreesAPrometheusThatIsStuckOnTheSeriesLimit` | [C27](bug-c27-prometheus-freed-itself.md): Prometheus resharded, and dropped the stuck request |
-| `TestFromPrometheusToAPage`, `TestAnAlertOutlivesItsNodeAndItsCluster` | [C28](bug-c28-a-test-did-not-retry-its-rules.md): they did not try again after a 503 |
-| `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` | [C29](bug-c29-a-bucket-swapped-under-a-call.md): a data race on a field of its bucket |
+| `TestARestoreBringsBackThePointsOfBothHalves` | [C24](bugs/c24-a-count-that-depended-on-the-tests-speed.md): its count depended on how long it had taken |
+| The tests of the throttle in `conntrack` | [C25](bugs/c25-a-leftover-handshake-in-the-line.md): a connection of their setup could still be in the line |
+| `TestAHostThatDiesWhileAnotherIsStuckIsPagedAlone` | [C26](bugs/c26-a-slow-upload-left-a-true-gap.md): its hosts measured nothing during a slow upload |
+| `TestATenantFreesAPrometheusThatIsStuckOnTheSeriesLimit` | [C27](bugs/c27-prometheus-freed-itself.md): Prometheus resharded, and dropped the stuck request |
+| `TestFromPrometheusToAPage`, `TestAnAlertOutlivesItsNodeAndItsCluster` | [C28](bugs/c28-a-test-did-not-retry-its-rules.md): they did not try again after a 503 |
+| `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` | [C29](bugs/c29-a-bucket-swapped-under-a-call.md): a data race on a field of its bucket |
 
 ## Two failures that we traced only later
 
 Both came while `test/cluster`, `test/e2e` and other runs shared the seven cores, and other work used the same disk. Neither test was changed.
 
 - **`TestARollingRestartGoesUnnoticed`** had a write refused once, because partition 8 had no leader in time, during the first node's restart. That restart took 25 s. The nodes logged no warning.
-  A test of a single node that ran beside it took 25 s too, and 1 to 11 s in its eight other runs, and the kernel counted long waits for the disk in those minutes. It then passed 60 runs of 60. Slow syncs have since given the same failure, which is [C34](bug-c34-a-stop-on-slow-disks.md).
-- **`TestThePagesShowATenantAndKeepItsLabelsHarmless`** once waited in vain for the editor to offer a label's name. The run kept no record of the browser's requests. A slow browser has since given the same failure, which is [C33](bug-c33-the-editor-completed-half-a-tree.md).
+  A test of a single node that ran beside it took 25 s too, and 1 to 11 s in its eight other runs, and the kernel counted long waits for the disk in those minutes. It then passed 60 runs of 60. Slow syncs have since given the same failure, which is [C34](bugs/c34-a-stop-on-slow-disks.md).
+- **`TestThePagesShowATenantAndKeepItsLabelsHarmless`** once waited in vain for the editor to offer a label's name. The run kept no record of the browser's requests. A slow browser has since given the same failure, which is [C33](bugs/c33-the-editor-completed-half-a-tree.md).
 
 ## The runs
 

@@ -143,7 +143,7 @@ behind the watermark at one age, and excuses it at that age alone. The slow send
 
 On real processes that scenario now catches up in 104 s and 98 s (two runs of seed 3, at true speed). The first version forgot a name after three minutes without a sighting at its usual age, and so forgot it in the middle of the slow replay. It is now kept while the tenant is held.
 
-Since [H17](bug-h17-a-sender-that-is-always-late.md), only ages beyond the retry horizon are excused. The watermark stays behind the others.
+Since [H17](bugs/h17-a-sender-that-is-always-late.md), only ages beyond the retry horizon are excused. The watermark stays behind the others.
 
 ## Senders that nobody saw
 

@@ -30,11 +30,10 @@ func markedBugs(t *testing.T) []string {
 }
 
 func TestTheKnownIssuesAreTheBugsThatTestsAreMarkedWith(t *testing.T) {
-	_, section, found := strings.Cut(read(t, root+"/README.md"), "\n## Known issues\n")
-	require.True(t, found, "README.md has no section of known issues")
 	var listed []string
-	for _, match := range regexp.MustCompile(`(?m)^- \*\*\[([A-Z]+\d+)\]\(journal/bug-`).FindAllStringSubmatch(section, -1) {
-		listed = append(listed, match[1])
+	for _, b := range openBugs(t) {
+		listed = append(listed, b.id())
 	}
-	assert.ElementsMatch(t, markedBugs(t), listed, "list A has the marks in tests, and list B the README's known issues")
+	assert.ElementsMatch(t, markedBugs(t), listed,
+		`list A has the marks in tests, and list B the pages in journal/bugs that have a section "Known issue"`)
 }

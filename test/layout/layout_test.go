@@ -108,8 +108,9 @@ func TestEveryDependencyHasItsReason(t *testing.T) {
 	}
 }
 
-func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
-	link, index := regexp.MustCompile(`\]\(([^):#]+)(#[^)]*)?\)`), read(t, root+"/journal/README.md")
+var relativeLink = regexp.MustCompile(`\]\(([^):#]+)(#[^)]*)?\)`)
+
+func TestLinksLeadSomewhere(t *testing.T) {
 	require.NoError(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
@@ -118,10 +119,8 @@ func TestLinksLeadSomewhereAndTheJournalIsIndexed(t *testing.T) {
 			return fs.SkipDir
 		case filepath.Ext(path) != ".md":
 			return nil
-		case filepath.Base(filepath.Dir(path)) == "journal" && entry.Name() != "README.md":
-			assert.True(t, strings.Contains(index, "("+entry.Name()+")"), "journal/README.md does not list %s", entry.Name())
 		}
-		for _, target := range link.FindAllStringSubmatch(read(t, path), -1) {
+		for _, target := range relativeLink.FindAllStringSubmatch(read(t, path), -1) {
 			_, err := os.Stat(filepath.Join(filepath.Dir(path), target[1]))
 			assert.NoError(t, err, "a link in %s", path)
 		}

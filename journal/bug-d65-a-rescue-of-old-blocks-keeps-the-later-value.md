@@ -1,31 +1,0 @@
-# D65: a rescue of points from before cluster version 7 can keep the later of two values
-
-**This bug is open.** It was left by the fix of [D26](bug-d26-rescued-points-come-last.md).
-
-## How it shows
-
-A series was sent two values for one time, before cluster version 7. The block that has the first is lost, and the operator gives it up. Two followers never saw that block, and each has lost a part of what it was made of. One has kept the first value and the other only the second. Reads can then give the second, which breaks promise D9.
-This was played in one process, and has not been seen on real nodes.
-
-## The cause
-
-Such a block does not say which periods it was made of, and blocks are never converted. So the order of the followers' answers decides.
-
-## The test
-
-`TestTheFirstValueStandsThoughItIsFromBeforeAnUpgradeAndNoFollowerHasAllOfTheLostBlock` in `internal/shard` is marked as expected to fail. It has two stories. In both, the follower with the older list saves its own files, and the other saves an old block.
-
-1. The files have both values, and the block has only the second.
-2. The files have only the second. The block was merged from both periods, and has the first.
-
-## What failed
-
-The commit "shard: try putting a follower's own files before another's old block in a rescue" did what it says. The first story then kept the first value in both orders of the answers, and the second story lost it. The opposite rule would only exchange them. We reverted it in the next commit.
-
-## What was not built
-
-The leader could compare the points. A block that has a point which the other follower's files lack must begin before those files, and so goes first. That needs a pass over both answers, and still cannot tell a write from its exact repetition in a later period.
-
-## How it was checked
-
-A second reader applied the attempt again. The first story held, and the second failed, as this page says.

@@ -1,45 +1,0 @@
-# L19: a volume that was saved just as another node left could be rolled back unnoticed
-
-**This bug is open** for a node whose whole machine is rolled back, or that can write nowhere but to its volume.
-
-## How it showed
-
-One node left. Within about three seconds of that, a second node's volume was saved. Later it was rolled back to that snapshot while the third node was down. The first two then went on, and their complete answers lacked what the second and third had acknowledged. When the third returned its replicas halted, and an operator had to choose a side. The same went for a snapshot of a stopped node, if the first node was cut off before that one restarted, and for any snapshot from the first node's absence if the third returned with an empty disk.
-
-## The cause
-
-The two nodes start from the same bytes as after a power cut at the moment of the snapshot. The fix of [P3](bug-p3-old-disk-forks-the-log.md) had narrowed this from the first node's whole absence to those seconds.
-
-## The fix
-
-We had taken this for impossible to fix, but that argument holds only for what is on the volume. A node now copies its log's durable sync sequence number to a [progress file](../docs/formats/data-folder.md#outside-the-folder) outside its data folder, five times a second. A folder that has less than that file has been rolled back. It is treated as a copied folder is: it waits for the silent voters, and an empty node at their address does not end the wait.
-
-The file is never ahead of a good folder, so a power cut makes nobody wait. For the same reason it needs no sync.
-
-## The tests
-
-`TestAVolumeSavedAsANodeLeftLosesNothingOnTheSameMachine` in `test/cluster` is the story on real processes. It was seen to fail on 16d2cac, and passes. The tests beside it, in which nodes restart while another is dead, pass unchanged.
-
-## What it cost
-
-Five writes a second of 85 bytes, with no sync. The systemd unit has a second folder for them.
-
-## What failed first
-
-A counter in `/dev/shm`, which is lost at every reboot.
-
-Later we built a sync of the progress file after each write of the log, before anything is acknowledged. Three real nodes took 364 to 446 writes a second from one client with it, and 326 to 447 without, so this disk showed no cost in speed.
-But every write then depends on the folder for state, which is in the home folder, and which nodes may share over a network. We made the three progress files hang, by putting named pipes in their place. In three runs of three, a write then got 503 after 8 s, where it gets 204 within 6 ms now. One failed file server would stop the cluster, so this was dropped.
-
-## What is left, and why
-
-`TestAVolumeSavedAsANodeLeftLosesNothing` in `internal/multiraft` has no such file, and is expected to fail. So it is for a pod of the Helm chart, and for a virtual machine that is restored with all its disks.
-
-Suppose that all three nodes lose power at the moment of the snapshot, and the third stays down. The first two then start from the very same bytes on all their disks, and exchange the very same messages, as after the rollback. After the power cut they are a live majority with all that was acknowledged, and must answer within ten seconds. So any rule that lets them do that also lets the rollback go on.
-
-The file also misses a rollback of only the last third of a second before the node ended, or of what its machine had not yet written out when it lost power. Only waiting for the file before each acknowledgement closes that, and [that failed](#what-failed-first). A wait with a limit, which we did not build, would leave the gap whenever the limit is reached, and still double the syncs of every write.
-
-## How it was attacked
-
-A second reader looked for a good folder that is made to wait. With one of three nodes dead, the other two were killed under writes and started again eight times, and never took themselves for rolled back. A cluster that was put back from cold copies of all its folders served, and some seconds later survived a restart without one node.
-A node that was started by its command in `cluster.json` looked for the file in the wrong place, which is [L35](bug-l35-a-nodes-command-misses-its-state.md).

@@ -1,25 +1,0 @@
-# L60: with one replica, a machine that is rolled back whole serves while the others are down
-
-**This bug is open.** No fix is possible that keeps the brief's other promise.
-
-## How it showed
-
-[The list of exceptions](exceptions-for-the-rest.md) had it as X20, with no test. In a cluster with `--replicas 1`, a node's machine was rolled back with its progress file while all other members were down. It answered with 100 of 200 points, as complete.
-
-The first tests with one replica showed more than that list had admitted: [L63](bug-l63-an-only-replica-ignores-the-signs.md) and [L64](bug-l64-nobody-knows-an-only-replica.md). Both are fixed.
-
-## The cause
-
-The node starts from the same bytes as after a restart at the moment of the snapshot, and the nodes that know better are down.
-
-## What failed
-
-We had the node wait for one other member, as an only voter does in a cluster with more replicas. That is one condition less in `expectsOthers`. The test below then passed, and `TestExistingTenantsDoWithoutTheCatalog` hung: a node that had merely restarted while the others were down no longer served its own tenants.
-
-## What is left, and why
-
-`TestAnOnlyReplicaWhoseMachineWasRolledBackGivesNoShortAnswer` in `test/cluster` is expected to fail.
-
-Suppose that all nodes stop at the moment of the snapshot, and only this one returns. It has the same disks, and gets the same refusals, as after the rollback. Its partitions then have a live majority, which is the node itself, so the brief requires their points within ten seconds. Any rule that gives them as complete also does so after the rollback. That is the argument of [L19](bug-l19-volume-saved-as-a-node-left.md#what-is-left-and-why).
-
-The short answers end when one of the catalog's nodes returns that heard the node after the snapshot. The node then stops, and asks for a backup.

@@ -1,0 +1,613 @@
+# Bugs
+
+Each page says how a bug showed, its cause, the fix and its cost, and how the fix was attacked. [The overview](../the-bug-fixes.md) has the common causes.
+
+<!-- `make docs` writes the rest from the journal's pages. -->
+
+## Joining, replacing and recovering
+
+- [K8: a new cluster was swallowed by one that had once had one of its addresses **(open)**](k8-a-new-cluster-is-swallowed.md)
+- [L1: a zone that returned with empty disks founded a second cluster](l1-a-second-cluster-is-founded.md)
+- [L2: a node that was still being filled said that it was ready after 10 s](l2-ready-before-it-counts.md)
+- [L3: a damaged or old disk that was over half full never refilled](l3-a-half-full-disk-never-refills.md)
+- [L4: `recover` split a partition in two if one survivor had been down for long](l4-recover-splits-a-partition.md)
+- [L7: starting a copy of a cluster made the original lose acknowledged writes](l7-a-copy-of-a-cluster-takes-writes.md)
+- [L8: one start without the volumes made intact disks be thrown away](l8-intact-disks-are-discarded.md)
+- [L9: `recover` kept the survivor with the lowest ID, and deleted the better replica](l9-recover-keeps-the-worse-replica.md)
+- [L10: after the catalog was recovered from behind its partitions, a rule group never ran and deletions missed](l10-a-recovered-catalog-is-behind.md)
+- [L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one **(open)**](l11-recover-brings-back-deletions.md)
+- [L12: a node that began alone served an empty or old disk as complete **(open)**](l12-a-node-that-began-alone.md)
+- [L13: a node that ran alone by mistake threw away a dashboard that it had acknowledged](l13-a-dashboard-saved-alone-is-discarded.md)
+- [L14: one unreadable sector in the log or a manifest stopped a node at every start](l14-an-unreadable-sector-stops-a-node.md)
+- [L15: `recover` said "Done", but could not revive a catalog whose replicas were all lost](l15-a-catalog-without-replicas.md)
+- [L16: the runbook's last resort for a halted partition was refused](l16-a-halted-partition-cannot-be-reset.md)
+- [L17: a newcomer with a running member's `--advertise` made that member discard its disk](l17-a-newcomer-replaces-a-running-member.md)
+- [L18: with the smallest limits, a replica in the log's simulation might never catch up](l18-the-smallest-messages-never-catch-up.md)
+- [L19: a volume that was saved just as another node left could be rolled back unnoticed **(open)**](l19-volume-saved-as-a-node-left.md)
+- [L20: founders that all returned empty while the rest were down served as a new cluster for a time **(open)**](l20-founders-return-empty.md)
+- [L21: `recover` brought back the exemplars of deleted series](l21-recover-brings-back-exemplars.md)
+- [L22: a copy that its peers refused ran on, and lost writes or answered short](l22-a-refused-copy-runs-on.md)
+- [L23: `recover` passed over a survivor without storage, and its newer catalog](l23-a-survivor-without-storage-is-passed-over.md)
+- [L24: a survivor that was not given its own report did not notice that it was out of date](l24-an-outdated-report-goes-unchecked.md)
+- [L25: after a recovery with two survivors, partitions stayed on one voter](l25-a-voter-waits-for-a-lost-node.md)
+- [L26: an old copy went on as soon as an empty node stood in for the one that it awaited](l26-an-empty-node-ends-a-copys-wait.md)
+- [L27: a read error that passed made two nodes put their intact disks aside](l27-a-passing-read-error-discards-a-majority.md)
+- [L28: a catalog that was recovered by an outdated report outranked a survivor's newer one](l28-a-recovered-catalog-outranks-a-newer-one.md)
+- [L29: a peer that missed a move stopped the node that has moved](l29-a-peer-that-missed-a-move-stops-the-node.md)
+- [L30: with more than three replicas, a node could be `syncing` for ever](l30-a-node-is-syncing-for-ever.md)
+- [L31: the last node of a second cluster never stopped](l31-the-last-founder-never-stops.md)
+- [L32: a node that could not read its disk exited if it started before its peers](l32-an-unreadable-disk-stops-a-node-that-starts-first.md)
+- [L33: a second round of `recover` forgot what the first had been made from](l33-a-second-recovery-forgets-the-first.md)
+- [L34: a read that outlasted its snapshot's transfer marked a sound replica as damaged](l34-an-ended-transfer-finds-damage.md)
+- [L35: a node that was started by its command in `cluster.json` missed its peers file](l35-a-nodes-command-misses-its-state.md)
+- [L36: a new cluster merged with whatever its former peers had become](l36-new-clusters-merge-with-former-peers.md)
+- [L37: a fresh start waited for ever for peers whose folders were gone](l37-a-fresh-start-waits-for-ever.md)
+- [L38: snapshots that shared a node's limit all came too late, again and again](l38-snapshots-that-share-the-limit-all-come-late.md)
+- [L39: a node whose volume had once been late was never made a voter again](l39-a-late-volume-counts-as-gone.md)
+- [L40: a snapshot whose source hung kept a node from catching up](l40-a-hung-snapshot-holds-others.md)
+- [L41: a disk never refilled if one replica did not fit beside what was put aside](l41-one-replica-does-not-fit.md)
+- [L42: an emptied node knew only one of the clusters that had had its peers' addresses](l42-two-former-clusters.md)
+- [L43: a node took its own empty folder for a peer's](l43-own-folder-taken-for-a-peers.md)
+- [L44: a lone founder went ahead without the members that joined in its absence](l44-a-founder-misses-later-members.md)
+- [L45: containers that share a host name and a folder for state take each other for emptied **(open)**](l45-containers-take-each-other-for-emptied.md)
+- [L46: a disk that was full to its headroom never refilled after its data was put aside](l46-a-full-disk-makes-no-room.md)
+- [L47: a replica did not catch up while one read of its snapshot hung on the leader](l47-a-read-that-hangs-on-a-leader.md)
+- [L48: a node that still waited for one peer went on counting another as gone after its return](l48-a-returned-peer-still-counts-as-gone.md)
+- [L49: a replacement was listed as a replica before it could stand in for the leader](l49-a-replacement-is-listed-too-early.md)
+- [L50: a partition whose replicas did not answer in time was listed with replicas that it did not have yet](l50-a-slow-poll-lists-the-goal.md)
+- [L51: a partition that grew from one replica was listed with three while it still needed the first](l51-newcomers-are-listed-during-a-joint-change.md)
+- [L52: one stuck voter of five kept a replacement from ever being listed](l52-a-stuck-voter-hides-a-replacement.md)
+- [L53: emptied founders went ahead though their bucket or a seed named a member that they had forgotten](l53-founders-ignore-what-others-remember.md)
+- [L54: a replica was not filled while the writing of its snapshot hung on the leader](l54-a-snapshot-that-is-never-written.md)
+- [L55: after `recover`, answers called themselves complete without the lost points](l55-a-recovery-leaves-short-answers.md)
+- [L56: rules page for points that a recovery has lost **(open)**](l56-rules-page-for-lost-points.md)
+- [L59: a node that began alone discarded its own writes if its clock was set back](l59-a-clock-set-back-discards-writes.md)
+- [L60: with one replica, a machine that is rolled back whole serves while the others are down **(open)**](l60-an-only-replica-on-a-machine-rolled-back.md)
+- [L61: later deletions pushed one out of the catalog, and a recovery brought its series back](l61-later-deletions-push-one-out.md)
+- [L62: a recovery brought back deleted data, though the cluster had a bucket that could have remembered](l62-the-bucket-forgets-deletions.md)
+- [L63: with one replica, a copied folder or a volume that was rolled back was served as complete](l63-an-only-replica-ignores-the-signs.md)
+- [L64: with one replica, nobody could find a node's disk old unless it held the catalog](l64-nobody-knows-an-only-replica.md)
+- [L65: after two hung reads a leader let no replica of that group be filled, though its followers could have done it](l65-two-hung-reads-stop-all-offers.md)
+- [L66: a backup asked no holder of a moving partition whose nodes had missed one status poll](l66-a-backup-finds-no-replica.md)
+- [L70: a recovery repeated the deletions of a copy of the cluster **(open)**](l70-a-recovery-repeats-a-copys-deletions.md)
+- [L71: a bucket that hung stopped deletions](l71-a-bucket-that-hangs-stops-deletions.md)
+- [L75: a backup dropped the mark of a recovery](l75-a-backup-drops-the-mark.md)
+- [L80: a recovery still repeated the deletions of a copy that had the original's addresses](l80-a-copy-at-the-same-addresses.md)
+- [L81: the sole survivor of a recovery confirmed no retention](l81-a-sole-survivor-confirms-no-retention.md)
+- [L84: a handover that came too late was repeated at once](l84-a-late-handover-is-repeated.md)
+- [L85: an old acceptance hid a restored loss](l85-an-old-acceptance-hides-a-restored-loss.md)
+- [L94: a former cluster's volume kept every later one from starting afresh](l94-a-former-clusters-volume.md)
+- [L95: a node that was alone did not stop while its folder for state hung](l95-a-lone-node-did-not-stop.md)
+- [L96: a first node that had grown at another peer address no longer rejoined from a copy of its running disk](l96-the-mark-stayed-at-the-old-address.md)
+- [L97: a first node does not rejoin by itself from a copy of its running disk from before there were marks **(open)**](l97-an-earlier-builds-copy-had-no-mark.md)
+- [L100: a mark that a growth had left behind vouched for a restored process](l100-a-mark-that-was-left-behind.md)
+- [L101: a first node that had moved after it grew no longer rejoined from a copy of its running disk](l101-a-move-after-the-growth.md)
+- [L102: a mark that a crash had left in two files vouched for a restored process](l102-a-mark-in-two-files.md)
+- [P3: after an old disk, replicas differed for good](p3-old-disk-forks-the-log.md)
+- [P5: one lost disk while a single node grew left partitions down](p5-growth-through-two-voters.md)
+- [P18: two drains at once left too few nodes, and a dashboard that was saved got 412](p18-two-drains-and-a-false-conflict.md)
+- [P19: a storage node that was cut off from all others said that it was ready](p19-a-storage-node-that-is-cut-off-is-ready.md)
+- [S6: with a bucket, a recovery from a replica that missed a merge left its older points unreadable](s6-a-recovery-from-before-a-merge.md)
+- [V1: a partition that was listed with three replicas stopped when one failed](v1-replacement-needed-every-voter.md)
+
+## Old copies of the catalog, and late calls
+
+- [L5: a late copy of a call brought deleted points back, or undid a dashboard](l5-late-copies.md)
+- [L6: a deleted tenant's token reached the next tenant of the name](l6-later-tenant.md)
+- [P10: a silence or an alert was acknowledged for a deleted pager, and dropped](p10-deleted-pager.md)
+- [P11: a request under way revived its tenant, or landed in the next **(open)**](p11-request-outlives-tenant.md)
+- [P12: a deletion that its client had given up was carried out on the name's next tenant](p12-abandoned-request.md)
+- [P17: a new, empty tenant was refused for the series of the deleted one](p17-account-of-deleted-tenant.md)
+- [P20: a save that got 503 replaced a later one that got 200](p20-save-after-503.md)
+- [P21: a tenant's settings were shown from two versions of the catalog](p21-settings-from-two-versions.md)
+- [S2: history was dropped, or left out, by a retention that had been raised](s2-old-retention.md)
+- [U8: the lists of tokens, tenants and usage were short, and said nothing](u8-short-lists.md)
+- [W15: a new rule group never started if another tenant's deletion overtook it](w15-overtaken-group.md)
+- [Z1: settings were read from an old copy, and writing them back lowered the retention](z1-old-settings.md)
+- [Z2: a revoked token changed the catalog through a node that was cut off](z2-revoked-token.md)
+- [Z3: a late copy of a release ended a later hold](z3-late-release.md)
+- [Z4: a late copy of a posted alert paged after its resolution](z4-late-posted-alert.md)
+- [Z5: a page went to a receiver that had been replaced, and the new one never got it](z5-replaced-receiver.md)
+- [Z6: rules went by an old lateness, and paged for a sender that was within it](z6-old-lateness.md)
+- [Z7: a pair counted three times after its label was set](z7-old-replica-label.md)
+- [Z8: a deleted exemplar came back](z8-late-exemplar.md)
+- [Z9: a node with old limits answered 400 to points that the settings allow](z9-final-refusals.md)
+- [Z10: a late copy of a deletion took later writes](z10-repeated-deletion.md)
+- [Z11: an intake with an old limit evicted exemplars that had been acknowledged](z11-old-exemplar-limit.md)
+- [Z12: a rule that was deleted or edited went on paging at a node that was split from the catalog](z12-old-rule.md)
+- [Z13: a deleted tenant's token saw some figures of the next tenant, at a node that was cut off from the catalog](z13-figures-of-later-tenant.md)
+- [Z14: a replica that had missed a longer lateness paged falsely when it came to lead without the catalog](z14-elected-with-old-settings.md)
+- [Z15: a stream of changes shut out a caller on a slow link](z15-far-caller-shut-out.md)
+- [Z16: over slow links, a node could never confirm its copy of the catalog](z16-never-confirmed.md)
+- [Z17: a change of lateness got 503 although nobody could have missed it](z17-settings-refused-without-need.md)
+- [Z18: a tenant was refused after a recovery that forgot the deletion of an earlier one of its name](z18-forgotten-deletion.md)
+- [Z19: a write that its client had given up brought deleted points back](z19-abandoned-write.md)
+- [Z20: a rule that was deleted and posted again went on paging by its old definition](z20-rule-deleted-and-posted-again.md)
+- [Z21: a full tenant's rule that was deleted and posted again paged by its old definition](z21-a-full-tenant-posts-a-rule-again.md)
+- [Z22: a later tenant lost its history after a recovery that forgot the earlier one's deletion](z22-later-tenant-loses-its-history.md)
+- [Z23: a recovery that forgot a raised retention destroyed the tenant's history](z23-recovery-forgets-a-retention.md)
+- [Z24: a recovery left a deleted tenant's points in the partitions of a forgotten widening](z24-forgotten-widening.md)
+- [Z25: a restore after a recovery let a forgotten retention destroy history](z25-a-restore-confirms-retentions.md)
+- [Z26: a voter with an old disk could tell a query an old retention](z26-an-old-disk-tells-a-retention.md)
+- [Z27: a leader with an old limit evicted exemplars that had been acknowledged](z27-a-leader-with-an-old-exemplar-limit.md)
+- [Z32: a large write that a proxy kept open at a paused node brought a deleted point back](z32-a-large-write-at-a-paused-node.md)
+- [Z33: long or many deletions shut out a tenant's slow writes of other series](z33-long-deletions-shut-out-other-series.md)
+- [Z34: a stream of deletions shut out a slow write of the same series **(open)**](z34-a-stream-of-deletions-shuts-out-a-slow-write.md)
+- [Z35: one large entry of exemplars stopped other tenants' writes on a thin link](z35-one-entry-of-exemplars-blocked-a-link.md)
+- [Z36: reading a large write's headers made it look new](z36-reading-the-headers-lost-a-writes-date.md)
+- [Z37: a stream of deletions shut out a far sender that retries seldom](z37-deletions-shut-out-a-sender-that-retries-seldom.md)
+
+## Late data
+
+- [C2: losses piled up until working out watermarks stopped all writes](c2-losses-piled-up.md)
+- [F1: after a restart of the cluster, an outage of the load balancer went unnoticed](f1-balancer-after-a-restart.md)
+- [F2: every wait ended after ten minutes, though its cause went on](f2-waits-ended-on-a-timer.md)
+- [F3: `--external-url` switched off the sign that most tenants have stopped](f3-probes-hid-a-cut-uplink.md)
+- [F4: a node that the load balancer could not reach held nothing](f4-balancer-lost-one-node.md)
+- [F5: `TidemarkAlertsDelayed` was resolved, or never sent, while no rule ran](f5-delay-alert-used-an-old-clock.md)
+- [F6: an outage of the load balancer did not keep an earlier wait from running out](f6-outage-did-not-extend-waits.md)
+- [F7: a load balancer that kept crashing was taken to be up](f7-balancer-that-keeps-crashing.md)
+- [F8: the roll call left out small and slow senders **(open)**](f8-roll-call-left-out-senders.md)
+- [F9: a split by a firewall that rejects was not seen as one](f9-split-by-rejection.md)
+- [F10: a split that began after its nodes were lost held nothing](f10-split-after-the-loss.md)
+- [F11: the other hosts of a stuck relay paged](f11-hosts-of-a-stuck-relay.md)
+- [F12: an outage of over an hour forgot the loss that came just before it](f12-long-outage-forgot-a-loss.md)
+- [F13: after a short absence of a node, senders got less than their retry horizon](f13-short-absence-short-wait.md)
+- [F14: a sender that meets a new failure at every try was given up **(open)**](f14-failure-at-every-try.md)
+- [F15: series were not tied to the failing sender that held them **(open)**](f15-series-not-tied-to-their-sender.md)
+- [F16: one direct writer hid an outage of the load balancer after a restart of the cluster](f16-direct-writer-after-a-start.md)
+- [F17: a sender that keeps to a lost node only later looks like a dead host **(open)**](f17-sender-keeps-to-a-lost-node-later.md)
+- [F18: a host that died as a node was killed or stopped never paged](f18-a-host-that-died-with-a-node-never-paged.md)
+- [F19: a node that had only called the leader was taken for ended behind a firewall](f19-no-lifeline-to-an-intake.md)
+- [F20: a lifeline that could not be renewed forgot the firewall](f20-a-refused-lifeline-forgot-the-firewall.md)
+- [F21: a firewall that rejects by ICMP looked like a process that had ended](f21-a-firewall-that-rejects-by-icmp.md)
+- [F22: a direct writer hid that the load balancer had lost a node **(open)**](f22-a-direct-writer-hides-a-lost-intake.md)
+- [F23: seventeen direct writers outvoted any number of tenants that had lost a node](f23-many-direct-writers-outvoted-the-sample.md)
+- [F24: tenants that seldom met a node were missed there too late](f24-slow-tenants-were-missed-too-late.md)
+- [F25: strangers kept a load balancer from being followed](f25-strangers-kept-a-load-balancer-from-being-followed.md)
+- [F26: a lost route with few writes was missed too late](f26-a-quiet-route-was-missed-too-late.md)
+- [F33: a node that stayed gone kept an earlier loss waiting for a dead host](f33-a-gone-node-kept-an-earlier-loss-waiting.md)
+- [F34: an outage just after a node was gone used up the last horizon of senders that roam](f34-an-outage-in-the-last-horizon.md)
+- [F35: a short-lived pod that met only one node is awaited as if it knew no other **(open)**](f35-a-short-lived-pod-seems-to-know-one-node.md)
+- [F36: short outages in a row held every tenant for good](f36-short-outages-held-every-tenant-for-good.md)
+- [F37: handing on old losses gave up a sender that a long failure kept waiting](f37-handing-on-losses-gave-up-a-sender.md)
+- [F38: restarts among feigned outages kept a dead host from paging **(open)**](f38-restarts-among-feigned-outages.md)
+- [F39: a new sign of an outage moves the watermark back if the retry horizon is under 14 s **(open)**](f39-a-short-horizon-lets-a-watermark-go-back.md)
+- [F43: a node that restarted twice in a row ended the wait, though others went on restarting **(open)**](f43-a-second-restart-ended-a-run.md)
+- [F44: one node in a crash loop held a dead host's page again](f44-a-crash-loop-held-a-dead-host-again.md)
+- [F45: a crash loop whose ends all go unseen holds a dead host's page **(open)**](f45-a-crash-loop-whose-ends-go-unseen.md)
+- [H1: an open roll silenced other hosts](h1-open-roll-silenced-others.md)
+- [H2: nothing paged after 10,000 held windows](h2-ten-thousand-windows.md)
+- [H3: one failed window silenced a rule for the whole hold](h3-failed-window-silenced-a-rule.md)
+- [H4: every early pass replayed the whole hold](h4-early-passes-replayed-everything.md)
+- [H5: forgetting ended the wait](h5-forgetting-ended-the-wait.md)
+- [H6: a series that had caught up stayed mute](h6-caught-up-series-stayed-mute.md)
+- [H7: a relapse ended the wait](h7-relapse-ended-the-wait.md)
+- [H8: new series behind a waiting sender were given up](h8-new-series-behind-a-waiting-sender.md)
+- [H9: a hold that outlasted the retention paged falsely](h9-hold-outlasted-the-retention.md)
+- [H10: restarts forgot the load balancer's sign](h10-restarts-forgot-the-sign.md)
+- [H11: a release also voided the next outage](h11-release-voided-the-next-outage.md)
+- [H12: an old sign cut a later outage of the load balancer short](h12-old-sign-cut-an-outage-short.md)
+- [H14: a series that vouched late made an early pass skip a transition](h14-a-late-voucher-skipped-a-transition.md)
+- [H15: once all sampled tenants had left, an outage of the load balancer was missed](h15-a-sample-of-tenants-that-have-left.md)
+- [H16: health checks that stopped were no sign beside a direct writer, or across a restart](h16-health-checks-that-stopped.md)
+- [H17: a sender that was always a little too late paged for good](h17-a-sender-that-is-always-late.md)
+- [H18: senders that a flood of connections kept out were not awaited](h18-a-full-accept-queue.md)
+- [H19: a tenant with health checks of its own could hold every other for good **(open)**](h19-a-tenant-that-feigns-an-outage.md)
+- [H20: a flood of connections holds every tenant's missing-data alerts while it lasts **(open)**](h20-a-flood-of-connections-holds-all.md)
+- [H21: a sender that was always late still paged, if its age wandered or it collected its points](h21-late-senders-without-a-steady-age.md)
+- [H22: a stuck agent held the series of another agent on its host](h22-another-agent-on-the-same-host.md)
+- [H23: an irregular series waited longer than a horizon, and a scenario failed now and then](h23-an-irregular-series-waited-too-long.md)
+- [H24: restarts ended the wait for a tenant that had stopped with the health checks](h24-restarts-forgot-a-wait.md)
+- [H25: a wait came back an hour after its release](h25-a-released-wait-came-back.md)
+- [H26: a slow, irregular series was given up just after its sender had returned](h26-a-slow-irregular-series-was-given-up.md)
+- [H27: a stranger's health checks now and then make a quiet node seem deserted **(open)**](h27-a-strangers-checks-at-a-quiet-node.md)
+- [H28: pods that checked a node and ended held their tenant for good **(open)**](h28-pods-that-end-held-their-tenant-for-good.md)
+- [H29: a stranger who checks through the load balancer can make its route seem lost **(open)**](h29-a-stranger-checks-through-the-balancer.md)
+- [H30: a tenant with thousands of routes is minutes late, though nothing has failed **(open)**](h30-a-tenant-with-many-routes-is-late.md)
+- [P14: a sender that kept to a node which was cut off paged after one horizon **(open)**](p14-sender-keeps-to-a-cut-off-node.md)
+- [W4: a series that `max_series` refused was not awaited in a join](w4-refused-partner-of-a-join.md)
+- [W5: one point that was sent again and again held its tenant for good](w5-repeated-point-held-for-good.md)
+- [W7: new series in a backlog were given up while it was arriving](w7-new-series-in-a-backlog.md)
+- [W14: a new series of a known host was not awaited in that host's aggregate](w14-new-series-of-a-known-host.md)
+- [Y10: an import ended the wait for a sender whose node was lost](y10-import-ended-a-wait.md)
+
+## Rules and the pager
+
+- [N4: an alert that flapped never paged through a tenant's own pager](n4-a-flapping-alert-never-pages.md)
+- [N5: alerts that shared a group paged as firing after they had resolved](n5-alerts-that-shared-a-group-page-again.md)
+- [N6: after a change of `external_labels`, firing alerts stayed firing for a week](n6-external-labels-keep-alerts-firing.md)
+- [N10: in the container image, a pager that named a time zone paged nobody](n10-no-time-zones-in-the-image.md)
+- [N11: a late alert never paged if `group_interval` was over five minutes](n11-a-late-alert-falls-between-flushes.md)
+- [N12: a late alert paged although a silence had covered all its life](n12-a-late-alert-outlasts-its-silence.md)
+- [N13: a silent Alertmanager kept `TidemarkAlertsDelayed` from tenants' own pagers](n13-a-silent-alertmanager-holds-up-pagers.md)
+- [N14: nobody told a tenant of a delay if all replicas of its groups were down](n14-nobody-reports-a-lost-partitions-groups.md)
+- [N16: a receiver that was down was not told of an alert that was muted only at first](n16-muted-only-at-first.md)
+- [N17: a deleted tenant's alerts fired for six hours if Alertmanager's clock was a little behind](n17-a-deleted-tenants-alerts-go-on-firing.md)
+- [N18: Tidemark's own alerts resolved early, outlived their cause, and paged twice](n18-our-own-alerts-are-forgotten.md)
+- [N19: a pager with little room was full although nothing fired](n19-a-small-pager-fills-with-ended-alerts.md)
+- [N20: an alert with very long labels never arrived](n20-very-long-labels-never-arrive.md)
+- [N21: a redirect to a login counted as a notification](n21-a-redirect-counts-as-notified.md)
+- [N22: a clean stop repeated a slow notification](n22-a-clean-stop-repeats-a-notification.md)
+- [W1: groups that waited for another stopped all of the tenant's rules on their node](w1-groups-that-wait-stop-the-rest.md)
+- [W2: editing a recording rule during a hold counted its series twice](w2-an-edit-in-a-hold-counts-series-twice.md)
+- [W3: a new or renamed recording group left a hole that its readers paged on](w3-a-new-recorder-leaves-a-hole.md)
+- [W8: no new alert paged on a node that was short of memory](w8-no-new-alert-pages-on-a-full-node.md)
+- [W9: one series that was left out suspended whole rules](w9-one-left-out-series-suspends-whole-rules.md)
+- [W11: editing a recording rule's labels during a hold resolved an alert early](w11-an-edit-in-a-hold-resolves-an-alert.md)
+- [W12: changing an alert's labels during a hold lost the pages of the hold](w12-a-new-label-loses-the-pages-of-a-hold.md)
+- [W13: late series took an early result over `limit`, and caused a false page](w13-late-series-pass-a-limit.md)
+- [W16: the benchmark counted an alert that was firing as missed](w16-the-benchmark-misses-a-firing-alert.md)
+- [W17: a recording rule that was moved and relabelled counted its series twice for five minutes](w17-a-moved-rule-leaves-its-old-series.md)
+- [W18: a recording rule that was both moved and relabelled during a hold counted its series twice](w18-a-rule-moved-in-a-hold-overlaps.md)
+- [W19: an edit during a hold applied to the windows before it, and could lose their pages](w19-an-edit-reaches-back-into-a-hold.md)
+- [W20: without `send_resolved`, a muted alert did not page anew after the rest of its group had ended](w20-a-muted-alert-does-not-page-anew.md)
+- [W21: a new group recorded for the time before it was made](w21-a-new-group-records-the-past.md)
+- [W22: a total over series of which one was left out misses a breach **(open)**](w22-a-total-with-left-out-series-misses-a-breach.md)
+- [W23: an outside Alertmanager with a long `group_interval` could miss a late alert **(open)**](w23-a-long-group-interval-outside.md)
+- [W24: a node that is cut off reports a delay that there is not **(open)**](w24-a-cut-off-node-reports-a-delay.md)
+- [W25: if the catalog keeps no revision, an edit still reaches back into a hold **(open)**](w25-an-edit-without-a-kept-revision.md)
+- [W26: a slow notification came twice when a leadership was handed back](w26-a-leadership-that-is-handed-back.md)
+- [W27: the last page of a renamed group resolved the same alert of its successor **(open)**](w27-a-renamed-group-resolves-its-successor.md)
+- [W28: a long `query_offset` or negative `offset` could not be taken back](w28-a-long-offset-cannot-be-taken-back.md)
+- [W29: an `@` in the future could not be taken back](w29-a-future-time-cannot-be-taken-back.md)
+- [W30: a rule that reads left-out series goes on for the others, though promise R12 says that it stops **(open)**](w30-a-rule-with-left-out-series-goes-on.md)
+- [W31: after a lost block, an old threshold judged what a new expression recorded](w31-an-old-threshold-judges-a-new-expression.md)
+- [W32: the hole that a lost block left in a recorded series paged](w32-the-hole-of-a-lost-block-pages.md)
+- [W33: a renamed group's short page cut short one that a long `group_interval` needed](w33-a-namesake-cuts-a-long-turn-short.md)
+- [W34: a large `tidemark rules apply` stopped halfway, with no fault](w34-a-large-apply-stops-halfway.md)
+- [W35: an Alertmanager that restarted lost a late page](w35-a-late-page-is-not-repeated.md)
+- [W36: a recording rule that was too costly made its readers page](w36-a-costly-recorder-pages.md)
+- [W37: the readers of a crashed recording rule blamed `max_series`](w37-every-gap-blames-max-series.md)
+- [W38: an early pass judged the windows of a gap, and paged falsely](w38-an-early-pass-judges-a-gap.md)
+- [W39: an alert with a range of over an hour pages for an old hole in a recorded series](w39-a-long-range-sees-an-old-hole.md)
+- [W40: an Alertmanager that restarted just before a late page was resolved lost it](w40-a-restart-just-before-the-resolution.md)
+- [W41: a renamed group's silenced page hid its successor's, in a tenant's own pager](w41-a-namesake-hides-an-unsilenced-spell.md)
+- [W42: an early pass judged a gap of its own group through an offset](w42-an-offset-reaches-its-own-groups-gap.md)
+- [W43: a breach never pages if it ends while the alert's range covers a hole **(open)**](w43-a-breach-ends-while-a-range-covers-a-hole.md)
+- [W44: a gap was forgotten when its rule moved, and its readers paged for the hole](w44-a-gap-is-forgotten.md)
+- [W45: a second gap replaces the first, and a reader with an offset of days pages for that](w45-a-second-gap-replaces-the-first.md)
+- [W46: recording rules passed a gap on for a month, or dropped it after an hour](w46-a-gap-goes-round-too-long-or-not-at-all.md)
+- [W47: a hole was taken not to be the reason for an alert though it was](w47-a-hole-is-taken-for-harmless.md)
+- [W48: series that were left out blinded the alerts of others for their whole range](w48-left-out-series-blind-others-for-a-whole-range.md)
+- [W49: a gap is dropped too soon between groups that read each other](w49-a-gap-between-groups-that-read-each-other.md)
+- [W50: dropped gaps took the room of every tenant's rules, for good](w50-dropped-gaps-take-the-room-of-rules.md)
+- [W51: a gap could be written to the catalog before the upgrade was finalized](w51-a-gap-reaches-the-catalog-before-the-upgrade.md)
+- [W52: counting the points in a gap made a false page, and kept back a real one](w52-counting-a-series-points-goes-wrong.md)
+- [W53: a series that misses the end of a gap can seem whole](w53-a-series-that-misses-the-end-of-a-gap.md)
+- [W54: an alert that overwrites a label resolves late while its range covers a hole **(open)**](w54-an-overwritten-label-delays-a-resolution.md)
+- [W57: a revived catalog forgets the gap of a rule that has just moved](w57-a-revived-catalog-forgets-a-gap.md)
+- [W61: a recording rule that failed ended its gap, and its readers paged for the series that had been left out](w61-a-failing-recorder-ends-its-gap.md)
+- [W65: an alert failed as its range left a gap whose recorder had become slower](w65-no-window-of-a-gap-to-count.md)
+- [W66: after nine gaps, no series counted as whole for a long range](w66-no-series-is-whole-in-joined-gaps.md)
+- [W67: the search for circles delayed a tenant's pages](w67-the-search-for-circles-delays-pages.md)
+- [W70: an alert went on with the wrong one of two values that were left out](w70-two-recorders-of-a-left-out-series.md)
+- [W71: a receiver that is no Alertmanager was posted a silence](w71-a-testimony-for-a-receiver-of-alerts.md)
+- [W72: a witness that did not answer delayed pages](w72-a-silent-witness-delays-pages.md)
+- [W81: a failing recorder moved, and its readers paged for the series that had been left out](w81-a-failing-recorder-moves.md)
+- [W82: before an upgrade was finalized, endless edits of a group held the readers of its alerts](w82-endless-edits-hold-a-reader.md)
+- [W83: a merged gap held all its readers for the longest interval of its parts](w83-a-merged-gap-takes-the-longest-interval.md)
+- [W84: a failing recorder was mended or dropped, and its readers missed a breach](w84-a-mended-recorder-holds-its-readers.md)
+- [W85: a moved recorder that had no series held its readers](w85-a-successor-without-series-holds-its-readers.md)
+- [W86: a total beside a lost block paged for a hole that its recorder read](w86-an-early-total-pages-for-its-recorders-hole.md)
+- [W87: a total beside a lost block could read less than was checked for it](w87-an-early-total-reads-an-older-view.md)
+- [W88: pages that waited for a namesake kept each other waiting](w88-later-pages-keep-an-earlier-one-waiting.md)
+- [W89: a question for the routes used up the time of the post that followed](w89-a-question-uses-up-a-posts-time.md)
+- [W90: rules waited for a revived catalog that failed again](w90-rules-wait-for-a-revived-catalog.md)
+- [W91: a partition that is reset repeats old pages **(open)**](w91-a-reset-partition-repeats-old-pages.md)
+- [W92: a merged gap holds the readers of each of its metrics for the holes of all **(open)**](w92-a-merged-gap-holds-for-its-whole-span.md)
+- [W93: an alert pages for a hole whose gap no survivor of a recovery has **(open)**](w93-a-gap-that-no-survivor-has.md)
+- [W94: a total beside a lost block paged when two deletions evened out](w94-two-deletions-even-out.md)
+- [W95: a total beside a lost block paged for a deletion that a late write undid](w95-a-late-write-hides-a-deletion.md)
+- [W96: readers paged before a slow successor had had its window](w96-a-slow-successor-is-misjudged.md)
+- [W97: a recorder that had since gone held a reader that was behind](w97-a-recorder-that-has-gone-holds-a-reader.md)
+- [W98: a window that had waited asked for a group that was gone](w98-a-waiting-window-asks-for-a-finished-group.md)
+- [W99: a rule's results stood still under a leader with an old catalog](w99-results-stand-still-under-an-old-catalog.md)
+- [W100: a note from a wrong date kept a breach from paging after a reset](w100-a-note-of-pages-outlasts-a-wrong-date.md)
+- [W101: after a reset, an owed page never came if some of its points were lost](w101-a-note-of-pages-vouches-for-an-owed-page.md)
+- [W106: a late page of a group with a long interval still outlasted its silence](w106-a-long-interval-hides-a-late-page.md)
+- [W107: the questions ahead could cut a late page short](w107-questions-ahead-cut-a-late-page-short.md)
+- [W108: the catalog forgot a deleted group while its resolution was on its way](w108-a-resolution-outlasts-its-revision.md)
+- [W109: a leader whose clock was ahead forgot who had asked for namesakes](w109-a-wrong-clock-forgets-the-askers.md)
+- [W111: a recorder that was made much later, and had gone, held a reader that was behind](w111-a-later-recorder-holds-a-reader.md)
+- [W112: a pause in the input of a slow successor paged, once its group had been made faster](w112-a-pause-in-a-slow-successors-input.md)
+- [W113: a reader that looks back misjudges a successor whose revision has been finished **(open)**](w113-a-finished-revision-takes-its-interval.md)
+- [W114: a slow recorder that was made too late, and had gone, held a reader that was behind](w114-a-slow-later-recorder-holds-a-reader.md)
+- [W115: the questions ahead held up other pages, and were asked every 10 s in a storm](w115-a-question-ahead-holds-up-pages.md)
+- [W116: the questions about one late page used up those of another](w116-questions-ahead-use-up-anothers.md)
+- [W117: a jump of the cluster's time made a new leader forget who had asked for namesakes](w117-a-jump-of-time-forgets-the-askers.md)
+- [W120: a slow rule that was added too late to an older group, and has gone, holds a reader **(open)**](w120-a-rule-that-has-gone-has-no-date.md)
+- [W121: a reader waits for a slow successor that takes nothing over **(open)**](w121-a-slow-successor-that-takes-nothing-over.md)
+- [W122: making a recorder faster shortens its earlier gap **(open)**](w122-a-faster-interval-shortens-an-earlier-gap.md)
+
+## Storage, backups and imports
+
+- [D1: a failed sync, a restart and a reboot left a hole in the log](d1-failed-sync.md)
+- [D2: a node that was out of files exited when it trimmed its log](d2-trim-without-descriptors.md)
+- [D3: a late PUT set the bucket's catalog or dashboards back](d3-late-put.md)
+- [D4: a backup that was killed and run again said success, and could not be restored](d4-late-upload.md)
+- [D5: a restore from the bucket succeeded with less, if a listing was short](d5-short-listing.md)
+- [D6: one frozen node hung every backup, and one stalled answer hung a restore](d6-commands-hang.md)
+- [D7: sealing stopped for good after a leader had gone back to an older list](d7-sealing-stops-after-going-back.md)
+- [D8: a replica that was refilled from a node with the wrong bucket lacked its blocks](d8-refilled-from-a-wrong-bucket.md)
+- [D9: a copy that was seconds old overwrote the newer dashboards in the bucket](d9-copy-that-is-seconds-old.md)
+- [D10: a restore from the bucket took an older list if the listing lagged](d10-lagging-listing.md)
+- [D11: a killed backup's late manifest hid the run that came after it](d11-late-manifest.md)
+- [D12: a former leader's late PUT set the bucket's copy back if its clock was ahead](d12-late-put-with-a-clock-ahead.md)
+- [D13: a node whose bucket was a copy of the right one sealed where no other looks](d13-a-copy-of-the-bucket.md)
+- [D14: a restore that was killed left the limits lifted](d14-killed-restore.md)
+- [D15: a lost block stopped the alerts that share a group with a rule that reads it **(open)**](d15-lost-block-stops-a-group.md)
+- [D16: a later tenant of a name inherited a deleted one's record of loss](d16-later-tenant-inherits-a-loss.md)
+- [D17: a verbatim write could store a histogram that no query can show](d17-verbatim-zero-bucket.md)
+- [D18: blocks from before a leader went back stayed in the bucket, deleted points and all](d18-blocks-from-before-going-back.md)
+- [D19: a copy that was restarted at once overwrote the newer dashboards in the bucket](d19-copy-that-is-restarted-at-once.md)
+- [D20: a PUT that was delayed across a recovery hid what was saved after it](d20-put-from-before-a-recovery.md)
+- [D21: a busy copy overwrote the newer rules and settings in the bucket](d21-busy-copy-overwrites-the-catalog.md)
+- [D22: a replica that never saw a lost block could not save its points](d22-follower-that-never-saw-a-lost-block.md)
+- [D23: a leader still sealed nothing if the block that it never saw was recent, or the only one](d23-leader-stuck-behind-a-lost-block.md)
+- [D24: the blocks of a partition's first seal stayed in the bucket for good if its proposal failed](d24-blocks-of-a-first-list-that-failed.md)
+- [D25: after two leaders had gone back, the earlier blocks stayed in the bucket](d25-salvage-forgets-the-predecessors.md)
+- [D26: a rescued point gave way to a later one with its timestamp](d26-rescued-points-come-last.md)
+- [D27: a majority that is given a copy of the bucket seals into the copy **(open)**](d27-majority-with-a-copy-of-the-bucket.md)
+- [D28: a catalog that was kept from before a recovery could be overwritten](d28-kept-catalog-is-overwritten.md)
+- [D29: a stale leader or a failed salvage left blocks that no deletion reached](d29-uploads-under-an-unknown-id.md)
+- [D30: a damaged block kept a lost one from ever being given up](d30-damaged-block-stops-a-rescue.md)
+- [D31: one paused replica took the others' say about a block away](d31-a-paused-replica-silences-the-others.md)
+- [D32: a restart lost the only copy of a block that another replica's bucket lacked](d32-a-restart-loses-a-disputed-copy.md)
+- [D33: disputed copies were dropped as soon as the replica that lacked them fell silent](d33-a-dispute-ended-with-a-silence.md)
+- [D34: an acknowledged request lost the exemplars that were not stored within a second](d34-acknowledged-exemplars-were-dropped.md)
+- [D35: exemplars that waited for their partition took memory that nobody counted](d35-waiting-exemplars-took-uncounted-memory.md)
+- [D36: a node with a wrong clock acknowledged exemplars and dropped them](d36-a-wrong-clock-dropped-exemplars.md)
+- [D37: where commits are slow, a sender with exemplars is stuck though plain writes succeed **(open)**](d37-exemplars-behind-slow-commits.md)
+- [D38: the memory for its exemplars kept a request out of a full node](d38-exemplars-kept-a-request-out-of-a-full-node.md)
+- [D39: transfers from a node whose reads hung kept a replica from being filled by a healthy one](d39-hung-transfers-took-every-place.md)
+- [D40: a node with a wrong clock still dropped an exemplar that came with an old point](d40-an-old-point-hid-a-wrong-clock.md)
+- [D41: while transfers from one node hung, a single one from another kept all the rest of that node's waiting](d41-one-hung-transfer-shut-out-its-source.md)
+- [D42: exemplars that were too new made a node doubt its right clock, and refuse their sender for good](d42-exemplars-kept-up-a-doubt.md)
+- [D45: a listing that lagged made a leader take its bucket for a wrong one](d45-a-lagging-listing-stops-sealing.md)
+- [D46: a listing that lagged hid the later list from a log that had gone back](d46-a-lagging-listing-hides-a-later-list.md)
+- [D47: on a crowded machine, a breach in a hold with many edits never paged](d47-no-page-after-a-hold-on-a-crowded-machine.md)
+- [D55: a log that had gone back overwrote the only sign of the later list](d55-a-saved-list-hid-the-later-one.md)
+- [D56: a healthy new cluster counted failures of its bucket](d56-a-healthy-bucket-counted-failures.md)
+- [D58: after an upgrade, a rescue kept the later of two values though a follower had all the points](d58-a-rescue-after-an-upgrade-kept-the-later-value.md)
+- [D59: a block that the log may never have accepted is kept for good, or was deleted too soon **(open)**](d59-a-block-in-doubt.md)
+- [D60: a recovered partition that had left its ID in doubt salvaged nothing](d60-no-salvage-after-a-new-id.md)
+- [D61: a stale leader could set `latest` back, and so hide the later list](d61-a-stale-leader-sets-the-pointer-back.md)
+- [D62: after a rollback, a doubt in the list kept deleted points in the bucket](d62-a-doubt-that-an-older-release-misread.md)
+- [D63: a recovered partition did not salvage blocks that a lagging listing still showed](d63-no-salvage-of-blocks-that-are-still-listed.md)
+- [D64: a log that had gone back deleted a block which only a list of another ID named](d64-a-block-of-a-former-id.md)
+- [D65: a rescue of points from before cluster version 7 can keep the later of two values **(open)**](d65-a-rescue-of-old-blocks-keeps-the-later-value.md)
+- [D66: a log that had gone back and sealed again deleted the next block](d66-sealing-again-after-a-recovery-deletes-the-next-block.md)
+- [D67: a log that had gone back and sealed again did not salvage blocks that were still listed](d67-sealing-again-after-a-recovery-salvages-nothing.md)
+- [D68: as an upgrade was finalized, an ID's milestones could end before its last list](d68-milestones-that-end-too-soon.md)
+- [D69: a milestone that could not be read counted as absent](d69-an-unread-milestone-counts-as-absent.md)
+- [D70: in a bucket that refuses what is missing, a leader that lacked a block never sealed again **(open)**](d70-a-refused-block-stops-sealing.md)
+- [D71: a leader that left its ID in doubt before it had adopted its list could stop sealing](d71-a-doubt-before-a-list-is-adopted-stops-sealing.md)
+- [D72: a recovered partition salvages nothing from a list of another ID **(open)**](d72-no-salvage-from-a-list-of-another-id.md)
+- [D76: a leader went back to deleted blocks from one that it merely might not read](d76-going-back-from-a-refused-block.md)
+- [D77: a refusal of a lost block hid the blocks that it was made of](d77-a-refusal-hides-other-blocks.md)
+- [D78: a leader went back from a refused block to those that a stale leader then deleted](d78-going-back-to-blocks-that-a-stale-leader-deletes.md)
+- [D79: a restore takes a missing milestone to be there, and passes the last list](d79-a-missing-milestone-is-taken-to-be-there.md)
+- [P63: an object `latest` that could never be read stopped its partition's sealing](p63-an-unreadable-pointer-stops-sealing.md)
+- [P66: requests that a node called off counted as failures of a healthy bucket](p66-requests-that-were-called-off-counted-as-failures.md)
+- [P70: a node that leads nothing did not count a bucket that hangs](p70-a-follower-did-not-count-a-bucket-that-hangs.md)
+- [S4: one tenant's rule made every full backup impossible to restore](s4-restore-stops-at-a-refusal.md)
+- [S5: one lost block stopped all backups, the restore from the bucket, and its neighbours' deletions](s5-one-lost-block.md)
+- [S7: a backup older than its retention restored nothing, and said that it succeeded](s7-old-backup-restores-nothing.md)
+- [S8: a backup took partitions from another cluster, and said that it succeeded](s8-backup-from-another-cluster.md)
+- [S9: on a single node, one flipped bit and a backup took the partition down](s9-only-replica-taken-down.md)
+- [S10: replicas dropped their copies on the leader's word that a block was in the bucket](s10-dropped-on-the-leaders-word.md)
+- [S12: a copy of a cluster on the same bucket spoiled the restore from it](s12-copy-on-the-same-bucket.md)
+- [S13: a restore gave a later tenant a deleted tenant's points and dashboards](s13-backup-across-a-reused-name.md)
+- [S14: a block that was damaged before its first snapshot went into a backup that said success](s14-block-damaged-before-its-snapshot.md)
+- [S16: a restore did not replace settings, and could refuse a deleted tenant](s16-restore-keeps-settings.md)
+- [S17: a version 1 bucket could give a later tenant a deleted one's points](s17-version-1-bucket.md)
+- [Y1: an import stored one series' points under another's name](y1-reused-series-number.md)
+- [Y2: an import dropped points whose series the log does not name, in silence](y2-unnamed-points.md)
+- [Y3: an import passed over what it had copied into a tenant that was gone](y3-progress-of-another-tenant.md)
+- [Y4: series that Prometheus moved to a block during an import were lost](y4-series-moved-during-import.md)
+- [Y5: an import brought back deleted points, and dropped ones that were sent again](y5-deletions-in-the-log.md)
+- [Y6: an import left out all that was beyond the retention, and exited with 0](y6-import-beyond-retention.md)
+- [Y7: one frozen node hung an export](y7-export-hangs.md)
+
+## Clocks
+
+- [C9: a silence that was made after a step of all clocks muted nothing **(open)**](c9-a-silence-after-a-step-of-all-clocks.md)
+- [C49: after a step, a silence was left pending if its client read the clock after sending the headers](c49-a-silence-whose-start-follows-its-headers.md)
+- [K1: one node with a wrong clock dropped pages, ignored silences and deleted them](k1-pagers-by-a-wrong-clock.md)
+- [K2: a node that was out of service for its clock answered 400 to good points](k2-good-points-rejected.md)
+- [K3: a wrong clock without a majority against it stopped alerts for hours, or paged falsely](k3-no-majority-against-a-clock.md)
+- [K4: a machine that was suspended paged for the senders that could not reach it](k4-suspended-machine.md)
+- [K5: a step of the clock expired tokens at once](k5-step-expires-tokens.md)
+- [K6: after all clocks were corrected, the only busy intake refused writes for nine minutes](k6-busy-intake-outvoted.md)
+- [K7: one start with an old date made rules evaluate all the time since](k7-old-date-replays-rules.md)
+- [K10: a node whose clock is slow, but not behind its logs, rejects good points **(open)**](k10-slow-clock-alone.md)
+- [K11: a rule group that was made under an old date caught up from that date](k11-group-made-under-an-old-date.md)
+- [K12: lines without timestamps confirmed an old date, and were stored under it](k12-lines-without-timestamps.md)
+- [K13: a wrong date that stayed for six hours deleted data, whatever the senders said](k13-wrong-date-for-six-hours.md)
+- [K14: repeated leaps of under 15 minutes were all believed](k14-small-leaps-add-up.md)
+- [K15: a wrong date deleted the history of a folder that had no record of the time](k15-no-record-of-the-time.md)
+- [K16: a node with only the query role went by a wrong clock](k16-node-without-replicas.md)
+- [K17: a query that named no time was answered by a wrong clock](k17-query-by-a-wrong-clock.md)
+- [K18: a start with an old date revived expired tokens](k18-old-date-revives-tokens.md)
+- [K19: a wrong date that no sender contradicts is believed in the end **(open)**](k19-wrong-date-that-nobody-contradicts.md)
+- [K20: a hold after a correction of the date lost its pages](k20-hold-after-a-correction.md)
+- [K21: pagers stood still for ten minutes after a wrong date was set right](k21-pagers-wait-after-a-correction.md)
+- [K22: one agent that shared an old date made the node reject all the others](k22-one-agent-vouches-for-an-old-date.md)
+- [K23: rule groups and tokens were dated by a time that was in doubt](k23-dated-by-a-time-in-doubt.md)
+- [K24: a query that named no time was answered by a time that was in doubt](k24-query-by-a-time-in-doubt.md)
+- [K25: a deletion of rules was dated by a time that was in doubt](k25-deletion-dated-by-a-time-in-doubt.md)
+- [K26: until an upgrade was finalized, a node with only the query role trusted a wrong clock](k26-own-clock-before-finalizing.md)
+- [K27: in a large cluster, a storage node that led nothing stayed in doubt about the time](k27-a-follower-never-learns-the-time.md)
+- [K28: a node that was restarted after a step of all clocks did not become ready](k28-restart-after-a-step-of-all-clocks.md)
+- [K29: after a step of all clocks, a query that named no time missed the newest points](k29-short-answer-after-a-step.md)
+- [K30: after a restart of the whole cluster, a point from the future got 503](k30-future-point-after-a-restart.md)
+- [K31: many senders that stayed behind held their tenant's alerts for good](k31-many-late-senders-hold-for-good.md)
+- [K32: a steady trickle of failed requests held a tenant's alerts for as long as it lasted](k32-a-run-of-failures-holds-for-good.md)
+- [K33: a restart during the trial of a step made queries short again](k33-a-restart-forgets-points-of-a-step.md)
+- [N15: when a wrong date was set back, resolved alerts paged again and expired silences muted](n15-date-set-back-in-the-pager.md)
+- [S3: a node that started once with a wrong date deleted its history](s3-wrong-date-deletes-history.md)
+
+## Tenants, strangers and overload
+
+- [C1: with TLS, a fleet that reconnected never got in again](c1-rush-of-handshakes.md)
+- [C3: with TLS, a node at its budget of connections failed writes with no fault](c3-tls-not-in-keep-alive.md)
+- [C4: senders that ignored `Retry-After` never caught up](c4-senders-that-ignore-retry-after.md)
+- [C5: answers were marked incomplete when all nodes were slow **(open)**](c5-slow-replicas-taken-for-a-cut.md)
+- [C6: a cluster that starts on very little processor time refuses writes for most of a minute **(open)**](c6-starved-start.md)
+- [C7: a refusal was kept back from a sender that had already waited in the kernel](c7-kept-back-after-a-long-wait.md)
+- [C53: dashboards are slow for some seconds while a node on the same cores catches up **(open)**](c53-dashboards-as-a-node-catches-up.md)
+- [C57: `verify` took a rightful wait in a long run of restarts for a broken promise](c57-late-pages-in-a-long-upgrade.md)
+- [K9: a stranger at the peer port kept members from connecting](k9-costly-key-exchange.md)
+- [N1: a Rocket.Chat receiver's templates ran in the node](n1-rocket-chat-templates.md)
+- [N2: an Opsgenie team's name was run as a template in the node](n2-opsgenie-expands-twice.md)
+- [N3: a receiver's odd URL crashed the node that survived an outage](n3-error-that-is-not-text.md)
+- [N7: forty seconds after a start, a backlog shut the window for writes](n7-window-shuts-after-a-start.md)
+- [N8: after a start, the largest tenant's queries were paced for time that they never had](n8-paced-for-time-never-had.md)
+- [N9: a large tenant that returned at its old rate was refused for minutes](n9-returning-tenant-paced.md)
+- [N23: a read does not wait for a replica whose cut has just ended **(open)**](n23-a-mended-cut-is-not-waited-for.md)
+- [Q2: one query for each core stopped every tenant's rules for 45 minutes](q2-planning-at-every-level.md)
+- [Q11: reading a series that was written out of order stopped all of a node's queries](q11-sorting-cannot-pause.md)
+- [S1: one tenant's long labels ran every leader out of memory](s1-long-labels-in-blocks.md)
+- [S11: one dense series took a snapshot past the node's memory](s11-dense-series.md)
+- [X1: three writes took every replica over its memory](x1-labels-counted-too-low.md)
+- [X4: a stranger who loaded the UI's script froze every watermark](x4-compressing-for-strangers.md)
+- [X5: a tenant's writes of 111 bytes froze every watermark](x5-decoding-without-a-bound.md)
+- [X6: a flood of TLS handshakes holds every tenant's missing-data alerts **(open)**](x6-handshake-flood-holds-all.md)
+- [X7: one OTLP request of 16 kB took a node over its memory](x7-otlp-attributes-as-text.md)
+- [X8: writes of 217 bytes each held 3 MB that nothing counted](x8-dropped-series-keep-memory.md)
+- [X9: a stalled upload kept a buffer of 32 MiB, and was charged 16 KiB](x9-stalled-upload-buffer.md)
+- [X10: the bodies of unfinished deletions were not charged](x10-deletion-forms.md)
+- [X11: nodes went on sending to a peer that had only a withdrawn secret](x11-withdrawn-secret.md)
+- [X13: a web page could administer a node without credentials](x13-dns-rebinding.md)
+- [X16: a sender that was stuck in another tenant's flood of handshakes was paged for](x16-unseen-tenant-behind-a-flood.md)
+- [X17: a sender that was throttled together with a stranger was paged for](x17-throttled-with-a-stranger.md)
+- [X18: an agent's ping was refused under another name](x18-ping-under-another-name.md)
+- [X19: work that crashed one node crashed the next, and the next start](x19-a-crash-repeats-itself.md)
+- [X20: a deleted tenant's young alerts still fired for six hours if Alertmanager's clock was behind](x20-a-resolution-from-a-clock-far-ahead.md)
+- [X21: an agent's CREATE DATABASE by GET was refused under another name](x21-create-database-under-another-name.md)
+- [X22: a pager could be given a time zone that only some nodes know](x22-a-zone-that-only-some-nodes-know.md)
+- [X23: a group's first rule was set aside for a later rule's crash](x23-first-rule-blamed-for-the-batch.md)
+- [X24: a recording rule that crashed made its readers page](x24-crashed-recording-rule-pages.md)
+- [X25: a healthy rule could lose its windows for a crash that was not its own](x25-a-bystander-loses-its-windows.md)
+- [X26: a panic that was recovered from could keep a lock for good](x26-a-panic-keeps-a-lock.md)
+- [X27: a stranger's short bursts of handshakes held every tenant](x27-a-burst-holds-every-tenant.md)
+- [X28: a panic in a listing or a search kept the index's lock](x28-an-index-listing-keeps-its-lock.md)
+- [X29: a rule that crashed another node in its scan was never set aside](x29-another-nodes-rule-crashes-again.md)
+- [X30: a rule whose scan panicked stopped its whole group](x30-a-panic-in-a-scan-stopped-its-group.md)
+- [X31: a scan that every replica had set aside stopped its rule's group](x31-a-scan-that-is-set-aside-stops-its-group.md)
+- [X32: a panic before the reading still stopped a rule's group](x32-a-panic-before-the-reading.md)
+- [X33: handshakes from ever new addresses shut out one that came again](x33-new-addresses-shut-out-an-old-one.md)
+- [X34: a round of handshakes that ends early puts a flood before a sender **(open)**](x34-a-round-that-ends-early-buries-a-sender.md)
+
+## Queries, the UI and the commands
+
+- [P4: resharding a full tenant locked its healthy series out](p4-resharding-locks-series-out.md)
+- [Q3: after a resharding, rules that had worked failed for as long as their windows](q3-rules-fail-after-resharding.md)
+- [Q4: a pair paged when only its preferred half lost a target](q4-pair-pages-for-one-half.md)
+- [Q5: a pair hid acknowledged points that were not the same scrape](q5-pair-hides-points.md)
+- [Q6: a pair had no `rate` for up to 20 s when its preferred half died](q6-pair-has-no-rate.md)
+- [Q7: a rolling restart of a pair could look like a counter's reset **(open)**](q7-pair-looks-like-a-reset.md)
+- [Q8: a pair's answer depended on the range that was read, and on resharding](q8-pair-depends-on-the-range.md)
+- [Q9: a pair that scraped every five minutes counted twice **(open)**](q9-slow-pair-counts-twice.md)
+- [Q10: one sender was taken for a pair if its own series had the replica label **(open)**](q10-one-sender-taken-for-a-pair.md)
+- [Q12: a restore gave a resharded tenant's pairs a counter's reset](q12-restore-resets-a-pair.md)
+- [Q13: an export of deltas counted twice if its retry came in the same request](q13-retry-in-one-batch.md)
+- [Q14: with four senders of a series, a graph disagreed with its steps](q14-four-senders.md)
+- [Q15: a restore lost the points of a pair's other half](q15-restore-drops-a-half.md)
+- [Q16: two lines that were cut short could cost a third, and store the inside of its string](q16-backslash-after-an-unclosed-quote.md)
+- [Q17: a preferred half that often missed a scrape made a pair count too many **(open)**](q17-flaky-half-counts-extra.md)
+- [Q18: making long ranges exact refused dashboards that had been answered](q18-long-dashboards-were-refused.md)
+- [Q19: with three senders or more, a series had a gap that one of them did not have](q19-a-gap-among-three-senders.md)
+- [Q20: curly quotes or brackets around a matcher made a silence mute every alert](q20-quotes-around-a-matcher.md)
+- [Q21: an answer did not say that it had hidden one target's `up` of 0 behind another's 1](q21-a-hidden-failure-was-not-told.md)
+- [Q22: a pair with an interval of over ten minutes paged when only one half lost the target](q22-a-slow-pair-pages-for-one-half.md)
+- [Q23: a slow pair did not page for a scrape that both halves failed](q23-a-slow-pair-misses-a-page.md)
+- [Q24: a slow pair's failures were judged by the wrong half's interval](q24-a-slow-half-starts-with-a-failure.md)
+- [Q25: an invisible character or a stray quotation mark in a value made a silence mute every alert](q25-an-invisible-character-in-a-matcher.md)
+- [Q26: halves with different intervals paged when only the faster one lost the target **(open)**](q26-halves-with-different-intervals.md)
+- [Q27: a half that had missed scrapes was taken for a slower one, which delayed pages](q27-a-flaky-half-was-taken-for-a-slow-one.md)
+- [Q28: series that had ended up to an hour before made a query of pairs exceed its memory](q28-ended-series-took-a-pair-querys-memory.md)
+- [Q29: one short gap of a slow half made a false page last for several of its scrapes](q29-a-change-of-rhythm-was-taken-for-missed-scrapes.md)
+- [Q30: a burst of series that had left memory still made a query of pairs exceed its memory](q30-a-burst-on-disk-refused-a-query-of-pairs.md)
+- [S15: an estimate did not say so to anyone who read it](s15-estimate-does-not-say-so.md)
+- [U2: picking another tenant during a Save overwrote that tenant's rules or pager](u2-save-overwrites-another-tenant.md)
+- [U3: one valid rule made the tenant's list of rules invalid YAML](u3-rules-listed-as-invalid-yaml.md)
+- [U4: `silence add` read a list of matchers as one, and could mute every alert](u4-silence-mutes-everything.md)
+- [U5: the rule editor changed what was not edited](u5-rule-editor-changes-more.md)
+- [U7: the Receivers page hid its errors, and kept showing the old health](u7-receivers-page-hides-errors.md)
+- [U9: a number panel showed an old value, in green, when the present one was infinite](u9-number-shows-an-old-value.md)
+- [U11: deleting from a tenant that never existed reported success](u11-deleting-from-no-tenant.md)
+- [U12: Back, or the tenant picker, discarded a dashboard's draft without asking](u12-draft-discarded-unasked.md)
+- [U13: the UI and `silence add` still misread some matchers as one that mutes every alert](u13-silence-form-misreads.md)
+- [U14: a stray brace or curly quotes made a silence mute every alert](u14-stray-brace-in-a-silence.md)
+- [X14: an empty line after a small write's body lost the connection's next write](x14-empty-line-after-a-body.md)
+- [X15: one unclosed quote in line protocol lost all the lines after it](x15-unclosed-quote.md)
+- [Y8: an estimate invented a counter's reset](y8-estimate-invents-a-reset.md)
+- [Y9: deltas of two streams that became one series were acknowledged, and only one counted **(open)**](y9-deltas-of-one-series.md)
+
+## Checking the fixes
+
+- [C8: the stall of `lagging-partition` sometimes missed every series that a rule reads](c8-a-stall-that-missed-the-rules.md)
+- [C16: `recover-reset` asked nothing of the answers after its restore](c16-a-story-that-read-only-marked-answers.md)
+- [C20: a test killed the catalog's only replica](c20-a-test-that-killed-the-catalogs-only-replica.md)
+- [C21: a test slept two seconds for a saved catalog](c21-a-test-that-slept-for-a-saved-catalog.md)
+- [C22: a test restored from the bucket before sealing had caught up](c22-a-test-that-restored-before-sealing-caught-up.md)
+- [C23: a test emptied a folder that nodes were writing to](c23-a-test-emptied-a-folder-that-nodes-wrote-to.md)
+- [C24: a test of restored pairs counted one point more if it was slow](c24-a-count-that-depended-on-the-tests-speed.md)
+- [C25: the tests of the throttle hung on a leftover handshake](c25-a-leftover-handshake-in-the-line.md)
+- [C26: a slow upload left a true gap in the points of a test's host](c26-a-slow-upload-left-a-true-gap.md)
+- [C27: a test's stuck Prometheus freed itself after a minute](c27-prometheus-freed-itself.md)
+- [C28: tests took a 503 for a refusal of their rules](c28-a-test-did-not-retry-its-rules.md)
+- [C29: a test swapped a bucket under a call that was still running](c29-a-bucket-swapped-under-a-call.md)
+- [C33: on a busy machine, the query editor offered no completion](c33-the-editor-completed-half-a-tree.md)
+- [C34: on very slow disks, a rolling restart refuses writes **(open)**](c34-a-stop-on-slow-disks.md)
+- [C47: a test took a ready node for one that is already listed as up](c47-ready-a-round-trip-before-up.md)
+- [C48: the fault runs were starved on a busy host](c48-fault-runs-starved-on-a-busy-host.md)
+- [D57: a delta in a deleted one's place still got 400 if a snapshot had brought the deletion](d57-a-snapshot-hid-a-deletion-from-origins.md)
+- [P16: the senders of a lone tenant page if they reach no node **(open)**](p16-a-lone-tenant-that-reaches-nothing.md)
+- [P22: an election in the catalog refused writes for longer than it lasted](p22-an-election-refused-writes.md)
+- [P23: expired points were returned while the catalog did not answer](p23-expired-points-in-an-election.md)
+- [P24: three nodes were `up` while the catalog was on one disk](p24-growth-left-the-catalog-for-last.md)
+- [P25: deleting a tenant that never existed reported success at the end of an outage](p25-deleting-from-no-tenant-in-an-outage.md)
+- [P26: a silence was dated by a clock that had yet to be compared, and muted nothing](p26-silence-dated-by-a-wrong-clock.md)
+- [P27: three nodes were `up` while some partitions still needed the first](p27-up-before-the-growth-had-ended.md)
+- [P28: an edit of a rule group that got 503 brought the group back after its deletion](p28-edit-after-503.md)
+- [P29: revoking a token that never existed reported success](p29-revoking-no-token.md)
+- [P30: a newcomer that had just been replaced was made a voter](p30-a-replaced-newcomer-was-promoted.md)
+- [P31: `verify --items` failed a restore that rightly left out expired points](p31-verify-restored-points-that-expire.md)
+- [P32: a pair's `rate` over a short range dips when one half takes over from the other **(open)**](p32-a-pairs-rate-dips.md)
+- [P33: the second checker failed a delta that was rightly refused just before a loss](p33-a-delta-just-before-a-loss.md)
+- [P34: a list of rules was marked incomplete if the catalog was silent for over a second](p34-an-election-marks-a-list-of-rules.md)
+- [P35: the story `grow` took a node for cut off that still had a relay](p35-an-isolated-node-had-a-relay.md)
+- [P36: a quota owner that took over again trusted its old count, and granted series beyond `max_series`](p36-a-returning-quota-owner-trusts-an-old-count.md)
+- [P37: `verify --delete` got a sender stuck on `max_series`, and did nothing about it](p37-verify-deleted-a-series-of-a-full-tenant.md)
+- [P46: the waits of a marked list of rules added up to more than was promised](p46-the-waits-of-a-marked-list-added-up.md)
+- [P47: a list of rules that began late in a short stall was marked](p47-a-list-late-in-a-stall.md)
+- [P48: a marked list of rules took up to six seconds at a node without a replica](p48-a-late-list-at-a-node-without-a-replica.md)
+- [P49: a list of alerts that only a minority had answered for said that it was complete](p49-a-list-from-a-minority-is-not-marked.md)
+- [P50: a request with a bad point got 503 as a resharding settled](p50-a-settled-resharding-refuses-a-bad-request.md)
+- [P60: lists of rules and alerts were marked for replicas that have no vote](p60-lists-count-replicas-without-a-vote.md)
+- [P61: new replicas that had not caught up could confirm a list of alerts](p61-newcomers-confirm-a-list.md)
+- [P62: a deposed leader and a former voter could confirm a list of alerts](p62-former-voters-confirm-a-list.md)
+- [P64: during an upgrade, a deposed leader and a former voter could confirm a list](p64-an-earlier-leader-vouches-for-a-former-voter.md)
+- [P65: during an upgrade, a deposed leader and two former voters could confirm a list](p65-former-voters-outnumber-the-silent.md)
+- [P67: every list that only newcomers answered took four seconds to be marked](p67-a-list-from-newcomers-was-marked-late.md)
+- [P68: a list waited four seconds for holders that had no replica](p68-a-list-waits-for-holders-without-a-replica.md)
+- [P69: a replica that had not caught up since its start could confirm a list of alerts](p69-a-starting-replica-confirms-a-list.md)
+- [P71: during an upgrade, a starting newcomer let a minority confirm a list](p71-a-starting-newcomer-is-not-counted-as-silent.md)
+- [P72: during an upgrade, a replica of an earlier build let a minority confirm a list](p72-an-earlier-builds-answer-confirms-a-list.md)
+- [P73: during an upgrade, a busy replica of an earlier build had a list marked needlessly](p73-a-busy-earlier-build-marks-a-list.md)
+- [P77: a paused intake kept the others from creating a tenant's series](p77-a-paused-intake-keeps-the-room-for-new-series.md)
+- [P78: a starting node passed for an earlier release, and its old batch reached a later tenant](p78-a-starting-node-passed-for-an-earlier-release.md)
+- [P79: a late answer vouched for a starting node, and its old batch reached a later tenant](p79-a-late-answer-vouched-for-a-starting-node.md)
+- [Q40: a pair's `rate` stretches a burst further than one server's when a half takes over **(open)**](q40-a-pair-stretches-a-burst.md)
+- [Q41: a delta that took the place of a deleted one got 400, though it counted](q41-a-delta-after-a-deletion-got-400.md)
+- [Q45: a pair's `rate` could begin at a point that the merge had left out, and leap](q45-a-rate-began-at-a-point-that-was-left-out.md)
+- [Q46: a pair with a wrong clock could show a burst too briefly, or never](q46-a-wrong-clock-hid-a-burst.md)
+- [Q47: an expired point could lead a pair's `rate` in](q47-an-expired-point-led-a-rate-in.md)
+- [Q48: a burst between two close scrapes of a pair was shown for less than an interval](q48-a-burst-between-two-close-scrapes.md)
+- [Q49: a pair shows a burst for longer than one server when a half takes over **(open)**](q49-a-pair-shows-a-burst-for-longer.md)
+- [Q50: a pair with a clock that is ahead could show a burst for longer than its window](q50-a-fast-clock-showed-a-burst-twice.md)
+- [Q51: a pair can show a burst lower than one server when a half takes over **(open)**](q51-a-pair-shows-a-burst-lower.md)
+- [Q52: a fix of P32 put the ratio of two rates of a pair off](q52-a-bound-on-rates-put-ratios-off.md)

@@ -1,0 +1,71 @@
+# C9: a silence that was made after a step of all clocks muted nothing
+
+Area: Clocks
+
+**Part of this bug is [open](#what-is-left).**
+
+## Known issue
+
+After all clocks step forwards, and until the nodes follow, a silence that names its client's present as its start, as amtool's do, begins late by the step, if it takes over 5 s to reach a node or reaches one whose machine has not stepped. The UI and `tidemark silence` name no start, and are not affected. A node whose machine alone is ahead begins a silence at once if its start is within 5 s of what that machine shows.
+
+## How it showed
+
+`tidemark-lab verify --items` once gave false pages when the machine's own clock stepped. [K28](k28-restart-after-a-step-of-all-clocks.md) could not reproduce them, since it stepped the nodes' clocks and not the client's.
+
+We built both programs with a `time.Now` that steps forwards by 95 s, at the same moment in every process, and leaves monotonic time alone. `--items --faults none --seed 25` then had 25 false pages with no fault at all. Each was a silence that did not mute its alert.
+We do not have the record of the first case, so we cannot say that its pages were of this kind.
+
+## The cause
+
+The UI, amtool and `verify` begin a silence at once by naming their own time. After a step forwards, a node keeps the old time until senders have agreed with the new for 30 s, or for 10 minutes if there are none. To the pagers such a silence began in the future.
+It was acknowledged and listed as `pending`, and its alerts paged. The senders of `verify` never agree with a step, so there it lasted.
+
+## The fix
+
+While a node's machine is over 5 s ahead of the node's time, a silence that begins within 5 s of what the machine shows begins at once. The client has made the same step, so it means the present. The silence ends when it says.
+The machine's clock is also taken as it was when the request's headers arrived, so it does not matter how long the request waits for its body, or for its turn at the node. And the UI no longer names a start, just as `tidemark silence` names none.
+
+Beginning every silence at once that the machine takes to have begun would let one wrong clock start tomorrow's maintenance window today.
+
+## The tests
+
+`TestASilenceThatIsMadeAfterAStepOfAllClocksMutesAtOnce` in `test/cluster` fails without the fix. It also demands that silences for other times do not begin. The run above had no false page with the fix.
+`TestASilenceThatWaitsAtItsNodeAfterAStepOfAllClocksBeginsAtOnce`, beside it, sends the body 8 s after the headers, and fails if the start is compared with the clock only then. The UI's form is tested in a browser, but not across a step.
+
+That run still had 600 of `stray-item`, which were the checker's own. It ended alerts by the stepped clock, and judged them by the run's time. [It now dates its items by the run's time too](../changed-fault-tests.md#items-go-by-the-runs-time).
+
+## What it cost
+
+If the step turns out to be wrong, such a silence lasts longer by the step. It used to mute for as long as was asked, but that much later.
+
+An alert that a client ends by the stepped time still resolves only when the node's time gets there. A silence that is posted to a node whose machine has not stepped is still `pending`, as any from a client whose clock is ahead.
+
+## What failed first
+
+K28 guessed that the silences had ended early. They last two days.
+
+## How it was attacked
+
+A second reader took the fix out, and its test failed because the silenced alert paged. With the fix it passed under the race detector. The run with a stepped `time.Now` was not repeated, and the rest is by reading.
+
+`tidemark silence` names no start, and never had the bug. The start is only ever moved back to the present, so no silence is refused or expires sooner for it.
+Two narrow cases remain. A request that is over 5 s on its way is `pending` as before. And if one machine alone is an hour ahead, a silence that it is sent for an hour from now, to within 5 s, mutes at once.
+
+Going by the headers alone failed a client that reads its clock after it has sent them, which is [C49](c49-a-silence-whose-start-follows-its-headers.md). That reader agrees with the argument below, and only read the UI's change.
+
+## What is left
+
+Three tests in `internal/heartbeat` are marked as expected to fail, one for each row below. `TestASilenceThatIsSlowToArriveAfterAStepBeginsAtOnce` has a request that was 6 s on its way.
+`TestASilenceFromAClientThatHasSteppedFirstBeginsAtOnce` has a machine that has not stepped, and `TestAPlannedSilenceDoesNotBeginAtOnceAtAMachineThatAloneIsAhead` one that alone is ahead.
+They post no silence, and put the question by which the API decides whether a start means the present.
+
+No fix is possible for a client that names a start, as amtool does. The request has only that time, and says neither what the client's clock showed nor when it was sent. In each of these pairs, every node sees the same clocks and the same request:
+
+| The nodes see | It must mute at once, or there is a false page | It must not mute yet, or a page is lost |
+|---|---|---|
+| Machines that are an hour ahead, and a start 6 s before what they show | The client shares the step, and its request took 6 s | The client's clock is right, and it plans a silence for 59 min 54 s from now |
+| No step, and a start in an hour | The client's clock has stepped before the machines' | The client plans a silence for then |
+| One machine that is an hour ahead, and a start at what it shows | The client has stepped with it, before the other machines | That machine is wrong, and the client plans a silence for then |
+
+So the 5 s only choose which of the two is served. A longer bound would pass the marked test, and start more planned silences early by the whole step.
+Holding the pages back until the nodes follow the step, or give it up, would not do either. A machine can stay wrong for good, and the alerts would then be held for the whole step, which is what muting them does.

@@ -1,0 +1,73 @@
+# D27: a majority that is given a copy of the bucket seals into the copy
+
+Area: Storage, backups and imports
+
+**This bug is partly open.** It was left by the fix of [D13](d13-a-copy-of-the-bucket.md).
+
+## Known issue
+
+If most of a partition's replicas are given a copy of the cluster's bucket while the rest are down, or its only one is, they seal into the copy. An only replica also drops its own files. So does a majority if the copy has the original's address, or if its data folders are new. Reads through the original are then marked, and those points are lost if the copy is deleted. Copy its new objects into the original first.
+
+## How it shows
+
+Two of a partition's three replicas are given one copy of the cluster's bucket. They vouch for each other's blocks and drop their own files. The third keeps its own. If it is refilled from them, its reads of those blocks are marked incomplete. A partition's only replica does the same by itself, and lacks those blocks once it has the original bucket again.
+
+The points are in the copy, and are lost only if that is deleted. Copying its objects into the original mends it.
+
+## The cause
+
+Nothing in a bucket shows that it is a copy, so the replicas went by their majority alone.
+
+## What was fixed
+
+Before a replica drops its copy of a block, it now asks all the others. If one has looked in its bucket and has not found the block, the copy stays on the disk and in the snapshots. Sealing, merging and purging go on. So while the third replica answers, the points of every block are on a disk of the majority too. Since the fix of [D32](d32-a-restart-loses-a-disputed-copy.md), every replica that adopts it has a copy. Since that of [D33](d33-a-dispute-ended-with-a-silence.md), the copies also stay if the third falls silent after it has objected.
+
+A node that is started with another `--bucket` than it last ran with now takes the silence of a replica for an objection, until that replica is known to have followed the change. A block does not show that, since it may be older than the copy. So the node writes a small new object, asks the replica about it, and deletes it. The change, and who has followed it, are kept in the data folder's `node/bucket-change`. They outlast restarts, and a run without `--bucket`.
+
+Of five replicas, two with a copy also vouched for each other, though they were the minority. A replica now needs the word of half of the others.
+
+## What is left, and why
+
+A replica that does not answer within two seconds has no say, unless it has objected since the asking replica was opened, or is not known to have followed a change of the bucket's address. A single replica has nobody to ask.
+
+Take two histories, with the third node down in both. In one, two nodes are given a copy by mistake, and the operator will delete the copy. In the other, the operator moves the cluster to a copy on purpose, and will delete the original. Every running node sees the same in both. If the copy is at the original's address, as with a wrong mount, they also see the same as if nobody had touched the bucket. So whatever keeps the copies there keeps them whenever a node is down. That shows what a fix costs, and not that there is none. A single replica has nobody to wait for, so it would have to keep every block for ever.
+
+We tried two rules on the safe side:
+
+- A replica that does not answer always counts as objecting.
+- It does so until it has confirmed a block since the asking replica was opened, since a bucket usually changes with a restart.
+
+With each, the marked test passed, and three tests of `shard` failed in which a replica is merely silent. The other replicas dropped no copy of a block, and a follower's adoption of a list failed with a dispute. So one node that is down would fill the disks of all that share a partition with it, and a bucket is there for data that those cannot hold. Under the second rule that still follows any restart during the outage. A common fault would end in refused writes, to guard against two mistakes of an operator during one, so neither was kept.
+
+The second rule is kept for a node whose bucket has a new address, where it costs little. That helps neither with a copy at the same address nor with a single replica. Nor does it help a node with a new data folder, to which the copy is a first bucket like any other. A file's time of birth, or an object's date, would betray some copies at the same address, but not a copy of the whole volume.
+
+## The tests
+
+`TestAReplicaThatIsRefilledFromAMajorityWithACopyOfTheBucketHasEveryPoint` in `shard` was the marked test, and passes unchanged. `TestAMajoritySealsWhileAReplicaLacksItsBlocksAndDropsItsCopiesAfterwards` and `TestAReplicaThatDoesNotAnswerKeepsNoCopyFromBeingDropped` check that the fix stops nothing. `TestTwoOfFiveReplicasWithACopyOfTheBucketDoNotVouchForEachOther` failed without the part about five replicas.
+
+`TestAReplicaThatWasAwayWhileAMajorityWasGivenACopyAtAnotherAddressHasEveryPoint` and `TestAfterAChangeOfBucketASilentReplicaKeepsCopiesOnlyUntilItHasAnswered` fail without the rule for a new address. `TestANodeKnowsThatItHasRunWithAnotherBucket` in `server` checks when it applies. `TestAReplicaThatHasSeenOnlyABlockFromBeforeAChangeOfBucketKeepsItsSay` fails if a replica is asked about the block in place of a new object.
+
+`TestAMajorityThatRestartsWithACopyOfTheBucketLosesNoPoint` in `test/cluster` has real processes. Two of three are given a copy while the third is down, restart again and seal, and then the copy is deleted. With the change forgotten at a restart, its last query never became complete.
+
+`TestAReplicaThatWasAwayWhileAMajorityHadACopyOfTheBucketHasEveryPoint`, in which the address stays the same, is marked as expected to fail. The single replica was only reasoned about.
+
+## What it cost
+
+From cluster version 4, one more call to each other replica for each copy that is dropped. A replica that is paused holds up each step that drops copies by up to two seconds. While one node has another bucket, the others of its partitions keep their blocks on disk too, and log why. With five replicas, adopting a block waits for a second answer. If a cluster is moved to another bucket while a node is down, the others keep their copies until it is back or removed, and log why. From then on that also holds for any node which becomes their fellow replica, and fails before they have first dropped a copy with it. Finding out that a node has followed takes one small object and one write to the data folder.
+
+## What failed first
+
+The first account said that no fix was possible. It weighed only whether to wait for every replica, and did not tell one that is down from one that says no.
+
+The first rule for a new address lasted for one run, took any block for proof that a replica had followed, and forgot the address after a run without `--bucket`.
+
+## How it was attacked
+
+A second reader found that gap in the proof, and wrote the first part of the fix.
+
+A third reader found two ways in which a copy still went too early, [D31](d31-a-paused-replica-silences-the-others.md) and [D32](d32-a-restart-loses-a-disputed-copy.md). By reading, they found none in which a copy stays for ever while all nodes have one bucket. A snapshot no longer drops copies, so a replica that cannot adopt the latest list keeps those of its own list until it can. A dispute keeps the later blocks' copies too, and its failed attempts can put off a follower's next list by up to 30 s.
+
+A fourth reader saw the two tests of the first rule for a new address fail without it, and read when it applies. A first start, a wiped node and an upgrade from a release that kept no address all find none, which is no change. Nor is an address that cannot be read. A restart compares the flag with its own unaltered text.
+The same bucket in another spelling, as with a last slash, counts as a change. That only keeps copies while a replica is silent that has yet to be asked.
+
+A fifth reader started a single real node with the release before, then with this one and a copy of the bucket, and then with the release before again. That ignored `node/bucket-change` and left it in place, and every point was there. They did not accept the two histories as a proof that no fix is possible. To keep the copies is right in both until a disk is full, so a replica could keep them for as long as it has room. An only replica could ask its operator to confirm a new address. Neither has been built.

@@ -1,0 +1,33 @@
+# F17: a sender that keeps to a lost node only later looks like a dead host
+
+Area: Late data
+
+**This bug is open.** It is part of what is left of [P14](p14-sender-keeps-to-a-cut-off-node.md).
+
+## Known issue
+
+A sender that gets round a lost node at first, and later keeps trying only that node, pages as a dead host does. Put it behind a load balancer that checks `/-/ready` and chooses a node for each request.
+
+## How it shows
+
+A node is cut off. A sender gets its writes through other nodes for 45 s, and then keeps trying only that one. Its points are given up when the loss's freeze ends, and its alerts page.
+
+## The cause
+
+Only series that stop within 8 s of a loss are stranded by it.
+
+## The test
+
+`TestSendersThatKeepToALostNodeOnlyLaterAreAwaited`, in the simulation.
+
+## Why it is not fixed
+
+Take two histories. In both, a node is cut off on every port. In one, a sender begins to keep to it ten minutes later. In the other, the host dies ten minutes later. The other nodes see the same in both.
+To wait in both means that no host's death pages for as long as any node is cut off or without power, though the cluster is meant to carry on without one. A longer span than 8 s only moves the line, and takes in more hosts that have really died.
+
+A load balancer that checks `/-/ready` never sends there, since a node that is cut off is not ready.
+
+## How it was attacked
+
+The proof first had the node die in the second history. A second reader showed that a process which has ended [can be told](f18-a-host-that-died-with-a-node-never-paged.md) from a node that is cut off.
+The proof holds without that, as it now stands: only the node that is cut off knows of the sender, and it can reach nobody.

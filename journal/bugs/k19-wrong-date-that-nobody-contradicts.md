@@ -1,0 +1,54 @@
+# K19: a wrong date that no sender contradicts is believed in the end
+
+Area: Clocks
+
+**This bug is open,** but it no longer destroys stored points. It is what the fixes of [K13](k13-wrong-date-for-six-hours.md), [K18](k18-old-date-revives-tokens.md) and [K20](k20-hold-after-a-correction.md) left.
+
+## Known issue
+
+A wrong date that a single node or a whole cluster shares with most senders is believed in the end. One that is ahead hides and refuses older points after six hours, and ends silences, though it drops no stored point more than 15 minutes early. A long hold soon after its correction can skip windows. One that is behind revives expired tokens. Keep the clocks right, and correct a wrong one within six hours.
+
+## How it showed
+
+A single node, or a whole cluster, has a wrong date, and most of its senders share it. If the date was ahead for six hours, points were dropped by it.
+
+## The cause
+
+The nodes have no other witnesses to the time than each other, their logs and their senders. We had concluded that nothing could be done. But to hide a point and to drop it are two acts, and only the first is promised for the moment of its expiry.
+
+## The fix
+
+Each partition keeps a timeline: the steps of over 15 minutes that its clock has made. A point is hidden by the date, as before. It is dropped only once the partition has *run* for its whole retention since the time that it bears, which no such step can hasten. So the points come back when the date is set right, however long it was wrong, unless they would have expired by then anyway.
+
+The timeline follows from the log, and is in the snapshot. A record on each node would not have done, since a node that joins under the wrong date has none, and may come to lead.
+
+## The tests
+
+`TestALeapDropsNoPointBeforeItsRetentionHasBeenRunThrough` leaps by 31 days, seals and merges, and sets the date right. It fails without the fix. `TestATimelineCountsOnlyTheTimeThatItRanThrough` and `TestASnapshotKeepsTheLeapsOfTheClockOnceEveryNodeCanReadThem` were written with it. No test has real processes, since those would have to run for six hours.
+
+## What it cost
+
+After a true stop, expired points keep their space for longer by the length of the stop, or by one retention at most. Nothing was written meanwhile, so the disk holds no more than before the stop. An old date that was believed and then corrected counts as a stop too, and there it can come to hold twice as much. The snapshot has a new field from cluster version 4. Before that, a restart or a new replica may forget a step.
+
+## What is left, and why it must be
+
+`TestALeapThatEverySenderSharesHidesAndRefusesNoPoint` is the marked test. The other effects were found by reading.
+
+Take two histories of a node with a retention of 15 days. In the first it is off for 31 days. In the second it is off for a second, and it and its senders then have a date that is 31 days ahead. Its disk, its clocks and every request are the same in both, so it must act alike. The build's date and the stored points bound the time only from below, and monotonic time starts anew with the machine. No waiting helps, since the two stay the same for as long as the date stays wrong.
+
+- **Older points are hidden.** In the first history they must be, by [promise D8](../../docs/promises.md). To mark the answers instead would stop every rule that reads so far back, for a whole retention, after each true stop.
+- **Points from before the leap get 400,** as from a sender whose clock is right. In the first history they are beyond the retention, and a 503 would have their sender repeat them for ever, with all its newer points behind them.
+- **Silences end, and tokens expire.** In the first history a silence that stayed would mute a real page.
+- If the date is then set right, and a tenant is soon held for as long as the date was ahead, the rules skip some of that hold's windows.
+
+A date that is *behind* is the mirror. A node whose date was wrong and is set right looks just like one whose date was right and is set back. So once the senders agree, or after 10 minutes without any, tokens that had expired work again. In the first of those histories they have not expired, and refusing them would lock out every sender.
+
+Only a witness from outside, such as an operator who confirms each leap, could tell the histories apart.
+
+## What failed first
+
+Nothing that we built. On paper, a second clock that never leaps would have kept points longer by the sum of all stops, for ever.
+
+## How it was attacked
+
+A second reader saw the first test fail without the fix, and found no way round the two histories. By reading, a step of up to 15 minutes does count as time that was run through, and so drops points that much early. This page had said that no date could. Many such steps add up, but `TestSmallLeapsAddUp` shows that the node's own time then holds the drop back, for six hours.

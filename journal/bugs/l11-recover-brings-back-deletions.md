@@ -1,0 +1,53 @@
+# L11: `recover` brought back deleted series, and gave a deleted tenant's data to a later one
+
+Area: Joining, replacing and recovering
+
+**This bug is open** where neither a survivor nor a bucket knows of the deletion.
+
+## Known issue
+
+After `recover` from a replica that was down during a deletion, the deleted data is back if neither a survivor nor a bucket knows of that deletion, as when a cluster of three without a bucket loses the other two. After such a recovery, make the deletions of that time again.
+
+## How it showed
+
+A replica was down while one tenant was deleted and its name used again, and while another deleted its series. The other two replicas were then lost. After `recover` the series were back, and the later tenant read the earlier one's points and dashboard, although the catalog had kept its majority. It was also found as P15.
+
+## The cause
+
+A deletion that was complete lived only in the partitions' logs, and nothing repeated it.
+
+## The fix
+
+The survivors' [reports](l4-recover-splits-a-partition.md) list the deletions that they know of. `recover` appends those that the kept replica lacks to its log, so they are applied before anything is read.
+
+The catalog already knew when each name was deleted. It now also keeps each deletion, with its place in each partition's log, until every replica has it. A replica that has been rebuilt elsewhere counts too, for as long as its node is silent or still has it. So a deletion is repeated only where the log ends before it, and never hits a point that came after its 204.
+
+## The tests
+
+`TestRecoverGivesALaterTenantNothingOfTheDeletedOne` and `TestRecoverBringsBackNoDeletedSeries` are the case that first showed it. Each half was seen to fail before its fix, and passes. `TestOnlyTheDeletionsThatTheKeptReplicaLacksAreRepeated` and `TestADeletionIsForgottenOnceNoReplicaLacksIt` test the two decisions.
+`TestRecoverFromAReplicaThatHadBeenRebuiltBringsBackNoDeletedSeries` was seen to fail on 16d2cac, and passes.
+
+## What it cost
+
+A deletion makes one more change of the catalog before its answer, and shares another some seconds later. That needs cluster version 3.
+
+While any storage node is silent and has not been removed, the catalog forgets no deletion, up to 4 MiB of them.
+
+## What failed first
+
+By reading, repeating every tenant's deletion would be wrong: a partition that was reset since has forgotten it, and would delete the later tenant. So those that the node had seen finished are left out. The first fix also left the exemplars, which is [L21](l21-recover-brings-back-exemplars.md).
+
+## What is left, and why
+
+`TestRecoverFromTheOnlyNodeThatMissedADeletionBringsNothingBack` is expected to fail. One node of three is down, and the other two are then lost. In one history they had deleted some series meanwhile, and in the other they had not. The survivor's disk is the same in both, so `recover` does the same. In the second it must keep the points, which are acknowledged and have no other copy. So it keeps them in the first.
+The deletion is lost just as a write of that time is, which is what `--accept-loss` accepts. Refusing every deletion while a replica is down would prevent it, but one dead node must stop nothing. A cluster's bucket now remembers deletions, by the fix of [L62](l62-the-bucket-forgets-deletions.md).
+
+Later deletions used to push one out of the catalog after 4 MiB, which was [L61](l61-later-deletions-push-one-out.md).
+
+## How it was attacked
+
+The tests write to the same names afterwards, and require those points.
+
+A second reader showed that a later tenant still read the earlier one's points if only the replica had lagged, and its node had heard of the deletion. The catalog now keeps the places of a tenant's deletion in the logs too. `TestRecoverRepeatsATenantsDeletionThatOnlyTheReplicaMissed` was seen to fail without that.
+
+Replicas that had been rebuilt elsewhere were covered later. A second reader saw `TestADeletionIsForgottenOnceNoReplicaLacksIt` fail once a silent node no longer counted, and checked that removed members do not count. A missed deletion of one host and twenty seconds took only its own point after the recovery, and spared one that was then written into that range, also after a restart.

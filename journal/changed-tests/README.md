@@ -1,0 +1,7 @@
+# Changed fault tests
+
+When a fault test fails, the system is to be fixed. These tests were changed instead. Each page says why the old test was wrong, and whether a second reader found the new one as strict.
+The changes up to 8159ec6b are on [one page](../changed-fault-tests.md), since its reviews refer to each other in order.
+
+<!-- `make docs` writes the rest from the journal's pages. -->
+

@@ -1,0 +1,114 @@
+# Every page of the journal
+
+[The guide](README.md) says where to start. [Bugs](bugs/README.md) and [changed fault tests](changed-tests/README.md) have their own lists.
+
+<!-- `make docs` writes the rest from the journal's pages. -->
+
+- [Simulating the way from agent to page](alert-simulation.md)
+- [Six ways to ask several replicas, and then one](asking-replicas.md)
+- [Backlogs, overload and who is to blame for a page](backlogs-and-overload.md)
+- [A backup is files, a restore is writes](backups.md)
+- [The baseline](baseline.md)
+- [From a request to a log entry](batching.md)
+- [A benchmark that checks every answer](benchmarking.md)
+- [Templates that can't take a node down](bounded-templates.md)
+- [A catalog that nothing waits for](catalog.md)
+- [Fault tests that were changed after they failed](changed-fault-tests.md)
+- [Cheaper ingest](cheaper-ingest.md)
+- [Checking the promises of the pager, dashboards, history and the rest](checking-the-promises.md)
+- [Decimal chunks against XOR](chunks.md)
+- [Which clock to believe](clocks.md)
+- [Whose connection is closed?](connections.md)
+- [Fewer cores at the stand-in](cores.md)
+- [What a small rule costs](cost-of-a-rule.md)
+- [What the bug fixes cost in speed](cost-of-the-fixes.md)
+- [Early watermarks on crowded cores](crowded-cores.md)
+- [What if a link is cut?](cut-links.md)
+- [Dashboards under load](dashboards-under-load.md)
+- [Where dashboards live, and whose format they have](dashboards.md)
+- [How to delete from files that never change?](deleting.md)
+- [Earlier benchmarks](earlier-benchmarks.md)
+- [Random edits under holds, and the pager against Alertmanager](edits-and-holds.md)
+- [Even nodes from the start](even-nodes.md)
+- [A graph and a rule get the same bits](exact-answers.md)
+- [The exceptions about answers](exceptions-for-answers.md)
+- [The exceptions for failed nodes](exceptions-for-failed-nodes.md)
+- [The exceptions for senders](exceptions-for-senders.md)
+- [The other exceptions](exceptions-for-the-rest.md)
+- [Failed runs that had no cause](failures-without-a-cause.md)
+- [A crash in the race detector that was not bad luck](fake-time-and-races.md)
+- [Fault testing: how the promises are checked, and what the checks found](fault-testing.md)
+- [A fifth attack: on the defences that were rewritten](fifth-attack.md)
+- [Disks that forget, and replicas that start over](forgetful-disks.md)
+- [Pages that are held up, and a second reading of the pager](fourth-attack.md)
+- [Half of Harborlight on 96 cores](harborlight-at-half.md)
+- [Harborlight on 96 cores](harborlight.md)
+- [Hedging on silence](hedging.md)
+- [Where does history live?](history.md)
+- [Weigh a request before parsing it](hostile-requests.md)
+- [Bringing history in, and letting it leave](import-and-export.md)
+- [Joins, subqueries and native histograms on the nodes](joins.md)
+- [How to list labels among a million dead series?](label-listings.md)
+- [Large scans, and what a results cache could gain](large-scans.md)
+- [How long should an alert wait for its data?](late-data.md)
+- [Reads that need no leader](leaderless-reads.md)
+- [Limits and fair shares before the log](limits.md)
+- [What if the load balancer is down?](load-balancer-down.md)
+- [One host for 512 logs](log-host.md)
+- [Ten minutes of overload, and a simpler queue](long-overloads.md)
+- [Hours of faults](long-runs.md)
+- [Answers that were marked while a majority lived](marked-with-a-majority.md)
+- [Measuring how late pages are](measuring-page-delay.md)
+- [Who is a node, and where replicas go](membership.md)
+- [Where metric metadata lives](metadata.md)
+- [Calling things what the field calls them](names.md)
+- [A newcomer follows the docs](newcomer.md)
+- [OTLP and line protocol](other-formats.md)
+- [More writes than it can take, and a limit on memory that holds](overload.md)
+- [A pager for each of 30,000 teams](pager.md)
+- [Paging for a breach that is already over](paging-after-an-outage.md)
+- [How does a pair of Prometheus servers count once?](pairs.md)
+- [What a surge of writes does to readers](peak-ingest.md)
+- [The promise check after the fixes](promise-check-after-the-fixes.md)
+- [The promise check at version 4](promise-check-at-version-4.md)
+- [The promise check at version 5](promise-check-at-version-5.md)
+- [The promise check at version 6](promise-check-at-version-6.md)
+- [The promise check at version 7](promise-check-at-version-7.md)
+- [The promise check at version 8](promise-check-at-version-8.md)
+- [PromQL where the data is](push-down.md)
+- [Large queries give way](query-floods.md)
+- [A refusal must bring the data back](refusing.md)
+- [Regular expressions, and other long work on few series](regular-expressions.md)
+- [A point that comes twice is dropped when it is read](repeated-points.md)
+- [What a tenant's rules may cost](rule-limits.md)
+- [What rules cost when a node fails, and when they are loaded](rules-after-a-failure.md)
+- [Whose fault is a rule's error?](rules-short-of-room.md)
+- [Rules that read rules](rules-that-read-rules.md)
+- [A sandbox for Prometheus's engine](sandbox.md)
+- [What grows with the cluster](scale.md)
+- [One scheduler and one budget for memory](scheduler.md)
+- [Scheduling 400,000 rules](scheduling-rules.md)
+- [Attacking the safety fixes afresh](second-attack.md)
+- [One index for a node, and an archive for the rest](series-index.md)
+- [How does a sender get past the series limit?](series-limit.md)
+- [Why should one sender's trouble delay every alert?](series-watermarks.md)
+- [One program, one Raft log for each partition](shape.md)
+- [The log's simulation, and what it found](simulation.md)
+- [A leader on a bad link](slow-links.md)
+- [Running the tests again and again](steady-tests.md)
+- [Stopping a node so that nobody notices](stopping.md)
+- [Taking stock](taking-stock.md)
+- [The bug fixes: what was wrong, and what still is](the-bug-fixes.md)
+- [Where the last hour lives](the-last-hour.md)
+- [Attacking the new surface](third-attack.md)
+- [A transport of our own](transport.md)
+- [Requests that a starved node has not read](unread-requests.md)
+- [What if a node cannot read its data?](unreadable-data.md)
+- [How does a cluster move to a new release?](upgrades.md)
+- [Where to keep usage that one can bill from](usage.md)
+- [What a panel waits for](waiting-for-cores.md)
+- [Which of the watermark's cases are needed?](watermark-cases.md)
+- [Watermarks outside the model](watermarks.md)
+- [A UI that shows how far to trust it](web-ui.md)
+- [Widening a tenant without moving data](widening.md)
+- [Less work for each write](write-path.md)
