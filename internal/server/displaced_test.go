@@ -13,7 +13,7 @@ import (
 
 	"github.com/harborlight/tidemark/internal/cluster/bootstrap"
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
-	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -53,13 +53,12 @@ func TestALoneNodeStopsThoughItsPeersFileHangs(t *testing.T) {
 // knownNote is the note of lone writes that the cluster of writingAlone knows.
 const knownNote = 5
 
-// writingAlone returns node 1 as it runs alone and has taken writes. Its catalog has no log, so it is of a version that takes no notes.
+// writingAlone returns node 1 as it runs alone and has taken writes. Its catalog has no log, so it takes no notes.
 func writingAlone(t *testing.T) *node {
 	n := emptiedFounder(t)
 	s := n.catalog.Snapshot()
-	s.Versions.Current = release.FirstFormats
 	var err error
-	n.catalog, err = catalog.New(catalog.Config{}, s)
+	n.catalog, err = catalog.New(catalog.Config{Network: rpctest.New(t, 1)[0]}, s)
 	require.NoError(t, err)
 	n.dir = datadir.Dir{FS: vfs.OS(n.cfg.Data)}
 	require.NoError(t, n.dir.FS.MkdirAll("node"))

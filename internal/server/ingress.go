@@ -17,7 +17,6 @@ import (
 	"github.com/harborlight/tidemark/internal/heartbeat/ingress"
 	"github.com/harborlight/tidemark/internal/intake"
 	"github.com/harborlight/tidemark/internal/intake/limits"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -61,7 +60,7 @@ func (n *node) keepBalancer(ctx context.Context, monitor *ingress.Monitor, saved
 			known.URL = n.cfg.ExternalURL
 		}
 		unchanged := known.URL == saved.URL && slices.Equal(known.Checkers, saved.Checkers) && slices.Equal(known.Waits, saved.Waits)
-		if unchanged || n.catalog.Versions().Current < release.RememberedBalancers {
+		if unchanged {
 			continue
 		}
 		if err := n.dir.SaveBalancer(known); err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -55,7 +54,7 @@ type Recovery struct {
 	Reset []model.Partition `json:"reset"`
 	// Beyond had all their replicas on the lost nodes, and stay down.
 	Beyond []model.Partition `json:"beyond_recovery"`
-	// Marked says that answers are marked for what those partitions and the ones that go on may lack. That needs release.RecordedRecoveries.
+	// Marked says that answers are marked for what those partitions and the ones that go on may lack.
 	Marked bool `json:"marked"`
 	// Tenants use any of those partitions.
 	Tenants []string `json:"tenants"`
@@ -236,15 +235,13 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time)
 			revival.Keep[g] = entries
 		}
 	}
-	if s.saved.Versions.Current >= release.RecordedRecoveries {
-		entry, err := partition.RecoveryEntry(at.UnixMilli())
-		if err != nil {
-			return err
-		}
-		for g, c := range plan.Choices {
-			if c.Node == self && g != catalog.Group {
-				revival.Keep[g] = append(revival.Keep[g], entry)
-			}
+	entry, err := partition.RecoveryEntry(at.UnixMilli())
+	if err != nil {
+		return err
+	}
+	for g, c := range plan.Choices {
+		if c.Node == self && g != catalog.Group {
+			revival.Keep[g] = append(revival.Keep[g], entry)
 		}
 	}
 	if err := multiraft.Revive(self, s.logs, revival); err != nil {
@@ -323,7 +320,7 @@ func assess(s catalog.Snapshot, plan recovery.Plan) Recovery {
 			r.Outdated = append(r.Outdated, p)
 		}
 	}
-	r.Marked = len(r.Partitions)+len(r.Reset) > 0 && s.Versions.Current >= release.RecordedRecoveries
+	r.Marked = len(r.Partitions)+len(r.Reset) > 0
 	for _, id := range slices.Sorted(maps.Keys(s.Tenants)) {
 		used := tenant.NewLayout(id, cluster.Seed, cluster.Partitions, s.Tenants[id].Spans...).Partitions()
 		if slices.ContainsFunc(used, func(p model.Partition) bool { return hit[p] }) {

@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/usage"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -248,10 +247,7 @@ func (s server) setState(to catalog.State) func(http.ResponseWriter, *http.Reque
 				change.Keep, others)
 			return
 		}
-		// Another node may be changing another member's state just now, which only the catalog's log can tell.
-		if s.catalog.Versions().Current < release.CheckedDrains {
-			change.Keep = 0
-		}
+		// Another node may be changing another member's state just now, so the catalog's log checks Keep too.
 		err := s.catalog.Apply(r.Context(), catalog.Change{SetState: &change})
 		if _, refused := errors.AsType[*catalog.Invalid](err); refused {
 			rest.Fail(w, http.StatusConflict, "%v", err)

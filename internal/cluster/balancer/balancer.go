@@ -25,7 +25,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -108,7 +107,7 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 	updateLoad := now-b.lastLoadUpdate >= loadUpdateInterval
 	v := view{cluster: c.Cluster(), members: c.Members(), placements: c.Placements()}
 	limited := slices.DeleteFunc(c.Tenants(), func(t *tenant.Tenant) bool { return t.Settings.MaxStoredBytes == 0 })
-	v.reports, v.groups = b.poll(ctx, v, updateLoad || len(limited) > 0, c.Versions().Current)
+	v.reports, v.groups = b.poll(ctx, v, updateLoad || len(limited) > 0)
 	b.health.last.Store(v.countStates())
 
 	// The elapsed time is capped, so that a pause of this node is not counted as the silence of others.
@@ -158,11 +157,8 @@ func (b *Balancer) reconcile(ctx context.Context, now time.Duration) error {
 
 // poll asks the nodes for their status, and tells them the tenants' shares of the series. Just after a start those
 // are needed most, and partitions lack leaders. So it asks for all usage at every poll until each has had one.
-func (b *Balancer) poll(ctx context.Context, v view, allTenants bool, version release.Version) (statuspoll.Result, statuspoll.Groups) {
-	q := statuspoll.Request{AllTenants: allTenants || !b.wholeShares}
-	if version >= release.ToldShares {
-		q.Shares = b.shares
-	}
+func (b *Balancer) poll(ctx context.Context, v view, allTenants bool) (statuspoll.Result, statuspoll.Groups) {
+	q := statuspoll.Request{AllTenants: allTenants || !b.wholeShares, Shares: b.shares}
 	reports := statuspoll.Poll(ctx, b.cfg.Network, v.members, q)
 	groups := reports.Groups()
 	whole := true

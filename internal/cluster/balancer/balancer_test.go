@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/statuspoll"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 )
 
@@ -38,18 +37,17 @@ func TestANodeWithoutSeriesIsToldWhichTenantsAreLarge(t *testing.T) {
 		shareOf := told.Or(func(string) float64 { return 0 })
 		b := New(Config{Network: networks[0]})
 		v := view{cluster: catalog.Cluster{Partitions: 2}, members: []catalog.Member{{ID: 1}, {ID: 2}}}
-		pollTwice := func(leaders uint32, allTenants bool, version release.Version) {
+		pollTwice := func(leaders uint32, allTenants bool) {
 			led.Store(leaders)
-			b.poll(t.Context(), v, allTenants, version)
-			b.poll(t.Context(), v, false, version)
+			b.poll(t.Context(), v, allTenants)
+			b.poll(t.Context(), v, false)
 		}
 
-		pollTwice(1, true, release.ToldShares-1)
-		assert.Zero(t, shareOf("small"), "before the upgrade is finalized")
-		pollTwice(2, false, release.ToldShares)
+		pollTwice(1, true)
+		pollTwice(2, false)
 		assert.Equal(t, 0.8, shareOf("large"))
 		assert.Zero(t, shareOf("tiny"))
-		pollTwice(1, true, release.ToldShares)
+		pollTwice(1, true)
 		assert.Equal(t, 0.8, shareOf("large"), "during an election")
 	})
 }

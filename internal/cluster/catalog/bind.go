@@ -11,7 +11,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -95,7 +94,7 @@ func (c *Catalog) ServeBinding(status func(multiraft.Group) (multiraft.Status, b
 // on which a promise rests must not be reported as done before it has reached them. It is enough that the leader and most
 // voters have it, since a later leader takes it from those. See Inherited.
 func (c *Catalog) Bind(ctx context.Context, partitions []model.Partition) error {
-	if c.Versions().Current < release.BindingSettings || len(partitions) == 0 {
+	if len(partitions) == 0 {
 		return nil
 	}
 	return c.bind(ctx, bindRequest{Version: c.Version(), Partitions: partitions}, nil)
@@ -193,10 +192,6 @@ type inheritance struct {
 func (c *Catalog) Inherited(p model.Partition, status multiraft.Status) bool {
 	h := &c.inheritances[p]
 	if h.term.Load() == status.Term {
-		return true
-	}
-	// A node may have missed the end of an upgrade, but has confirmed its target.
-	if c.Versions().Target < release.BindingSettings {
 		return true
 	}
 	if h.asking.CompareAndSwap(false, true) {

@@ -1,9 +1,6 @@
 package catalog
 
 import (
-	"context"
-
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -31,17 +28,4 @@ func (s *state) admit(caller *tenant.Caller) error {
 		return tenant.ErrDeleted
 	}
 	return nil
-}
-
-// condition returns what a change that is made under ctx has as attempt.By. While the cluster version forbids that, it
-// judges the caller here, by a current copy.
-func (c *Catalog) condition(ctx context.Context) (*tenant.Caller, error) {
-	caller := tenant.CallerOf(ctx)
-	if caller == nil || c.Versions().Current >= release.TenantGenerations {
-		return caller, nil
-	}
-	if err := c.Sync(ctx); err != nil {
-		return nil, err
-	}
-	return nil, c.Admit(caller)
 }

@@ -137,7 +137,7 @@ type Change struct {
 	// NoteDeletion adds a recent deletion, and ForgetDeletions has the IDs of those that every replica has.
 	NoteDeletion    *RecentDeletion `json:"note_deletion,omitempty"`
 	ForgetDeletions []uint64        `json:"forget_deletions,omitempty"`
-	// KeepDeletion is a NoteDeletion that pushes no other out, and may be refused instead. It needs release.LastingDeletions.
+	// KeepDeletion is a NoteDeletion that pushes no other out, and may be refused instead.
 	KeepDeletion *RecentDeletion `json:"keep_deletion,omitempty"`
 	// DeletePager is the ID of a tenant.
 	DeletePager string `json:"delete_pager,omitempty"`
@@ -147,9 +147,8 @@ type Change struct {
 	Lost []rpc.NodeID `json:"lost,omitempty"`
 	// Reinstate is a Replaced member that takes its place back, as after a start without its volume. Some placement must still list it.
 	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
-	// MarkSave needs release.MarkedSaves.
-	MarkSave *MarkSave `json:"mark_save,omitempty"`
-	// NoteLoneWrites adds to Snapshot.LoneWrites. It needs release.NotedLoneWrites.
+	MarkSave  *MarkSave  `json:"mark_save,omitempty"`
+	// NoteLoneWrites adds to Snapshot.LoneWrites.
 	NoteLoneWrites int64 `json:"note_lone_writes,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
@@ -176,7 +175,7 @@ type Move struct {
 type Configure struct {
 	Tenant    string           `json:"tenant"`
 	Overrides tenant.Overrides `json:"overrides,omitempty"`
-	// Restored says that the template comes from a backup, which confirms no retention. It needs release.UnconfirmedRetentions.
+	// Restored says that the template comes from a backup, which confirms no retention.
 	Restored bool `json:"restored,omitempty"`
 }
 

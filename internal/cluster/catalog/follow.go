@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/harborlight/tidemark/internal/clock"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -102,17 +101,13 @@ func (c *Catalog) sources() []rpc.NodeID { return c.Holders(Group) }
 // Apply makes a change, and returns once this copy has it. The error is an *Invalid, ErrUnavailable, ErrBeingDeleted or ErrRevisionsKept.
 // If ctx has a tenant.Caller, it may also be tenant.ErrRevoked or tenant.ErrDeleted.
 func (c *Catalog) Apply(ctx context.Context, change Change) error {
-	by, err := c.condition(ctx)
-	if err != nil {
-		return err
-	}
+	by := tenant.CallerOf(ctx)
 	return c.askLeader(ctx, func(ctx context.Context, leader rpc.NodeID) (reply, error) {
 		a := read(c, func(s *state) attempt {
-			keep := s.Versions.Current >= release.SupersededRevisions && (change.PutGroup != nil || change.DeleteGroups != nil)
+			keep := change.PutGroup != nil || change.DeleteGroups != nil
 			return attempt{
 				Change: change, After: s.Version, Fence: s.Fence < c.neededFence, Room: s.room(), By: by, Keep: keep,
-				KeepAll:    s.Versions.Current >= release.LastingRevisions,
-				NoteRaises: s.Versions.Current >= release.BoundRetentions && change.Configure != nil,
+				KeepAll: true, NoteRaises: change.Configure != nil,
 			}
 		})
 		entry, err := json.Marshal(a)
@@ -252,18 +247,11 @@ func (c *Catalog) PutRuleGroup(ctx context.Context, g RuleGroup) error {
 	if _, err := c.EnsureTenant(ctx, g.Tenant); err != nil {
 		return err
 	}
-	if c.Versions().Current < release.RuleFlows {
-		g.Flow = nil
-	}
-	g.Exempt = g.Exempt && c.Versions().Current >= release.ExemptRestores
 	return c.Apply(ctx, Change{PutGroup: &g})
 }
 
 // DeleteRuleGroups deletes a tenant's groups as of a time. An empty namespace or name matches all.
 func (c *Catalog) DeleteRuleGroups(ctx context.Context, tenant, namespace, name string, at int64) error {
-	if c.Versions().Current < release.SupersededRevisions {
-		at = 0
-	}
 	return c.Apply(ctx, Change{DeleteGroups: &DeleteGroups{Tenant: tenant, Namespace: namespace, Name: name, At: at}})
 }
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -125,7 +124,7 @@ func (s Snapshot) Restarted(on rpc.NodeID) Snapshot {
 	restarted.Version += recoveryLeap
 	restarted.RulesVersion = restarted.Version
 	restarted.Superseded = s.supersededAfterRestart()
-	restarted.UnconfirmedRetentions = s.Versions.Current >= release.UnconfirmedRetentions
+	restarted.UnconfirmedRetentions = true
 	restarted.GapsAwaited = s.gapsAwaitedAfterRestart()
 	restarted.place(Group, []rpc.NodeID{on})
 	for id, groups := range s.RuleGroups {

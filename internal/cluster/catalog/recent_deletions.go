@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // recentDeletionBytes bounds the recent deletions of series. It decides what applying an entry does, so it must not change.
@@ -17,7 +16,7 @@ type RecentDeletion struct {
 	// Series is an encoded shard.Deletion.
 	Series []byte `json:"series,omitempty"`
 	// Without Series, it is the deletion of the whole Tenant by a Version of the catalog. With Series they are the tenant
-	// and its generation, from cluster version 5.
+	// and its generation, which old entries lack.
 	Tenant  string `json:"tenant,omitempty"`
 	Version uint64 `json:"version,omitempty"`
 	// Committed has, for each partition, a place in its log that was reached with the deletion, before the client was answered.
@@ -73,13 +72,10 @@ func checkDeletionRoom(others []RecentDeletion, tenant string, growth int) error
 
 // CheckDeletionRoom returns the error with which a deletion of series in so many partitions would be refused now.
 func (c *Catalog) CheckDeletionRoom(d RecentDeletion, partitions int) error {
-	if c.Versions().Current < release.LastingDeletions {
-		return nil
-	}
 	return checkDeletionRoom(c.RecentDeletions(), d.Tenant, d.bytesIn(partitions))
 }
 
-// noteDeletion forgets the oldest deletions beyond the bound, as clusters before release.LastingDeletions do.
+// noteDeletion forgets the oldest deletions beyond the bound. Only old logs have its entries.
 func (s *state) noteDeletion(d RecentDeletion) {
 	s.forgetDeletions([]uint64{d.ID})
 	s.RecentDeletions = append(s.RecentDeletions, d)

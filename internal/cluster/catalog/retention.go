@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -64,10 +63,6 @@ func (c *Catalog) UnconfirmedRetentions() bool {
 // BindRetentions returns nil once BoundRetention finds the retentions that this copy has for some tenants, or later ones.
 // It needs no catalog, and makes no call if this node has bound them before.
 func (c *Catalog) BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error {
-	// Every member confirms the target of an upgrade, and so has the changes before that.
-	if c.Versions().Target < release.BoundRetentions {
-		return nil
-	}
 	req, placements := bindRequest{Version: c.Version(), Fetch: true}, map[model.Partition]Placement{}
 	for _, t := range tenants {
 		p := t.Layout.First()

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/multiraft"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -35,7 +34,6 @@ func TestARetentionIsBoundAndReadWithoutTheCatalog(t *testing.T) {
 		}
 		writer := nodes[0]
 		require.NoError(t, writer.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
-		writer.state.Versions.Target = release.BoundRetentions
 		log.down.Store(true)
 		a, _ := writer.Tenant("a")
 		require.NoError(t, writer.BindRetentions(t.Context(), a))
@@ -112,7 +110,6 @@ func TestNodesThatARecoveryRemovedNeedNotConfirmARetention(t *testing.T) {
 					return multiraft.Status{Serving: true, Leading: true, Term: 1, Voters: c.logVoters}, true
 				}, func(uint64) error { return nil })
 				require.NoError(t, survivor.Apply(t.Context(), configure("a", `{"retention_days": 30}`)))
-				survivor.state.Versions.Target = release.BoundRetentions
 				survivor.state.removeLost(c.lost)
 				a, _ := survivor.Tenant("a")
 				require.Equal(t, c.want, survivor.BindRetentions(t.Context(), a))

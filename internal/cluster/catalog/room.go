@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 )
 
@@ -23,9 +22,6 @@ const (
 
 // room is what a node that proposes a change writes into it as attempt.Room.
 func (s *state) room() int {
-	if s.Versions.Current < release.BoundedCatalog {
-		return 0
-	}
 	room := int64(maxRoom)
 	for _, m := range s.members {
 		if m.Memory > 0 {

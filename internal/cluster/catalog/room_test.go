@@ -32,7 +32,7 @@ func textGroup(tenant, name string, text []byte) Change {
 }
 
 func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing.T) {
-	s := roomyState(t, release.BoundedCatalog, 64<<30)
+	s := roomyState(t, release.V9, 64<<30)
 	text := make([]byte, 1<<20)
 	for i := range 9 {
 		id := fmt.Sprint("t", i)
@@ -51,7 +51,7 @@ func TestTenantsWithinTheirLimitsCannotMakeTheCatalogTooLargeForACall(t *testing
 
 func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T) {
 	const room, tenants = 1 << 20, 24
-	s := roomyState(t, release.BoundedCatalog, room*memoryParts)
+	s := roomyState(t, release.V9, room*memoryParts)
 	empty, err := json.Marshal(s.Snapshot)
 	require.NoError(t, err)
 	for i := range tenants {
@@ -85,7 +85,7 @@ func TestTheRoomBoundsAllThatTenantsCanAddAndLeavesEachAnAllowance(t *testing.T)
 
 func TestManySmallTenantsTogetherStayWithinTheRoomAndItsReserve(t *testing.T) {
 	const room = 1 << 20
-	s := roomyState(t, release.BoundedCatalog, room*memoryParts)
+	s := roomyState(t, release.V9, room*memoryParts)
 	for i := range 500 {
 		id := fmt.Sprint("t", i)
 		require.NoError(t, s.propose(configure(id, `{}`)), "a new tenant is never refused")
@@ -94,8 +94,4 @@ func TestManySmallTenantsTogetherStayWithinTheRoomAndItsReserve(t *testing.T) {
 	data, err := json.Marshal(s.RuleGroups)
 	require.NoError(t, err)
 	require.Less(t, len(data), room+room/reserveParts)
-}
-
-func TestTheRoomIsNotWrittenBeforeTheClusterVersionAllowsIt(t *testing.T) {
-	require.Zero(t, roomyState(t, release.FirstFormats, 1<<30).room())
 }

@@ -30,7 +30,7 @@ type Request struct {
 	AllTenants bool   `json:"all_tenants,omitempty"`
 	First      string `json:"first,omitempty"`
 	Last       string `json:"last,omitempty"`
-	// Shares asks for nothing. It passes on what an earlier poll has found, from release.ToldShares on.
+	// Shares asks for nothing. It passes on what an earlier poll has found.
 	Shares Shares `json:"shares,omitzero"`
 }
 

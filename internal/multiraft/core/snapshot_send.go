@@ -8,7 +8,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/multiraft/core/corepb"
 	"github.com/harborlight/tidemark/internal/multiraft/snapshot"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -62,7 +61,7 @@ func (n *Node) serveSnapshot(to rpc.NodeID, r *replica, msg *corepb.Transfer) {
 		s.begin(msg.Kind == corepb.Transfer_REQUEST_INITIAL)
 	case s == nil:
 		n.sendTransfer(to, &corepb.Transfer{Kind: corepb.Transfer_REFUSE, Group: msg.Group, Id: msg.Id})
-	case s.pending != nil && n.cfg.allows(release.PendingSnapshots):
+	case s.pending != nil:
 		s.send(&corepb.Transfer{Kind: corepb.Transfer_PENDING, Data: s.pending.Encode()})
 	case s.manifest == nil:
 	case ask:
