@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -36,7 +35,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			return 0
 		},
 		MayRecordLoss: func(p model.Partition) bool {
-			return len(n.catalog.Replicas(p)) == 1 && n.catalog.Versions().Current >= release.LossRecords
+			return len(n.catalog.Replicas(p)) == 1
 		},
 		ConfirmRetention: n.retentionConfirmer(), ConfirmBucket: blocks.ConfirmShared, ClusterVersion: n.clusterVersion, Guard: n.guard,
 		Damaged: func(p model.Partition, _ error) {
@@ -58,9 +57,8 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.host, err = multiraft.Open(multiraft.Config{
 		Self: n.self.ID, FS: logs, Clock: n.env.clock, Network: n.network, Logger: n.cfg.Logger, Metrics: n.metrics,
 		Gone: n.gone, MakeRoom: n.makeRoom, Reclaimable: n.reclaimable, Copied: n.copied, Reached: n.progress(), Witnesses: n.witnesses,
-		ClusterVersion: n.clusterVersion,
-		Limits:         n.env.logLimits(n.cfg.MemoryBytes),
-		Critical:       func(g multiraft.Group) bool { return g == catalog.Group },
+		Limits:   n.env.logLimits(n.cfg.MemoryBytes),
+		Critical: func(g multiraft.Group) bool { return g == catalog.Group },
 		Open: func(g multiraft.Group, dir vfs.FS, from multiraft.Snapshot) (multiraft.StateMachine, error) {
 			if g == catalog.Group {
 				return catalogReplica.Open(g, dir, from)
