@@ -2,7 +2,8 @@
 //
 // Invariants:
 //   - An object appears whole or not at all, and is durable once Put has returned.
-//   - A missing object gives an error that matches fs.ErrNotExist.
+//   - An error matches fs.ErrNotExist, io.EOF or io.ErrUnexpectedEOF only on the store's own word that the object is
+//     missing or has ended.
 package bucket
 
 import (

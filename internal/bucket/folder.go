@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,9 +27,17 @@ func openFolder(path string) (Bucket, error) {
 	return InFolder(root), nil
 }
 
-func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) error {
-	// A folder that has gone, as an unmounted one does, must not be made again with only the new objects in it.
+// checkRoot fails if the folder has gone, as an unmounted one does. That is an outage: no object is missing, and the
+// folder must not be made again with only the new objects in it.
+func (f folder) checkRoot() error {
 	if _, err := f.root.List("."); err != nil {
+		return fmt.Errorf("the bucket's folder cannot be read; check that it is mounted: %v", err)
+	}
+	return nil
+}
+
+func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) error {
+	if err := f.checkRoot(); err != nil {
 		return err
 	}
 	if err := f.root.MkdirAll(path.Dir(name)); err != nil {
@@ -59,7 +68,7 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 func (f folder) Get(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
 	file, err := f.root.Open(name)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(f.checkRoot(), err)
 	}
 	if length == ToTheEnd {
 		length = math.MaxInt64
@@ -72,7 +81,10 @@ func (f folder) Get(_ context.Context, name string, offset, length int64) (io.Re
 
 func (f folder) List(_ context.Context, folder string) ([]string, error) {
 	names, err := f.root.List(folder)
-	return names, ignoreMissing(err)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, f.checkRoot()
+	}
+	return names, err
 }
 
 func (f folder) Delete(_ context.Context, name string) error {

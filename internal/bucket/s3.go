@@ -1,37 +1,17 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
-	"net/url"
-	"os"
 	"path"
+	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
-
-// newS3Client returns a client that takes its address and credentials from AWS's usual variables, files and roles.
-func newS3Client() (*minio.Client, error) {
-	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Host == "" {
-		return nil, errors.New("AWS_ENDPOINT_URL must be like https://s3.example.com")
-	}
-	return minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{},
-		}),
-		Secure: endpoint.Scheme == "https",
-		Region: os.Getenv("AWS_REGION"),
-		// The library's default of ten would keep a query waiting for a server that is down.
-		MaxRetries: 3,
-	})
-}
 
 type s3 struct {
 	client       *minio.Client
@@ -49,14 +29,14 @@ func openS3(name, prefix string) (Bucket, error) {
 // partSize allows objects of up to 160 GiB, in the 10,000 parts that S3 takes.
 const partSize = 16 << 20
 
-// A strictReader hides io.ErrUnexpectedEOF, which the S3 client takes for the end of what it is to store.
-// That is also the error of an HTTP answer that is cut short.
+// A strictReader hides io.ErrUnexpectedEOF, the error of an HTTP answer that is cut short. The S3 client would take
+// it for the end of what it is to store, and a reader for the end of the object.
 type strictReader struct{ io.Reader }
 
 func (r strictReader) Read(p []byte) (int, error) {
 	n, err := r.Reader.Read(p)
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.New("what was to be stored was cut short")
+		err = errors.New("the transfer was cut short")
 	}
 	return n, err
 }
@@ -78,8 +58,19 @@ func (b s3) Get(ctx context.Context, name string, offset, length int64) (io.Read
 			return nil, err
 		}
 	}
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
-	return body, b.explain(name, err)
+	body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	if err != nil {
+		return nil, b.explain(name, err)
+	}
+	isPage := strings.HasPrefix(header.Get("Content-Type"), "text/html")
+	if header.Get("Content-Range") == "" && (offset > 0 || isPage) {
+		_ = body.Close()
+		return nil, b.notS3(http.StatusOK)
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{strictReader{body}, body}, nil
 }
 
 func (b s3) List(ctx context.Context, folder string) ([]string, error) {
@@ -110,6 +101,11 @@ func MayHideAbsence(err error) bool {
 func (b s3) explain(name string, err error) error {
 	response := minio.ToErrorResponse(err)
 	switch {
+	case response.StatusCode == http.StatusNotFound && response.XMLName.Local == "":
+		// The client calls any 404 NoSuchKey, also one from a proxy that has no route.
+		return b.notS3(response.StatusCode)
+	case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+		return fmt.Errorf("the connection to bucket %s was closed: %v", b.name, err)
 	case response.Code == minio.NoSuchKey:
 		return fmt.Errorf("%s in bucket %s: %w", name, b.name, fs.ErrNotExist)
 	case response.StatusCode/100 == 4:
@@ -117,4 +113,9 @@ func (b s3) explain(name string, err error) error {
 			b.name, b.client.EndpointURL(), ErrRefused, err)
 	}
 	return err
+}
+
+func (b s3) notS3(status int) error {
+	return fmt.Errorf("bucket %s at %s gave an answer of %d that is not S3's; check the endpoint, and any proxy before it",
+		b.name, b.client.EndpointURL(), status)
 }

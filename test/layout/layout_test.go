@@ -93,6 +93,10 @@ func TestOnlyAlertmanagerBringsInGRPCAndTheAWSSDK(t *testing.T) {
 	alertmanagers := goList(t, "-deps", "github.com/prometheus/alertmanager/config/receiver")
 	for _, line := range goList(t, "-deps", "-f", "{{.ImportPath}} {{join .Imports ` `}}", "./cmd/tidemark") {
 		paths := strings.Fields(line)
+		if paths[0] == internal+"bucket" {
+			// It may use the parts that are in the program anyway.
+			paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(alertmanagers, path) })
+		}
 		if slices.ContainsFunc(paths[1:], heavy.MatchString) {
 			assert.Contains(t, alertmanagers, paths[0])
 		}
