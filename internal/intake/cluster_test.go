@@ -3,7 +3,6 @@ package intake_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -56,10 +55,9 @@ type cluster struct {
 	intake      *intake.Intake
 	write       func(w http.ResponseWriter, r *http.Request, tenant string)
 	used        atomic.Int64
-	version     atomic.Uint64 // of the catalog
-	unbound     atomic.Bool   // no retention can be bound
-	uninherited atomic.Bool   // the leaders may have missed a change of exemplar_bytes
-	unfinalized atomic.Bool   // the cluster is at the version of release 0.1.0
+	unbound     atomic.Bool // no retention can be bound
+	uninherited atomic.Bool // the leaders may have missed a change of exemplar_bytes
+	unfinalized atomic.Bool // the cluster is at the version of the last release
 	clock       steppedClock
 	machine     watchedMachine
 
@@ -76,11 +74,9 @@ type cluster struct {
 	lookUp   time.Duration // how long the catalog takes to tell of unsynced
 }
 
-func (c *cluster) Version() uint64 { return c.version.Load() }
-
 func (c *cluster) clusterVersion() release.Version {
 	if c.unfinalized.Load() {
-		return release.FirstFormats
+		return release.V8
 	}
 	return release.Supported().Newest
 }
@@ -102,12 +98,6 @@ type node struct {
 	scheduler *scheduler.Scheduler
 
 	paused atomic.Bool
-	// refusal, if set, is the text of the error with which the node answers a leader's question about a batch.
-	refusal atomic.Pointer[string]
-	// restarted has the node's calls end once their callees use the connection, as those of an earlier process do.
-	restarted atomic.Bool
-	// restarting has the node restart once it has confirmed one more call. That confirmation is slow to arrive.
-	restarting atomic.Bool
 	// confirmations, if set, counts down the times that the node will yet say whether it awaits a call.
 	confirmations atomic.Pointer[atomic.Int64]
 	// behind, if set, is the tenant that the node's catalog has under that name.
@@ -186,12 +176,6 @@ func (n *node) Handle(m rpc.Method, h rpc.Handler) {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		if text := n.refusal.Load(); text != nil && m == "forward.generation" {
-			if n.restarting.Load() {
-				time.Sleep(50 * time.Millisecond)
-			}
-			return nil, errors.New(*text)
-		}
 		if m == "forward.append" {
 			select {
 			case <-time.After(time.Duration(n.delay.Load())):
@@ -212,11 +196,8 @@ func (n *node) Call(ctx context.Context, to rpc.NodeID, class rpc.Class, m rpc.M
 		if left := n.confirmations.Load(); left != nil && left.Add(-1) < 0 {
 			<-call.Done()
 		}
-		if rpc.Review(ctx) != nil || n.restarted.Load() {
+		if rpc.Review(ctx) != nil {
 			reset()
-		} else if n.restarting.Load() {
-			n.restarted.Store(true)
-			time.Sleep(100 * time.Millisecond)
 		}
 	}), to, class, m, body)
 }
@@ -464,7 +445,7 @@ func (d *discardExemplars) Store(ctx context.Context, t *tenant.Tenant, all []mo
 func (c *cluster) keepExemplars() {
 	for _, n := range slices.Backward(c.nodes) {
 		c.exemplars.service = exemplars.NewService(exemplars.Config{
-			Client: remote.Client{Catalog: c, Network: n},
+			Client: remote.Client{Catalog: c, Network: n, DeletedAt: n.set.DeletedAt},
 			Local: remote.Local[exemplars.Replica]{
 				Get:     func(p model.Partition) (exemplars.Replica, bool) { return n.set.Get(p) },
 				CatchUp: func(context.Context, model.Partition) error { return nil },

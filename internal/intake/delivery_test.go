@@ -59,8 +59,6 @@ func TestAWriteIsRefusedWhileOnlyItsPartitionsKnowThatTheTenantIsDeleted(t *test
 		}
 		c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 503, "has been deleted")
 
-		c.version.Store(deletedAt + 1) // A later tenant has the name.
-		c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 503, "has been deleted")
 		c.change(func() {
 			later := *c.tenants["team"]
 			later.Generation = deletedAt

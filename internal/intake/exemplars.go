@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/forward"
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -74,10 +73,7 @@ func (in *Intake) storeExemplars(ctx context.Context, b *decode.Builder, r *requ
 			r.CancelIfGone(ctx)
 		}
 	}
-	calling := rpc.WhenAsked(storing, review)
-	if in.writer.clusterVersion() >= release.WriteAges {
-		calling = rpc.WithBeginning(calling, time.Now().Add(r.reached-in.clock.Mono()))
-	}
+	calling := rpc.WithBeginning(rpc.WhenAsked(storing, review), time.Now().Add(r.reached-in.clock.Mono()))
 	stored, err := in.exemplars.Store(calling, r.tenant, b.Exemplars)
 	if err != nil {
 		return 0, limits.Refuse(limits.Unavailable, time.Second, "the request's exemplars could not be stored in partition %d; send it again: %v", r.tenant.Layout.First(), err)

@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/exemplars"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/scheduler"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -531,12 +530,7 @@ func (in *Intake) store(ctx context.Context, j *job, r *request) error {
 	}
 	// The job is pooled, and must not keep the request alive.
 	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
-	if in.writer.clusterVersion() >= release.WriteAges {
-		j.request.Reached = new(r.reached)
-	}
-	if len(j.builder.Origins) > 0 && in.writer.clusterVersion() >= release.DeltaOrigins {
-		j.origins = j.builder.Origins
-	}
+	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
 	r.watch.Covers(j.builder.Series, j.builder.Oldest, j.builder.Newest)
 	for {
 		if err := r.watch.Await(ctx); err != nil {

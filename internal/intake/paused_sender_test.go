@@ -21,17 +21,14 @@ func TestAPausedIntakeHoldsUpNoNewSeriesOfAnother(t *testing.T) {
 		c.deleteSeries(shard.Deletion{ID: 1, Tenant: "team", MaxT: math.MaxInt64 / 2}, "__name__", "old")
 	}
 	for name, tc := range map[string]struct {
-		unfinalized   bool
 		raiseDoubt    func(*cluster)
 		confirmations int64
 	}{
-		"which tenant they are for":      {true, func(c *cluster) { c.deleteTeam(); c.useTheNameAgain() }, math.MaxInt64},
-		"whether they are still awaited": {false, deleteSeries, 0},
-		"when they were sent":            {false, deleteSeries, 1},
+		"whether they are still awaited": {deleteSeries, 0},
+		"when they were sent":            {deleteSeries, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *cluster) {
-				c.unfinalized.Store(tc.unfinalized)
 				c.leadAll(2)
 				time.Sleep(5 * time.Second)
 				c.post("team", hosts("old", 0, 100, time.Now(), 1)).is(t, 204, "")

@@ -83,14 +83,11 @@ func New(cfg Config) *Service {
 	forwarder := forward.New(forward.Config{Network: cfg.Network, Leaders: cfg.Leaders, Clock: cfg.Clock, Metrics: cfg.Metrics})
 	s.limiter = limits.NewLimiter(limits.Config{
 		Network: cfg.Network, Placement: cfg.Catalog, Active: s.activeSeries, Unresponsive: forwarder.Unresponsive, Clock: cfg.Clock,
-		Unknown: s.unknownSeries, ClusterVersion: cfg.Replicas.ClusterVersion,
+		Unknown: s.unknownSeries,
 	})
-	s.writer = &Writer{
-		limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder,
-		stamps: cfg.Replicas.TakesStamps, clusterVersion: cfg.Replicas.ClusterVersion,
-	}
+	s.writer = &Writer{limiter: s.limiter, seed: cfg.Seed, catalog: cfg.Catalog, forwarder: forwarder}
 	forward.NewAppendHandler(forward.AppendHandlerConfig{
-		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant, CatalogVersion: cfg.Catalog.Version,
+		Network: cfg.Network, Replicas: cfg.Replicas, Tenant: cfg.Catalog.Tenant,
 		Inherited: cfg.Inherited, Scheduler: cfg.Scheduler, Memory: cfg.Memory, Metrics: cfg.Metrics,
 	})
 	return s

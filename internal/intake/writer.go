@@ -15,7 +15,6 @@ import (
 	"github.com/harborlight/tidemark/internal/intake/limits"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/batch"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/watermark"
 )
@@ -28,7 +27,6 @@ var errStale = errors.New("the tenant is being resharded")
 // Catalog is what the write path needs to know of the cluster.
 type Catalog interface {
 	limits.Placement
-	Version() uint64
 	Tenant(id string) (*tenant.Tenant, bool)
 	ConfirmPatiently(ctx context.Context) bool
 	BindRetentions(ctx context.Context, tenants ...*tenant.Tenant) error
@@ -44,10 +42,6 @@ type Writer struct {
 	forwarder *forward.Forwarder
 	limiter   *limits.Limiter
 	writes    pools[write]
-	// stamps reports whether batches may have stamps.
-	stamps func() bool
-	// clusterVersion says whether they may have origins.
-	clusterVersion func() release.Version
 }
 
 // Write stores series that were made inside the cluster. Their Labels must be set, and they are not changed. Such a
@@ -130,7 +124,7 @@ type write struct {
 	sender  model.SenderTag
 	// stamp is encoded, and goes before each batch.
 	stamp []byte
-	// origins is set while a request with deltas is being delivered, if its leaders take those.
+	// origins is set while a request with deltas is being delivered.
 	origins decode.Origins
 	// stillInUse says that the write timed out and the forwarder may still be reading it, so it must not go back to
 	// its pool.
@@ -184,10 +178,6 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	defer func() { job.stillInUse = !job.request.Close() }()
 	var failure error
 	for {
-		// Without a stamp, a leader of release 0.1.0 takes a batch for whichever tenant has the name by then.
-		if len(job.stamp) == 0 && w.isDeleted(t) {
-			return limits.Refuse(limits.Unavailable, time.Second, "%v", tenant.ErrDeleted)
-		}
 		job.request.Send(job.outgoing)
 		job.outgoing = job.outgoing[:0]
 		returned, err := job.request.Wait(ctx)
@@ -224,17 +214,8 @@ func (w *Writer) deliver(ctx context.Context, job *write, t *tenant.Tenant, clas
 	}
 }
 
-// isDeleted reports whether this node's catalog has no tenant of t's name any more, or a later one.
-func (w *Writer) isDeleted(t *tenant.Tenant) bool {
-	current, ok := w.catalog.Tenant(t.ID)
-	return !ok || current.Generation > t.Generation
-}
-
-// appendStamp appends what tells a leader which tenant of the name a batch is for, if the cluster version allows that.
+// appendStamp appends what tells a leader which tenant of the name a batch is for.
 func (w *Writer) appendStamp(dst []byte, t *tenant.Tenant, class forward.Class) []byte {
-	if !w.stamps() {
-		return dst
-	}
 	stamp := batch.Stamp{Generation: t.Generation}
 	if class != forward.Derived {
 		stamp.Revision, stamp.ReplicaLabel = t.Revision, t.Settings.ReplicaLabelSum()
@@ -263,7 +244,7 @@ func (job *write) begin(t *tenant.Tenant) {
 					break
 				}
 			}
-			job.items = append(job.items, forward.Item{Partition: p, Generation: t.Generation, Tag: len(job.spans)})
+			job.items = append(job.items, forward.Item{Partition: p, Tag: len(job.spans)})
 			job.spans = append(job.spans, span{start, next})
 		}
 	}

@@ -114,7 +114,7 @@ func New(cfg Config) *Service {
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
 		unloggedOrder: rpc.NewOrder(func() uint64 { return 0 }),
-		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt, ClusterVersion: cfg.ClusterVersion},
+		client:        remote.Client{Catalog: cfg.Catalog, Network: cfg.Network, DeletedAt: cfg.Replicas.DeletedAt},
 		cfg:           cfg, runners: map[runnerKey]*runner{}, gate: gate{underWay: map[string]int{}},
 		sent: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "tidemark_pager_notifications_total", Help: "Notifications that tenants' receivers have taken.",

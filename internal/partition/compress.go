@@ -9,7 +9,7 @@ import (
 )
 
 // CompressedVersion is the first byte of a snapshot's state whose rest is an S2 block. That block holds a state that
-// begins with FormatVersion. It may be written from the cluster version release.CompressedSnapshots on.
+// begins with FormatVersion.
 const CompressedVersion = 128
 
 // maxExpansion bounds the memory that a forged state, as in a backup, can make its reader allocate.

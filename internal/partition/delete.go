@@ -10,7 +10,6 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -62,7 +61,7 @@ func (r *Replica) DeleteSeries(ctx context.Context, d shard.Deletion) error {
 }
 
 // RepeatedDeletionEntry returns a log entry for an encoded deletion that no leader has prepared, as in a recovery. It hides the same
-// points, but their series count as active until they would have ended anyway. It needs release.RecentDeletions.
+// points, but their series count as active until they would have ended anyway.
 func RepeatedDeletionEntry(deletion []byte) []byte {
 	return append(newEntry(kindRepeatedDeletion, len(deletion)), deletion...)
 }
@@ -208,11 +207,9 @@ func (d *knownDeletions) note(id string, version uint64) {
 
 func (r *Replica) snapshotDeletedTenants() (all []*partitionpb.DeleteTenantEntry) {
 	for _, id := range slices.Sorted(maps.Keys(r.deletedTenants)) {
-		d := &partitionpb.DeleteTenantEntry{Tenant: id, CatalogVersion: r.deletedTenants[id]}
-		if r.set.clusterVersion() >= release.DeletedShardSizes {
-			d.FencedShardSize = uint32(r.fencedAtDeletion[id])
-		}
-		all = append(all, d)
+		all = append(all, &partitionpb.DeleteTenantEntry{
+			Tenant: id, CatalogVersion: r.deletedTenants[id], FencedShardSize: uint32(r.fencedAtDeletion[id]),
+		})
 	}
 	return all
 }

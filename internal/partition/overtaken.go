@@ -11,7 +11,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -179,10 +178,8 @@ func (r *Replica) NoteOvertaken(tenant string, minT int64, age time.Duration) {
 }
 
 func (r *Replica) snapshotDeleters() (names [][]byte) {
-	if r.set.clusterVersion() >= release.WriteAges {
-		for _, id := range slices.Sorted(maps.Keys(r.deleters)) {
-			names = append(names, []byte(id))
-		}
+	for _, id := range slices.Sorted(maps.Keys(r.deleters)) {
+		names = append(names, []byte(id))
 	}
 	return names
 }
@@ -197,9 +194,6 @@ func (r *Replica) restoreDeleters(names [][]byte) {
 
 // announceDeletion waits for its grace, and has the writes that are admitted from then on checked against a deletion.
 func (r *Replica) announceDeletion(ctx context.Context, d shard.Deletion) error {
-	if r.set.clusterVersion() < release.WriteAges {
-		return nil
-	}
 	var waited time.Duration
 	// The grace may grow meanwhile.
 	for grace := deletionGrace; waited < grace; grace = r.datedDeletions.grace(d.Tenant) {

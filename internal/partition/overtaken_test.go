@@ -12,7 +12,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -40,8 +39,7 @@ func TestADeletionThatASnapshotBringsOvertakesEarlierWrites(t *testing.T) {
 		reached := time.Now()
 		time.Sleep(time.Second)
 		s.deleteMetric(t, 1, "load")
-		reopen := func(version release.Version) {
-			s.set.clusterVersion = func() release.Version { return version }
+		reopen := func() {
 			snapshot, err := s.Capture()()
 			require.NoError(t, err)
 			s.Close()
@@ -49,13 +47,11 @@ func TestADeletionThatASnapshotBringsOvertakesEarlierWrites(t *testing.T) {
 			require.NoError(t, err)
 		}
 		for range 2 {
-			reopen(release.WriteAges)
+			reopen()
 			require.True(t, s.refuses(t, "load", now, reached))
 			require.False(t, s.refuses(t, "load", now, time.Now()))
 			require.Empty(t, s.Overtakers("neighbour", now, now, reached))
 		}
-		reopen(release.WriteAges - 1)
-		require.Empty(t, s.deleters, "an earlier release could not read that snapshot")
 	})
 }
 
@@ -97,7 +93,6 @@ func TestABurstOfDeletionsTakesBoundedRoomAndGivesItBack(t *testing.T) {
 func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		takes := func(id uint64) time.Duration {
 			before := time.Now()
 			time.Sleep(time.Millisecond)
@@ -121,7 +116,6 @@ func TestDeletionsWaitLongerForAWhileAfterOneHasOvertakenASlowWrite(t *testing.T
 func TestDeletionsWaitLongerForASlowerWriteButNotForEver(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		takes := func(id uint64) time.Duration {
 			called := time.Now()
 			s.deleteMetric(t, id, "load")
@@ -143,7 +137,6 @@ func TestDeletionsWaitLongerForASlowerWriteButNotForEver(t *testing.T) {
 func TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "load")
 		graceAMinuteAfterRefusing := func(minT int64) time.Duration {
 			s.NoteOvertaken("team", minT, time.Second)
@@ -163,7 +156,6 @@ func TestDeletionsWaitForASendersPauseOnlyOnceItsRetryHasBeenRefused(t *testing.
 func TestDeletionsWaitForThePauseOfMoreSendersThanAreRemembered(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "load")
 		graceAMinuteAfterRefusingFrom := func(minT int64) time.Duration {
 			for i := range int64(1000) {
@@ -184,7 +176,6 @@ func TestDeletionsWaitForThePauseOfMoreSendersThanAreRemembered(t *testing.T) {
 func TestLongDeletionsThatHaveWaitedLongestAreStillToldApart(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "load")
 		s.NoteOvertaken("team", 1, time.Hour)
 		before := time.Now().Add(-1)
@@ -197,7 +188,6 @@ func TestLongDeletionsThatHaveWaitedLongestAreStillToldApart(t *testing.T) {
 func TestDeletionsThatWaitForDifferentTimesOvertakeEveryWriteFromBeforeTheirCalls(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return release.WriteAges }
 		s.deleteMetric(t, 1, "other")
 		s.NoteOvertaken("team", 1, time.Second)
 		time.Sleep(recentFor - time.Second)

@@ -5,11 +5,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // RecoveryEntry returns the entry by which a log records that it goes on from one replica, or from nothing, and so
-// may lack what was acknowledged up to a time. It needs release.RecordedRecoveries.
+// may lack what was acknowledged up to a time.
 func RecoveryEntry(at int64) ([]byte, error) {
 	return encodeEntry(kindRecovery, &partitionpb.RecoveryEntry{At: at})
 }
@@ -19,18 +18,7 @@ func (r *Replica) RecoveredAt() int64 { return r.recoveredAt.Load() }
 
 // SaveList is shard.Shard.SaveList. Points that are sealed after a recovery may have holes, so they reach the bucket together with its time.
 func (r *Replica) SaveList(ctx context.Context, generations map[string]uint64) error {
-	if r.set.clusterVersion() < release.RecoveredLists {
-		return r.shard.SaveList(ctx, generations)
-	}
 	return r.shard.SaveRecoveredList(ctx, generations, r.RecoveredAt())
-}
-
-// snapshotRules keeps what a revived catalog needs to know of the rule groups that have been removed, once the cluster's version allows it.
-func (r *Replica) snapshotRules() []byte {
-	if r.set.clusterVersion() < release.ListedRemovals {
-		return r.rules.Snapshot()
-	}
-	return r.rules.SnapshotWithRemovals()
 }
 
 func (r *Replica) applyRecovery(body []byte) error {

@@ -19,7 +19,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
 	"github.com/harborlight/tidemark/internal/partition/usage"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -273,7 +272,7 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		Fences:         r.fences.snapshot(),
 		Watermark:      r.watermark.Snapshot(),
 		Usage:          r.usage.Snapshot(),
-		Rules:          r.snapshotRules(),
+		Rules:          r.rules.SnapshotWithRemovals(),
 		Metadata:       r.metadata.Snapshot(),
 		Pagers:         r.pagers.Snapshot(),
 		DeletedTenants: r.snapshotDeletedTenants(),
@@ -297,14 +296,11 @@ func (r *Replica) Capture() (write func() (multiraft.Snapshot, error)) {
 		}
 		snapshot.Exemplars = encodeExemplars()
 		state, err := proto.MarshalOptions{}.MarshalAppend([]byte{FormatVersion}, snapshot)
-		if r.set.clusterVersion() >= release.CompressedSnapshots {
-			state = compress(state)
-		}
 		if err != nil {
 			return multiraft.Snapshot{}, err
 		}
 		sums, err := blockSums(shardState)
-		return multiraft.Snapshot{State: state, Files: files, Sums: sums}, err
+		return multiraft.Snapshot{State: compress(state), Files: files, Sums: sums}, err
 	}
 }
 

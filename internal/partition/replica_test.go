@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
 	"github.com/harborlight/tidemark/internal/partition/rulestate"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
@@ -171,16 +170,18 @@ func TestTheMarkThatIsInTheBucketOutlastsFailedSavesAndARestart(t *testing.T) {
 	require.Len(t, restored.saves.snapshot(), keptSaves)
 }
 
-func TestASnapshotIsCompressedOnlyOnceTheClusterVersionAllowsIt(t *testing.T) {
+func TestASnapshotIsWrittenCompressedAndReadInEitherFormat(t *testing.T) {
 	s, _ := busy(t)
-	for version, format := range map[release.Version]byte{release.FirstFormats: FormatVersion, release.CompressedSnapshots: CompressedVersion} {
-		s.set.clusterVersion = func() release.Version { return version }
-		snapshot, err := s.Capture()()
-		require.NoError(t, err)
-		require.Equal(t, format, snapshot.State[0])
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	require.EqualValues(t, CompressedVersion, snapshot.State[0])
+	plain, err := decompress(snapshot.State)
+	require.NoError(t, err)
 
+	for _, state := range [][]byte{snapshot.State, plain} {
+		snapshot.State = state
 		restored, err := open(t, s.dir, snapshot)
-		require.NoError(t, err, "a node reads either format, whatever version it has heard of")
+		require.NoError(t, err)
 		require.EqualValues(t, 1_001_000, restored.Watermark().Clock())
 	}
 }

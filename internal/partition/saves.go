@@ -21,7 +21,7 @@ type saves struct {
 }
 
 // ProposeSave records a random mark for documents that have been read from this replica, and are to replace those with
-// another mark in the bucket. It waits until the entry is applied, and needs release.MarkedSaves.
+// another mark in the bucket. It waits until the entry is applied.
 func (r *Replica) ProposeSave(ctx context.Context, mark, replaces uint64) error {
 	entry, err := encodeEntry(kindSave, &partitionpb.SaveEntry{Mark: mark, Replaces: replaces})
 	if err == nil {

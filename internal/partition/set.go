@@ -44,7 +44,7 @@ type Host interface {
 type Config struct {
 	Store  *shard.Store
 	Logger *slog.Logger // optional
-	// ClusterVersion says which formats the snapshots may have. Without it they have the oldest.
+	// ClusterVersion says which formats may be written. Without it, all may.
 	ClusterVersion func() release.Version
 }
 
@@ -63,7 +63,7 @@ type Set struct {
 // NewSet returns an empty Set.
 func NewSet(cfg Config) *Set {
 	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = func() release.Version { return release.Supported().Oldest }
+		cfg.ClusterVersion = func() release.Version { return release.Supported().Newest }
 	}
 	return &Set{
 		clusterVersion: cfg.ClusterVersion,

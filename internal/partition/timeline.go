@@ -2,7 +2,6 @@ package partition
 
 import (
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -14,9 +13,6 @@ func (r *Replica) followClock() {
 }
 
 func (r *Replica) snapshotLeaps() (leaps []*partitionpb.Leap) {
-	if r.set.clusterVersion() < release.ClockLeaps {
-		return nil
-	}
 	for _, leap := range r.timeline.Leaps {
 		leaps = append(leaps, &partitionpb.Leap{From: leap.From, To: leap.To})
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // A tenant is widened to four partitions and deleted. A later one is widened to eight, and the deletion is repeated.
@@ -31,14 +30,11 @@ func TestTracesTellADeletedTenantsWideningFromALaterOnes(t *testing.T) {
 	applyAll(logged)
 	require.Equal(t, 4, logged.(*Traces).FencedAtDeletion["a"])
 
-	for version, want := range map[release.Version]int{release.DeletedShardSizes - 1: 0, release.DeletedShardSizes: 4} {
-		s := empty(t)
-		s.set.clusterVersion = func() release.Version { return version }
-		applyAll(s)
-		snapshot, err := s.Capture()()
-		require.NoError(t, err)
-		saved, err := OpenTraces(0, nil, snapshot)
-		require.NoError(t, err)
-		require.Equal(t, want, saved.(*Traces).FencedAtDeletion["a"])
-	}
+	s := empty(t)
+	applyAll(s)
+	snapshot, err := s.Capture()()
+	require.NoError(t, err)
+	saved, err := OpenTraces(0, nil, snapshot)
+	require.NoError(t, err)
+	require.Equal(t, 4, saved.(*Traces).FencedAtDeletion["a"])
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/multiraft"
 	"github.com/harborlight/tidemark/internal/partition/batch"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -63,12 +62,6 @@ func (r *Replica) Warm(batches [][]byte) {
 	}
 	r.shard.PrefetchIdentify(ids)
 }
-
-// TakesSerials reports whether every node can read a batch that names its series by their serial numbers.
-func (s *Set) TakesSerials() bool { return s.clusterVersion() >= release.SerialBatches }
-
-// TakesStamps reports whether every node can read a batch that has a stamp.
-func (s *Set) TakesStamps() bool { return s.clusterVersion() >= release.TenantGenerations }
 
 // applyWrite appends the batches of a write entry to the shard. Every point passes through here, so the entry is
 // encoded by hand: its batches are decoded in place, without allocating.

@@ -55,10 +55,7 @@ func (n *node) roomIn(store func(*partition.Replica) sizedStore) func(tenant str
 }
 
 func (n *node) remoteClient() remote.Client {
-	return remote.Client{
-		Catalog: n.catalog, Network: n.network, DeletedAt: n.replicas.DeletedAt,
-		ClusterVersion: n.clusterVersion,
-	}
+	return remote.Client{Catalog: n.catalog, Network: n.network, DeletedAt: n.replicas.DeletedAt}
 }
 
 // catchUpWith returns once this node's replica of a partition has all that was committed before the call.

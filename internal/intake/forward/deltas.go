@@ -9,14 +9,12 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/batch"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
 
 // mustReadBack reports whether a batch has deltas of a sender, who must be told if one of them does not count.
 func (h *AppendHandler) mustReadBack(class Class, p *batch.Batch) bool {
-	return class != Derived && !p.Empty() && slices.ContainsFunc(p.Series, func(s model.Series) bool { return s.ID.IsDelta() }) &&
-		h.cfg.Replicas.ClusterVersion() >= release.ConflictingDeltas
+	return class != Derived && !p.Empty() && slices.ContainsFunc(p.Series, func(s model.Series) bool { return s.ID.IsDelta() })
 }
 
 // completeByReadingBack acks a batch with deltas. It holds its memory until then, which bounds how many can wait.

@@ -117,8 +117,6 @@ type queue struct {
 type Item struct {
 	Partition model.Partition
 	Batch     []byte
-	// Generation is that of the tenant for which the batch was made. A leader may ask for it if the batch has no stamp.
-	Generation uint64
 	// Tag is for the caller's own use. The Forwarder ignores it.
 	Tag int
 	Ack Ack
@@ -138,7 +136,7 @@ type Request struct {
 	// GivenUp, unless nil, reports whether the sender has stopped waiting, and then Wait's context must have ended. It is
 	// called while the request is open, before batches are sent or confirmed, and must not block.
 	GivenUp func() bool
-	// Reached, unless nil, is when the request reached this machine, by the monotonic clock. It needs release.WriteAges.
+	// Reached, unless nil, is when the request reached this machine, by the monotonic clock.
 	Reached *time.Duration
 
 	forwarder *Forwarder
@@ -179,7 +177,6 @@ func New(cfg Config) *Forwarder {
 		retries:  metrics.NewCounter(prometheus.CounterOpts{Name: "tidemark_forward_retries_total", Help: "Batches sent again because a leader had moved, failed or fallen silent."}),
 	}
 	fw.network.Receive(methodProgress, fw.handleProgress)
-	fw.network.Handle(methodGeneration, fw.serveGeneration)
 	return fw
 }
 

@@ -40,9 +40,7 @@ type AppendHandlerConfig struct {
 	Replicas *partition.Set
 	// Tenant looks a tenant up without waiting.
 	Tenant func(id string) (*tenant.Tenant, bool)
-	// CatalogVersion is that of the copy in which Tenant looks.
-	CatalogVersion func() uint64
-	// Inherited, if set, is catalog.Catalog.Inherited for that copy.
+	// Inherited, if set, is catalog.Catalog.Inherited for the copy in which Tenant looks.
 	Inherited func(model.Partition, multiraft.Status) bool
 	Scheduler *scheduler.Scheduler
 	Memory    *budget.Budget
@@ -197,9 +195,6 @@ type admittedBatch struct {
 	origins []Origin
 	// lastDeletion is its tenant's, from before the batch was proposed.
 	lastDeletion uint64
-	// outlives is, for an unstamped batch, the last deletion of a tenant of its name that it has been checked against.
-	unstamped bool
-	outlives  uint64
 }
 
 func (t *admittedBatch) claim() scheduler.Claim {
@@ -251,7 +246,6 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 		replica.Warm(m.batches[start:end])
 	}
 	behind := status.Leading && h.cfg.Inherited != nil && !h.cfg.Inherited(m.partitions[start], status)
-	takesSerials := h.cfg.Replicas.TakesSerials()
 	s.shortened = s.shortened[:0]
 	batches := m.batches[start:start]
 	accepted := make([]admittedBatch, 0, end-start)
@@ -281,7 +275,7 @@ func (h *AppendHandler) handlePartition(ctx context.Context, m *message, start, 
 			}
 			t.endCreation = sync.OnceFunc(permit.Release)
 		}
-		if len(s.serials) > 0 && s.batch.Labelled == 0 && takesSerials {
+		if len(s.serials) > 0 && s.batch.Labelled == 0 {
 			from := len(s.shortened)
 			s.shortened = s.batch.AppendBySerial(s.shortened, s.serials)
 			data = s.shortened[from:]
@@ -331,7 +325,6 @@ func (h *AppendHandler) propose(ctx context.Context, replica *partition.Replica,
 // appendEntry appends admitted batches to the partition's Raft log as one entry, and acks them when it is applied or
 // fails. It runs in the order of the partition's deletions.
 func (h *AppendHandler) appendEntry(ctx context.Context, replica *partition.Replica, batches [][]byte, accepted []admittedBatch, r *reply) {
-	batches, accepted = h.setAsideUnstamped(ctx, replica, batches, accepted, r)
 	if batches, accepted = h.setAsideOvertaken(ctx, replica, batches, accepted, r); len(accepted) == 0 {
 		r.complete(nil, Ack{}, nil)
 		return
@@ -372,9 +365,6 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 	if ack := h.checkStamp(replica, p); ack != nil {
 		return admittedBatch{}, ack
 	}
-	if !p.Stamped && h.isDeleted(replica, p.Tenant) {
-		return admittedBatch{}, deletedUnheard(p.Tenant)
-	}
 	var unknown []int
 	s.serials = s.serials[:0]
 	if !p.Empty() {
@@ -387,7 +377,7 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 		return admittedBatch{}, &Ack{Outcome: UnknownSeries, Series: unlabelled}
 	}
 	t := admittedBatch{holder: budget.Holder{Tenant: p.Tenant, Backfill: class == Backfill}, newSeries: len(unknown)}
-	t.data, t.minT, t.maxT, t.unstamped = data, p.MinT, p.MaxT, !p.Stamped
+	t.data, t.minT, t.maxT = data, p.MinT, p.MaxT
 	// Any one batch must be able to enter, however small the pool has become.
 	t.bytes = min(int64(len(data)), h.cfg.Memory.Proposals.Size()/4)
 	if !h.cfg.Memory.Proposals.Take(t.holder, t.bytes) {
@@ -413,6 +403,9 @@ func (h *AppendHandler) admit(replica *partition.Replica, class Class, data []by
 
 // checkStamp refuses a batch whose sender had an older copy of the catalog than this node, if that makes a difference.
 func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *Ack {
+	if !p.Stamped {
+		return &Ack{Outcome: Outdated, Detail: "the write does not say which tenant of its name it is for"}
+	}
 	if p.Predates(replica.DeletedAt(p.Tenant)) {
 		return deleted()
 	}
@@ -427,25 +420,6 @@ func (h *AppendHandler) checkStamp(replica *partition.Replica, p *batch.Batch) *
 }
 
 func deleted() *Ack { return &Ack{Outcome: Outdated, Detail: tenant.ErrDeleted.Error()} }
-
-// deletedUnheard is for a sender that may not know the outcome Outdated.
-func deletedUnheard(id string) *Ack {
-	return &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has been deleted, and the node that took this write had not heard; send it again", id)}
-}
-
-// isDeleted is for a batch without a stamp. It reports whether the partition has deleted a tenant, and no later one of the name is known to exist. An intake
-// with an old copy of the catalog still sends its points. No query would read them, until a later tenant found them.
-func (h *AppendHandler) isDeleted(replica *partition.Replica, id string) bool {
-	deletedAt := replica.DeletedAt(id)
-	if deletedAt == 0 {
-		return false
-	}
-	if h.cfg.CatalogVersion() < deletedAt {
-		return true
-	}
-	_, exists := h.cfg.Tenant(id)
-	return !exists
-}
 
 func throttled(tenant string, replica *partition.Replica) *Ack {
 	return &Ack{Outcome: Throttled, Detail: fmt.Sprintf("tenant %s has its share of the leader of partition %d", tenant, replica.ID())}

@@ -18,7 +18,7 @@ const (
 	methodProgress rpc.Method = "forward.progress"
 
 	version = 2
-	// withAges is the version of a message that has an age for each batch. It needs release.WriteAges.
+	// withAges is the version of a message that has an age for each batch.
 	withAges = 3
 )
 
@@ -68,7 +68,7 @@ const (
 	unavailable // the partition can't store anything just now
 
 	// Outdated says that the batch's tenant has been deleted, or that its labels were read by settings which have changed.
-	// It must not be sent again. Only a batch with a stamp, or whose sender has told its generation, gets this answer.
+	// It must not be sent again.
 	Outdated
 	// Conflict says that the batch is stored, but that some series have a delta which does not count, because they had
 	// another value for its time.

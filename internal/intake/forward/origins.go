@@ -24,7 +24,7 @@ type Origin struct {
 	Hash uint32
 }
 
-// AppendOrigins appends some origins, if there are any. Their batch must come next. It needs release.DeltaOrigins.
+// AppendOrigins appends some origins, if there are any. Their batch must come next.
 func AppendOrigins(dst []byte, origins []Origin) []byte {
 	if len(origins) == 0 {
 		return dst

@@ -10,7 +10,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -42,8 +41,6 @@ type Config struct {
 	// Unknown returns the positions of the series that are not active in this node's replica of p, and whether that
 	// replica leads. Without a replica they are all unknown.
 	Unknown func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
-	// ClusterVersion says which calls the other nodes serve.
-	ClusterVersion func() release.Version
 	// Unresponsive reports whether a node has stopped answering writes. Such a node is not asked for quota.
 	Unresponsive func(rpc.NodeID) bool
 	Clock        clock.Clock
@@ -61,7 +58,6 @@ type Limiter struct {
 	owner        *QuotaOwner
 	unresponsive func(rpc.NodeID) bool
 	unknown      func(p model.Partition, tenant string, series []model.Series) (positions []int, leading bool)
-	version      func() release.Version
 	failed       failedNodes
 	tenants      sync.Map // of *tenantState, by tenant
 }
@@ -86,7 +82,7 @@ type tenantState struct {
 func NewLimiter(cfg Config) *Limiter {
 	l := &Limiter{
 		network: cfg.Network, placement: cfg.Placement, clock: cfg.Clock, unresponsive: cfg.Unresponsive,
-		unknown: cfg.Unknown, version: cfg.ClusterVersion, owner: newQuotaOwner(cfg),
+		unknown: cfg.Unknown, owner: newQuotaOwner(cfg),
 	}
 	l.network.Handle(methodKnown, l.serveKnown)
 	return l

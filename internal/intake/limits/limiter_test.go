@@ -16,7 +16,6 @@ import (
 	"github.com/harborlight/tidemark/internal/clock/bubble"
 	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/rpctest"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -40,7 +39,7 @@ func newWorld(t *testing.T, change func(*tenant.Settings)) *world {
 	for _, n := range w.networks {
 		w.limiters = append(w.limiters, NewLimiter(Config{
 			Network: n, Placement: w, Active: w.active, Unresponsive: w.unresponsive, Clock: clock.System(),
-			Unknown: w.unknown, ClusterVersion: func() release.Version { return release.KnownSeries },
+			Unknown: w.unknown,
 		}))
 	}
 	return w

@@ -13,7 +13,6 @@ import (
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/intake/limits/limitspb"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -56,7 +55,7 @@ type question struct {
 // allowMoved allows those of the refused series that are active in another of the tenant's partitions. It reports
 // whether all the others are certain to be new.
 func (l *Limiter) allowMoved(ctx context.Context, t *tenant.Tenant, fresh []model.Series, allowed []byte) (sure bool) {
-	if t.Layout.Fixed() || l.version() < release.KnownSeries {
+	if t.Layout.Fixed() {
 		return true
 	}
 	var questions []*question

@@ -8,7 +8,7 @@ import (
 )
 
 // AppendBySerial appends to dst the batch that p has just decoded, with serial numbers in place of the IDs. None of its
-// series may have labels. It may be written from the cluster version release.SerialBatches on.
+// series may have labels.
 //
 // An ID is four fifths of what an agent's point takes. The series of one target were created together, so their serial
 // numbers are consecutive, and a few bytes name them all.

@@ -9,7 +9,7 @@ import (
 // stamped is the first byte of a batch that has a Stamp. An ordinary batch follows the stamp.
 const stamped = 4
 
-// A Stamp says what the sender of a batch took its tenant to be. It may be written from release.TenantGenerations on.
+// A Stamp says what the sender of a batch took its tenant to be.
 type Stamp struct {
 	Generation uint64
 	// Revision is that of the settings by which the labels were read, or 0 if no settings played a part.

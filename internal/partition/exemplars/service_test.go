@@ -36,7 +36,7 @@ func (r *slowReplicas) Call(ctx context.Context, node rpc.NodeID, _ rpc.Class, _
 	if takes := r.takes(node, time.Since(r.began)); takes == 0 || !clock.Sleep(ctx, takes) {
 		return nil, remote.ErrNoAnswer
 	}
-	return nil, nil
+	return []byte{0}, nil // An empty answer, for a tenant that still exists.
 }
 
 func TestExemplarsAreStoredIfAnyLeaderAnswersInTime(t *testing.T) {
@@ -103,7 +103,7 @@ type sizedCalls struct {
 
 func (c *sizedCalls) Call(_ context.Context, _ rpc.NodeID, _ rpc.Class, _ rpc.Method, body []byte) ([]byte, error) {
 	c.sizes = append(c.sizes, len(body))
-	return nil, nil
+	return []byte{0}, nil
 }
 
 // Other tenants' writes queue behind a call on its connection, and behind its entry on those of the log.

@@ -110,7 +110,9 @@ func (w *world) with(f func()) {
 func (w *world) service() *Service {
 	w.handlers = map[rpc.Method]rpc.Handler{}
 	return NewService(Config{
-		Client: remote.Client{Catalog: w, Network: w},
+		Client: remote.Client{
+			Catalog: w, Network: w, DeletedAt: func(model.Partition, string) (uint64, bool) { return 0, true },
+		},
 		Local: remote.Local[Replica]{
 			Get:     func(model.Partition) (Replica, bool) { return w, true },
 			CatchUp: func(context.Context, model.Partition) error { return nil },

@@ -193,7 +193,7 @@ type DeleteTenantEntry struct {
 	// The version of the catalog in which it was deleted. The entry does nothing if the partition has seen this one
 	// or a later one, so a late copy cannot harm a later tenant of the name.
 	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
-	// Only in a snapshot, from cluster version 4: the largest shard size for which the name had a fence when this was applied.
+	// Only in a snapshot: the largest shard size for which the name had a fence when this was applied.
 	FencedShardSize uint32 `protobuf:"varint,3,opt,name=fenced_shard_size,json=fencedShardSize,proto3" json:"fenced_shard_size,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -305,7 +305,7 @@ func (x *SaveEntry) GetReplaces() uint64 {
 	return 0
 }
 
-// A RecoveryEntry records that the log goes on from one replica, or from nothing. It is written from cluster version 5 on.
+// A RecoveryEntry records that the log goes on from one replica, or from nothing.
 type RecoveryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the operator ran the recovery.
@@ -484,11 +484,11 @@ type Snapshot struct {
 	Exemplars      []byte               `protobuf:"bytes,9,opt,name=exemplars,proto3" json:"exemplars,omitempty"`
 	// The marks of the latest saves, the oldest first.
 	SaveMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=save_marks,json=saveMarks,proto3" json:"save_marks,omitempty"`
-	// Oldest first. They are written from cluster version 4 on.
+	// Oldest first.
 	Leaps []*Leap `protobuf:"bytes,20,rep,name=leaps,proto3" json:"leaps,omitempty"`
 	// The time of the latest recovery, or 0.
 	RecoveredAt int64 `protobuf:"varint,22,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
-	// The tenants that have deleted series, sorted. They are written from cluster version 7 on.
+	// The tenants that have deleted series, sorted.
 	Deleters      [][]byte `protobuf:"bytes,25,rep,name=deleters,proto3" json:"deleters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -9,7 +9,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
@@ -30,9 +29,6 @@ func (c Client) Ask(ctx context.Context, t *tenant.Tenant, class rpc.Class, m rp
 		return nil, err
 	}
 	p := t.Layout.First()
-	if c.ClusterVersion == nil || c.ClusterVersion() < release.TenantGenerations {
-		return c.AskPartition(ctx, p, class, m, request)
-	}
 	header := binary.AppendUvarint(codec.AppendString(binary.AppendUvarint(nil, uint64(p)), t.ID), t.Generation)
 	body, err := proto.MarshalOptions{}.MarshalAppend(header, request)
 	if err != nil {

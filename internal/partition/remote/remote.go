@@ -20,7 +20,6 @@ import (
 
 	"github.com/harborlight/tidemark/internal/clock"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/rpc/scatter"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -52,9 +51,7 @@ type Catalog interface {
 type Client struct {
 	Catalog Catalog
 	Network rpc.Caller
-	// ClusterVersion says whether requests may name their tenant's generation. Without it they do not.
-	ClusterVersion func() release.Version
-	// DeletedAt is partition.Set.DeletedAt. It is needed to serve such requests.
+	// DeletedAt is partition.Set.DeletedAt. It is needed only to serve requests.
 	DeletedAt func(p model.Partition, tenant string) (version uint64, open bool)
 
 	// patient is set in the copy that CallPatiently uses.

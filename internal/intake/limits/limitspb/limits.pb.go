@@ -341,7 +341,7 @@ func (x *CountResponse) GetActiveSeries() []uint64 {
 }
 
 // KnownRequest is the body of limits.known, a call from an intake to a replica of a partition that resharding may have
-// moved series out of. It may be made from cluster version 3 on.
+// moved series out of.
 type KnownRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Tenant    string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -278,7 +278,7 @@ type StoreRequest struct {
 	// An encoded Entry.
 	Entry []byte `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
 	// When any copy of this is sent, the request that brought the exemplars has been at its intake for no longer than this,
-	// in milliseconds. It is 0 before cluster version 7.
+	// in milliseconds.
 	MostAge       int64 `protobuf:"varint,3,opt,name=most_age,json=mostAge,proto3" json:"most_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -34,7 +34,7 @@ type Alert struct {
 	UpdatedAt  int64 `protobuf:"varint,7,opt,name=updated_at,json=updatedAt,proto3" json:"updated_at,omitempty"`
 	// Set on a resolution after which the alert cannot fire again with the same starts_at.
 	Final bool `protobuf:"varint,8,opt,name=final,proto3" json:"final,omitempty"`
-	// Set on a late alert that is left firing although it was over at this time. It needs cluster version 3.
+	// Set on a late alert that is left firing although it was over at this time.
 	OverAt        int64 `protobuf:"varint,9,opt,name=over_at,json=overAt,proto3" json:"over_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -325,12 +325,12 @@ type Record struct {
 	Failure *Failure `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Why a template of the last notification could not be expanded.
 	TemplateError string `protobuf:"bytes,11,opt,name=template_error,json=templateError,proto3" json:"template_error,omitempty"`
-	// When the alert arrived from which group_wait runs, or 0 if the group is not in that wait. It needs cluster version 3.
+	// When the alert arrived from which group_wait runs, or 0 if the group is not in that wait.
 	BegunAt int64 `protobuf:"varint,12,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
-	// The alerts that were in this group at its last flush only because their own had no room. It needs cluster version 3.
+	// The alerts that were in this group at its last flush only because their own had no room.
 	Guests []uint64 `protobuf:"fixed64,13,rep,packed,name=guests,proto3" json:"guests,omitempty"`
 	// The revision of the configuration by which the last notification was sent, if its node could not confirm that it was
-	// the latest, and otherwise 0. It needs cluster version 3.
+	// the latest, and otherwise 0.
 	UnconfirmedRevision uint64 `protobuf:"varint,30,opt,name=unconfirmed_revision,json=unconfirmedRevision,proto3" json:"unconfirmed_revision,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -606,9 +606,9 @@ type Change struct {
 	ForgetAll bool `protobuf:"varint,11,opt,name=forget_all,json=forgetAll,proto3" json:"forget_all,omitempty"`
 	// The catalog version of the sender's copy of the configuration. A leader that is behind tries to catch up first.
 	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Says that the tenant's pagers before epoch have been deleted, and changes nothing else. From cluster version 3 on.
+	// Says that the tenant's pagers before epoch have been deleted, and changes nothing else.
 	Fence bool `protobuf:"varint,30,opt,name=fence,proto3" json:"fence,omitempty"`
-	// Lets an alert that several late pages share keep the whole time for which they fired. From cluster version 4 on.
+	// Lets an alert that several late pages share keep the whole time for which they fired.
 	JoinsSpells   bool `protobuf:"varint,31,opt,name=joins_spells,json=joinsSpells,proto3" json:"joins_spells,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -885,7 +885,7 @@ func (x *Tenant) GetRecords() []*Record {
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Tenants []*Tenant              `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	// The latest fence of each tenant that has one, as its id and epoch, sorted by id. From cluster version 3 on.
+	// The latest fence of each tenant that has one, as its id and epoch, sorted by id.
 	Fences        []*Tenant `protobuf:"bytes,30,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

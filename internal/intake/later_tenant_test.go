@@ -5,14 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/harborlight/tidemark/internal/knownbug"
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/shard"
-	"github.com/harborlight/tidemark/internal/tenant"
 )
 
 const teamDeletedAt = 5
@@ -30,11 +25,10 @@ func (c *cluster) useTheNameAgain() {
 		later := *c.tenants["team"]
 		later.Generation = teamDeletedAt
 		c.tenants["team"] = &later
-		c.version.Store(teamDeletedAt + 1)
 	})
 }
 
-func TestBeforeFinalizingAWriteThatIsTriedAgainDoesNotReachALaterTenant(t *testing.T) {
+func TestAWriteThatIsTriedAgainDoesNotReachALaterTenant(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.unfinalized.Store(true)
 		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
@@ -47,9 +41,6 @@ func TestBeforeFinalizingAWriteThatIsTriedAgainDoesNotReachALaterTenant(t *testi
 		c.expect("team", 60, 3)
 	})
 }
-
-// earlierRelease is how a node of 0.1.0 answers a leader's question.
-const earlierRelease = "node 1 does not serve forward.generation, or is still starting"
 
 // beginUnfinalized has the second node lead everything, and gives the tenant "team" a point.
 func (c *cluster) beginUnfinalized() {
@@ -72,58 +63,11 @@ func requireAWriteOnItsWayMissesTheLaterTenant(t *testing.T, c *cluster) {
 	r.is(t, 503, "has been deleted")
 }
 
-func TestBeforeFinalizingAWriteOnItsWayDoesNotReachALaterTenant(t *testing.T) {
+func TestAWriteOnItsWayDoesNotReachALaterTenant(t *testing.T) {
 	simulate(t, requireAWriteOnItsWayMissesTheLaterTenant)
 }
 
-func TestAWriteOnItsWayFromAnEarlierReleaseDoesNotReachALaterTenant(t *testing.T) {
-	if knownbug.Open(t, "P11", "the later tenant has the earlier one's point") {
-		return
-	}
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.nodes[0].refusal.Store(new(earlierRelease))
-		requireAWriteOnItsWayMissesTheLaterTenant(t, c)
-	})
-}
-
-// A node that is still starting answers the leader's question in the same words as an earlier release.
-func TestBeforeFinalizingAWriteWhoseIntakeHasRestartedDoesNotReachALaterTenant(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.beginUnfinalized()
-		c.nodes[1].delay.Store(int64(400 * time.Millisecond))
-		time.AfterFunc(600*time.Millisecond, func() {
-			c.deleteTeam()
-			c.useTheNameAgain()
-			c.nodes[0].refusal.Store(new(earlierRelease))
-			c.nodes[0].restarted.Store(true)
-		})
-		c.post("team", hosts("new", 0, 1, time.Now(), 2))
-		require.Empty(t, c.stored("team"))
-	})
-}
-
-// A deletion in one partition has the leader ask about the message. The answer to that is the last that the intake gives
-// before it restarts, and is still on its way when the leader's other partitions hear from the starting node.
-func TestBeforeFinalizingALateAnswerOfAnIntakeThatHasRestartedLetsNoWriteReachALaterTenant(t *testing.T) {
-	simulate(t, func(t *testing.T, c *cluster) {
-		c.beginUnfinalized()
-		c.post("team", hosts("up", 0, 60, time.Now(), 1)).is(t, 204, "")
-		team, _ := c.Tenant("team")
-		c.nodes[1].delay.Store(int64(400 * time.Millisecond))
-		time.AfterFunc(600*time.Millisecond, func() {
-			c.deleteTeam()
-			c.useTheNameAgain()
-			deletion := shard.Deletion{ID: 1, Tenant: "other", Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "__name__", "up")}}}
-			assert.NoError(t, c.leader(team.Layout.Partitions()[0]).DeleteSeries(t.Context(), deletion))
-			c.nodes[0].restarting.Store(true)
-			c.nodes[0].refusal.Store(new(earlierRelease))
-		})
-		c.post("team", hosts("new", 0, 60, time.Now(), 2))
-		require.Empty(t, c.stored("team"))
-	})
-}
-
-func TestBeforeFinalizingAnIntakeThatHasNotHeardOfADeletionReachesNoLaterTenant(t *testing.T) {
+func TestAnIntakeThatHasNotHeardOfADeletionReachesNoLaterTenant(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.beginUnfinalized()
 		earlier, _ := c.Tenant("team")
@@ -140,7 +84,7 @@ func TestBeforeFinalizingAnIntakeThatHasNotHeardOfADeletionReachesNoLaterTenant(
 }
 
 // The forwarder sends the batch again by itself, without the intake's look at its catalog.
-func TestBeforeFinalizingTheOutputOfARuleThatWaitsForALeaderReachesNoLaterTenant(t *testing.T) {
+func TestTheOutputOfARuleThatWaitsForALeaderReachesNoLaterTenant(t *testing.T) {
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.beginUnfinalized()
 		earlier, _ := c.Tenant("team")
@@ -158,16 +102,10 @@ func TestBeforeFinalizingTheOutputOfARuleThatWaitsForALeaderReachesNoLaterTenant
 	})
 }
 
-func TestBeforeFinalizingALaterTenantsWritesAreStored(t *testing.T) {
+func TestALaterTenantsWritesAreStored(t *testing.T) {
 	for name, prepare := range map[string]func(*cluster){
-		"from another node":       func(*cluster) {},
-		"from the leader":         func(c *cluster) { c.leadAll(1) },
-		"from an earlier release": func(c *cluster) { c.nodes[0].refusal.Store(new(earlierRelease)) },
-		"after a question is lost": func(c *cluster) {
-			c.nodes[0].refusal.Store(new("it is busy"))
-			time.AfterFunc(time.Second, func() { c.nodes[0].refusal.Store(nil) })
-		},
-		"though a recovery has forgotten the deletion": func(c *cluster) { c.configure("team", func(*tenant.Settings) {}) },
+		"from another node": func(*cluster) {},
+		"from the leader":   func(c *cluster) { c.leadAll(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, func(t *testing.T, c *cluster) {
@@ -184,9 +122,6 @@ func TestBeforeFinalizingALaterTenantsWritesAreStored(t *testing.T) {
 }
 
 func TestBeforeFinalizingADeltaThatDoesNotCountIsRefused(t *testing.T) {
-	if knownbug.Open(t, "Y9", "a delta that does not count was acknowledged") {
-		return
-	}
 	simulate(t, func(t *testing.T, c *cluster) {
 		c.unfinalized.Store(true)
 		at := time.Now()
