@@ -11,7 +11,7 @@ import (
 // bindRetention must precede storing points from oldest on. If only a raised retention admits them, the change that raised
 // it may not be done yet, and a query that lacks the catalog would then hide them although they were acknowledged.
 func (in *Intake) bindRetention(ctx context.Context, r *request, oldest int64) error {
-	if days := r.tenant.RaisedFromDays; days == 0 || in.heartbeats.Now().Sub(time.UnixMilli(oldest)).Hours() < 24*days {
+	if days := r.tenant.RaisedFromDays; days == 0 || in.now().Sub(time.UnixMilli(oldest)).Hours() < 24*days {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))

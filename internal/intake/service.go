@@ -1,10 +1,10 @@
 // Package intake is the write path, from an agent's request to its acknowledgement. A write takes these steps:
 //
 //  1. Package api/writeapi works out the format from the HTTP headers and calls [Intake.Accept] (intake.go).
-//  2. The Intake registers the request with the heartbeat sender, which holds the tenant's watermark back until the
-//     request ends. (The watermark is the time up to which a tenant's data is known to be complete.)
-//  3. It reads the body, waits for the node's scheduler, checks the tenant's rate (package limits), and decodes the
-//     body (package decode).
+//  2. The Intake registers the request with the heartbeat sender (heartbeats.go), which holds the tenant's watermark
+//     back until the request ends. (The watermark is the time up to which a tenant's data is known to be complete.)
+//  3. It reads the body, waits for the node's scheduler (admit.go), decodes the body (decode.go), and checks the
+//     tenant's rate (store.go).
 //  4. The [Writer] hashes each series to a partition (sorter.go) and encodes a batch for each partition (writer.go).
 //  5. Package forward sends each batch to its partition's leader, whose append handler proposes it to Raft and acks it
 //     once a majority has it.

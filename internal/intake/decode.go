@@ -1,0 +1,75 @@
+package intake
+
+import (
+	"context"
+
+	"github.com/harborlight/tidemark/internal/budget"
+	"github.com/harborlight/tidemark/internal/intake/decode"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/partition/exemplars"
+	"github.com/harborlight/tidemark/internal/scheduler"
+)
+
+// decode waits for a processor, and fills the job's builder from the body.
+func (in *Intake) decode(ctx context.Context, body *decode.Body, j *job, r *request) error {
+	ctx, cancel := in.boundQueueing(ctx, r)
+	defer cancel()
+	wait := r.queued + scheduler.MaxWriteWait - in.clock.Mono()
+	decoding, err := in.scheduler.BeginDecoding(ctx, r.Tenant, r.Backfill, wait)
+	if err != nil {
+		return in.overloaded(r)
+	}
+	defer decoding.End()
+	expected := body.Expected(r.Encoding)
+	decompressor := in.decompressors.get(expected)
+	defer func() { in.decompressors.put(decompressor, decompressor.Size()) }()
+	j.largest = max(j.largest, expected)
+	plain, err := decompressor.Decompress(body, r.Encoding, j.reserve)
+	if err != nil {
+		return err
+	}
+	return in.build(plain, j, r)
+}
+
+// build fills the job's builder, and resizes its reservation to what the request needs from now on.
+func (in *Intake) build(plain []byte, j *job, r *request) error {
+	j.base = len(plain)
+	// Small buffers that come from the pool are free, or every small write would be charged for the largest before it.
+	free := j.builder.Capacity()
+	if free > maxFreeBufferBytes {
+		free = 0
+	}
+	err := j.builder.Decode(r.Decoder, plain, in.rulesFor(r, j.reserve))
+	j.largest = max(j.largest, j.builder.Size()/4, j.builder.Capacity()/8)
+	if err != nil {
+		return err
+	}
+	if metadata := j.builder.Metadata; len(metadata) > 0 {
+		r.newMetadata = in.metadata.Note(r.tenant, metadata)
+	}
+	// Sorting and encoding take about as much memory again as the decoded series. The buffers may be larger still, after
+	// dropped series or an earlier request. That is no reason to call this one too large.
+	buffers := min(j.builder.Capacity()-free, int(in.memory.Writes.Most())-requestOverhead)
+	needed := requestOverhead + max(2*j.builder.Size(), buffers)
+	if len(j.builder.Exemplars) > 0 {
+		// The messages that will carry them must not keep the request out for good, so they count for no more than half of
+		// what it leaves of a share. It then holds half a share, and so only a few requests at a time are counted short.
+		left := int(budget.Share(in.memory.Writes.Size(), 0)) - needed
+		needed += min(exemplars.MemoryToStore(r.tenant, j.builder.Exemplars), max(0, left/2))
+	}
+	return j.resize(needed)
+}
+
+func (in *Intake) rulesFor(r *request, reserve decode.Reserve) decode.Rules {
+	now := in.now().UnixMilli()
+	s := &r.tenant.Settings
+	// When the wall clock jumps, the heartbeat sender's time does not follow at once. The jump may be a correction,
+	// and only points that agree with the new time can show that, so points are accepted by either time.
+	wall := in.clock.Now().UnixMilli()
+	earliest := min(in.earliestNow().UnixMilli(), wall)
+	return decode.Rules{
+		MinT: earliest - s.Retention().Milliseconds(), MaxT: max(now, wall) + limits.MaxAhead.Milliseconds(), Now: now,
+		MaxLabels: s.MaxLabelsPerSeries, MaxLabelBytes: s.MaxLabelBytes, ReplicaLabel: s.HAReplicaLabel,
+		Reserve: reserve, Verbatim: r.Verbatim,
+	}
+}

@@ -1,0 +1,113 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/harborlight/tidemark/internal/intake/forward"
+	"github.com/harborlight/tidemark/internal/intake/limits"
+	"github.com/harborlight/tidemark/internal/scheduler"
+)
+
+// store applies the tenant's limits to what the job's builder has, and stores its points and exemplars.
+func (in *Intake) store(ctx context.Context, j *job, r *request) (Written, error) {
+	b := &j.builder
+	if err := in.checkTime(b, r); err != nil {
+		return Written{}, limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+	}
+	if cost := b.Cost() + r.newMetadata; cost > 0 {
+		if refusal := in.limiter.Points(r.tenant, b.Series, cost, r.Backfill); refusal != nil {
+			return Written{}, refusal
+		}
+	}
+	if len(b.Series) == 0 {
+		if err := in.confirmSettings(ctx, r, b.BreaksSettings); err != nil {
+			return Written{}, err
+		}
+		stored, err := in.storeExemplars(ctx, b, r)
+		return Written{Exemplars: stored}, cmp.Or(err, b.Invalid())
+	}
+	if err := in.bindRetention(ctx, r, b.Oldest); err != nil {
+		return Written{}, err
+	}
+	var leftOut error
+	stored, err := in.storeWithExemplars(ctx, b, r, func() error {
+		err := in.storePoints(ctx, j, r)
+		if j.created > 0 {
+			j.permit.Charge(time.Duration(j.created) * scheduler.CostPerNewSeries)
+		}
+		if refusal, ok := errors.AsType[*limits.Refusal](err); err != nil && !(ok && refusal.Final) {
+			return err
+		}
+		leftOut = err
+		return in.confirmSettings(ctx, r, b.BreaksSettings || leftOut != nil)
+	})
+	if err != nil {
+		return Written{}, err
+	}
+	written := Written{b.Points - j.leftOut.Points, b.Histograms - j.leftOut.Histograms, stored}
+	return written, cmp.Or(b.Invalid(), leftOut)
+}
+
+// storePoints writes the decoded series to their partitions. If the tenant is resharded meanwhile, it fetches the new layout
+// and writes all of them again.
+func (in *Intake) storePoints(ctx context.Context, j *job, r *request) error {
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	class := forward.Live
+	if r.Backfill {
+		class = forward.Backfill
+	}
+	j.request.GivenUp = func() bool {
+		if r.CancelIfGone != nil {
+			r.CancelIfGone(ctx)
+		}
+		return ctx.Err() != nil
+	}
+	// The job is pooled, and must not keep the request alive.
+	defer func() { j.request.GivenUp, j.request.Reached, j.origins = nil, nil, nil }()
+	j.request.Reached, j.origins = new(r.reached), j.builder.Origins
+	r.notePoints(&j.builder)
+	for {
+		if err := r.awaitHeartbeats(ctx); err != nil {
+			return limits.Refuse(limits.Unavailable, time.Second, "%v", err)
+		}
+		err := in.writer.write(ctx, &j.write, r.tenant, class, r.SenderTag, j.builder.Series, in.limiter)
+		if refusal, ok := errors.AsType[*limits.Refusal](err); !r.Backfill && (err == nil || (ok && refusal.Final)) {
+			return cmp.Or(in.writer.tellFormerPartitions(ctx, &j.write, in.heartbeats.Now()), err)
+		}
+		if refusal, ok := errors.AsType[*limits.Refusal](err); ok && (refusal.Reason == limits.MaxSeries || refusal.Reason == limits.MaxNewSeries) {
+			r.noteLeftOut(j.omitted())
+		}
+		if !errors.Is(err, errStale) {
+			return err
+		}
+		resharded, err := in.writer.awaitResharded(ctx, r.tenant)
+		if err != nil {
+			return err
+		}
+		r.tenant = resharded
+		r.exempt()
+		in.beginAgain(r, &j.builder)
+	}
+}
+
+// confirmSettings must precede a final refusal. A sender drops what is refused for good, so if the refusal rests on the
+// tenant's settings, and those may have changed, it returns one that asks for a retry.
+func (in *Intake) confirmSettings(ctx context.Context, r *request, restsOnSettings bool) error {
+	if !restsOnSettings {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(forward.Timeout, r.deadline-in.clock.Mono()))
+	defer cancel()
+	if !in.writer.catalog.ConfirmPatiently(ctx) {
+		return limits.Refuse(limits.Unavailable, 2*time.Second,
+			"some points are beyond the settings that this node has for tenant %s, and it cannot reach the catalog to see whether those still hold", r.Tenant)
+	}
+	if t, ok := in.writer.catalog.Tenant(r.Tenant); !ok || t.Revision != r.tenant.Revision {
+		return limits.Refuse(limits.Unavailable, time.Second, "the settings of tenant %s have just changed; send the request again", r.Tenant)
+	}
+	return nil
+}
