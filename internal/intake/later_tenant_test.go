@@ -35,6 +35,7 @@ func TestAWriteThatIsTriedAgainDoesNotReachALaterTenant(t *testing.T) {
 		c.deleteTeam()
 		time.AfterFunc(1100*time.Millisecond, c.useTheNameAgain)
 		c.post("team", hosts("up", 0, 60, time.Now(), 2)).is(t, 503, "has been deleted")
+		time.Sleep(2 * time.Second)
 		require.Empty(t, c.stored("team"))
 
 		c.post("team", hosts("up", 0, 60, time.Now(), 3)).is(t, 204, "")

@@ -72,8 +72,6 @@ type Config struct {
 	StateBytes int64
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
-	// ClusterVersion says which formats may be written. Without it, all may.
-	ClusterVersion func() release.Version
 	Guard          *crashguard.Guard
 
 	Clock   Clock

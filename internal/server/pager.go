@@ -25,7 +25,6 @@ func (n *node) assemblePagers() *pager.Service {
 		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
 		ExternalURL:    func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
 		CatchUp:        n.catchUpWith,
-		ClusterVersion: func() release.Version { return n.catalog.Versions().Current },
 	})
 	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)
