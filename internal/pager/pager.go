@@ -31,7 +31,6 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/partition/pagerstate"
 	"github.com/harborlight/tidemark/internal/partition/remote"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/scheduler"
 )
@@ -72,7 +71,7 @@ type Config struct {
 	StateBytes int64
 	// ExternalURL returns the address to which the links in a tenant's notifications lead.
 	ExternalURL func(tenant string) string
-	Guard          *crashguard.Guard
+	Guard       *crashguard.Guard
 
 	Clock   Clock
 	Logger  *slog.Logger

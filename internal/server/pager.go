@@ -7,7 +7,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/pager"
 	"github.com/harborlight/tidemark/internal/pager/receiver"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // memoryPerTemplateChild is the node's memory for each process in which it expands the templates of notifications.
@@ -23,8 +22,8 @@ func (n *node) assemblePagers() *pager.Service {
 		Catalog: n.catalog, Replicas: n.replicas, Network: n.network, Sandbox: sandbox, Scheduler: n.scheduler,
 		Memory: n.budget.Notifications, RetryMemory: n.budget.Retries, StateBytes: budget.Store.Of(n.cfg.MemoryBytes),
 		Guard: n.guard, Clock: n.time, Logger: n.cfg.Logger, Metrics: n.metrics,
-		ExternalURL:    func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
-		CatchUp:        n.catchUpWith,
+		ExternalURL: func(tenant string) string { return pagerapi.TemplateURL(externalURL, tenant) },
+		CatchUp:     n.catchUpWith,
 	})
 	n.pagers = pagers
 	n.tasks = append(n.tasks, pagers.Run)

@@ -95,7 +95,7 @@ Each page says how a bug showed, its cause, the fix and its cost, and how the fi
 - [L5: a late copy of a call brought deleted points back, or undid a dashboard](l5-late-copies.md)
 - [L6: a deleted tenant's token reached the next tenant of the name](l6-later-tenant.md)
 - [P10: a silence or an alert was acknowledged for a deleted pager, and dropped](p10-deleted-pager.md)
-- [P11: a request under way revived its tenant, or landed in the next **(open)**](p11-request-outlives-tenant.md)
+- [P11: a request under way revived its tenant, or landed in the next](p11-request-outlives-tenant.md)
 - [P12: a deletion that its client had given up was carried out on the name's next tenant](p12-abandoned-request.md)
 - [P17: a new, empty tenant was refused for the series of the deleted one](p17-account-of-deleted-tenant.md)
 - [P20: a save that got 503 replaced a later one that got 200](p20-save-after-503.md)
