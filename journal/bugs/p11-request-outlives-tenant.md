@@ -2,11 +2,8 @@
 
 Area: Old copies of the catalog, and late calls
 
-**This bug is open while a node of 0.1.0 takes or leads a write,** and no fix is possible for that. Between two nodes of this release it is fixed, also before the upgrade is finalized.
-
-## Known issue
-
-During an upgrade from 0.1.0, a write that is under way as its tenant is deleted can be acknowledged, and be left for a later tenant of the name, if a node of 0.1.0, or of another earlier build, takes or leads it. Upgrade all nodes before you use a deleted tenant's name again.
+**Closed.** What was left needed a node of 0.1.0 in the cluster. An upgrade now rolls only from cluster version 8, at which every batch names its tenant's generation, and a leader refuses a batch that does not.
+The intake's look at its catalog and the leader's question, which the rest of this page describes, were deleted with [their tests](../changed-tests/writes-without-a-stamp.md).
 
 ## How it showed
 
