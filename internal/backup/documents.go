@@ -19,6 +19,8 @@ type documents struct {
 	Silences   map[string][]Silence                  `json:"silences"`
 	// HasBlocks says that the partition has sealed points into the bucket, so that a list of its blocks must be there.
 	HasBlocks bool `json:"has_blocks,omitempty"`
+	// HasHead says that this list must be the partition's head.
+	HasHead bool `json:"has_head,omitempty"`
 	// RecoveredAt is the time of the partition's latest recovery.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 	// Origin is stored from cluster version 2.

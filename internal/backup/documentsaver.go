@@ -82,21 +82,21 @@ type holdings struct {
 	dashboards map[*dashboard.Dashboard]string
 	silences   map[*pagerstate.Silence]string
 	// generations has those of these tenants, unless they are 0.
-	generations map[string]uint64
-	hasBlocks   bool
-	recoveredAt int64
+	generations        map[string]uint64
+	hasBlocks, hasHead bool
+	recoveredAt        int64
 }
 
 func (h holdings) equal(other holdings) bool {
 	return maps.Equal(h.dashboards, other.dashboards) && maps.Equal(h.silences, other.silences) &&
 		maps.Equal(h.generations, other.generations) && h.hasBlocks == other.hasBlocks &&
-		h.recoveredAt == other.recoveredAt
+		h.hasHead == other.hasHead && h.recoveredAt == other.recoveredAt
 }
 
 func (s DocumentSaver) holdingsOf(r *partition.Replica, generations map[string]uint64) holdings {
 	h := holdings{
 		dashboards: map[*dashboard.Dashboard]string{}, silences: map[*pagerstate.Silence]string{}, generations: map[string]uint64{},
-		hasBlocks: r.Shard().HasBlocksInBucket(), recoveredAt: r.RecoveredAt(),
+		hasBlocks: r.Shard().HasBlocksInBucket(), hasHead: r.Shard().HasHead(), recoveredAt: r.RecoveredAt(),
 	}
 	for _, id := range slices.Concat(r.Dashboards().Tenants(), r.Pagers().Tenants()) {
 		if generations[id] != 0 {
@@ -207,7 +207,7 @@ func (s DocumentSaver) stillWanted(orphans documents) documents {
 
 func (h holdings) documents(life uint64) (documents, error) {
 	docs := newDocuments(life)
-	docs.HasBlocks, docs.RecoveredAt = h.hasBlocks, h.recoveredAt
+	docs.HasBlocks, docs.HasHead, docs.RecoveredAt = h.hasBlocks, h.hasBlocks && h.hasHead, h.recoveredAt
 	maps.Copy(docs.Origin.Generations, h.generations)
 	for d, id := range h.dashboards {
 		text, err := dashboard.JSON(d)

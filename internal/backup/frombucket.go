@@ -45,7 +45,7 @@ const (
 func WithoutSecrets(c *catalog.Catalog) catalog.Snapshot {
 	snapshot := c.Snapshot()
 	snapshot.RecentDeletions = nil // Their selectors may say what somebody wanted gone.
-	snapshot.SaveMarks = nil
+	snapshot.SaveMarks, snapshot.Bucket = nil, ""
 	clear(snapshot.Tokens)
 	clear(snapshot.Deleted)
 	return snapshot
@@ -258,14 +258,7 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 		return err
 	}
 	folder := blockstore.PartitionFolder(cluster, p)
-	objects, err := r.objectsIn(ctx, folder)
-	if err != nil {
-		return err
-	}
-	if len(block.LatestLists(objects)) == 0 && (docs.HasBlocks || len(objects) > 0) {
-		r.leaveOut("the points in partition %d: the bucket shows no list of its blocks in %s", p, folder)
-	}
-	lists, err := r.readLists(ctx, folder, objects)
+	lists, err := r.readLists(ctx, folder, docs)
 	if err != nil {
 		return err
 	}
@@ -282,87 +275,51 @@ func (r *bucketRestore) replayPartition(ctx context.Context, p model.Partition, 
 	return nil
 }
 
-// objectsIn lists a partition's folder, and adds the list that was saved last, which a listing may not show yet.
-func (r *bucketRestore) objectsIn(ctx context.Context, folder string) ([]string, error) {
-	latest, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, block.LatestListPointer))
-	if isOutage(err) {
-		return nil, err
-	}
-	objects, err := r.from.List(ctx, folder)
-	// Earlier releases wrote no pointer.
-	if len(latest) > 0 {
-		objects = append(objects, string(latest))
-	}
-	if err != nil {
-		return nil, err
-	}
-	// A leader that had lost its place may have set the pointer back.
-	for _, seen := range block.LatestLists(objects) {
-		later, err := r.listsAfter(ctx, folder, seen)
-		if err != nil {
-			return nil, err
-		}
-		objects = append(objects, later...)
-	}
-	return objects, nil
-}
-
-// listsAfter returns the list to which the milestones lead from another, if there is one. A milestone that cannot be read may
-// be there or not, so if the one guess leads to no list, it tries the other, and says that it cannot be sure.
-func (r *bucketRestore) listsAfter(ctx context.Context, folder, list string) ([]string, error) {
-	var unread error
-	search := func(guess bool) ([]string, error) {
-		has := func(name string) (bool, error) {
-			_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
-			switch {
-			case errors.Is(err, fs.ErrNotExist) || bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder):
-				return false, nil
-			case isOutage(err):
-				return false, err
-			case err == nil || errors.Is(err, bucket.ErrDamaged):
-				return true, nil
-			}
-			unread = err
-			return guess, nil
-		}
-		_, later, err := block.FollowMilestones(list, has)
-		if err != nil || later == "" {
-			return nil, err
-		}
-		if found, err := has(later); !found {
-			return nil, err
-		}
-		return []string{later}, nil
-	}
-	if later, err := search(true); len(later) > 0 || err != nil || unread == nil {
-		return later, err
-	}
-	r.leaveOut("any points that were sealed last in %s, since a milestone that leads to their list cannot be read: %v", folder, unread)
-	return search(false)
-}
-
-// refusesMissing reports whether the bucket refuses to read a name that no object has.
-func (r *bucketRestore) refusesMissing(ctx context.Context, folder string) bool {
-	_, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, new(block.List).NewName()))
-	return bucket.MayHideAbsence(err)
-}
-
-// readLists returns the last list of each of a partition's lives, the newest first.
-func (r *bucketRestore) readLists(ctx context.Context, folder string, objects []string) (lists []shard.SavedList, _ error) {
-	for _, name := range block.LatestLists(objects) {
-		var list shard.SavedList
+// readLists returns a partition's head, and the last saved list of each ID that the head has not taken over. The newest
+// is first.
+func (r *bucketRestore) readLists(ctx context.Context, folder string, docs documents) (lists []shard.SavedList, _ error) {
+	read := func(name string) error {
 		state, err := bucket.ReadRecord(ctx, r.from, path.Join(folder, name))
-		if err == nil {
-			list, err = shard.DecodeSavedList(state)
+		if err != nil {
+			return err
 		}
+		list, err := shard.DecodeSavedList(state)
 		if err == nil {
 			lists = append(lists, list)
 		}
-		if err := r.goOn(err, "the points in the blocks that %s/%s lists", folder, name); err != nil {
+		return err
+	}
+	const what = "the points in the blocks that %s/%s lists"
+	err := read(blockstore.HeadName)
+	isAbsent := errors.Is(err, fs.ErrNotExist) || (bucket.MayHideAbsence(err) && r.refusesMissing(ctx, folder))
+	if !isAbsent || docs.HasHead {
+		if err := r.goOn(err, what, folder, blockstore.HeadName); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(lists, func(a, b shard.SavedList) int { return cmp.Compare(b.Clock, a.Clock) })
+	head := &block.List{}
+	if len(lists) > 0 {
+		head = lists[0].Blocks
+	}
+	objects, err := r.objectsIn(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	names := slices.DeleteFunc(block.LatestLists(slices.Concat(objects, head.Line.SetAside)), head.HasReplaced)
+	if isAbsent && len(names) == 0 && (docs.HasBlocks || slices.ContainsFunc(objects, block.IsOfAList)) {
+		r.leaveOut("the points in %s: the bucket shows no list of their blocks", folder)
+	}
+	for _, name := range names {
+		err := read(name)
+		// An operator may delete a list that was set aside.
+		if errors.Is(err, fs.ErrNotExist) && !slices.Contains(objects, name) {
+			continue
+		}
+		if err := r.goOn(err, what, folder, name); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortStableFunc(lists, func(a, b shard.SavedList) int { return cmp.Compare(b.Clock, a.Clock) })
 	return lists, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/bucket"
@@ -37,13 +38,23 @@ var ErrShared = errors.New("a node has moved, or a copy of this cluster has used
 // The original may be stopped while the copy runs, so the token is followed by the node's place. A node that starts
 // in another place than it last ran in leaves the marker too. Only an operator can tell a move from a copy.
 //
-// A Claim is for one goroutine.
+// While the marker is there, the node that has moved, or the later of two that run at once, also writes no head.
+//
+// Renew is for one goroutine.
 type Claim struct {
 	store   *Store
 	object  string
 	token   []byte // tokenBytes that are random, and then the place
 	written bool
 	since   time.Duration
+	// isDuplicate says that this process met another in the same place before it was established.
+	isDuplicate bool
+	// isHome says that the bucket has this place as the one where the node last ran without the marker.
+	isHome bool
+
+	// established says that the claim has once gone unchallenged for claimDelay.
+	established atomic.Bool
+	mayWrite    atomic.Bool
 }
 
 // NewClaim returns a claim that has yet to be written. The store must have a bucket.
@@ -103,6 +114,10 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 	if !bytes.Equal(found, c.token) {
 		moved := len(found) > tokenBytes && !bytes.Equal(found[tokenBytes:], c.token[tokenBytes:])
 		if err == nil && (c.written || moved) {
+			c.isDuplicate = c.isDuplicate || (!moved && !c.established.Load())
+			if err := c.presumeHome(ctx, found[min(tokenBytes, len(found)):]); err != nil {
+				return false, err
+			}
 			if err := bucket.WriteRecord(ctx, cfg.Bucket, marker, []byte(c.object)); err != nil {
 				return false, err
 			}
@@ -114,11 +129,63 @@ func (c *Claim) Renew(ctx context.Context) (exclusive bool, _ error) {
 		c.since = cfg.Clock.Mono()
 	}
 	_, err = bucket.ReadRecord(ctx, cfg.Bucket, marker)
+	unchallenged := cfg.Clock.Mono()-c.since >= claimDelay
+	c.established.CompareAndSwap(false, unchallenged)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return cfg.Clock.Mono()-c.since >= claimDelay, nil
+		err = c.settle(ctx)
+		return unchallenged && err == nil, err
 	case err == nil:
+		if err := c.yieldUnlessHome(ctx); err != nil {
+			return false, err
+		}
 		return false, fmt.Errorf("%w; once no other copy will ever run again, delete the object %s", ErrShared, marker)
 	}
 	return false, err
+}
+
+func (c *Claim) homeObject() string { return c.object + ".home" }
+
+// presumeHome records where the node ran before, if the release that ran there recorded no home.
+func (c *Claim) presumeHome(ctx context.Context, place []byte) error {
+	_, err := bucket.ReadRecord(ctx, c.store.cfg.Bucket, c.homeObject())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) {
+		return bucket.WriteRecord(ctx, c.store.cfg.Bucket, c.homeObject(), place)
+	}
+	return err
+}
+
+// settle makes this place the node's home, since nothing says that there is a copy.
+func (c *Claim) settle(ctx context.Context) error {
+	if !c.isHome {
+		if err := bucket.WriteRecord(ctx, c.store.cfg.Bucket, c.homeObject(), c.token[tokenBytes:]); err != nil {
+			return err
+		}
+	}
+	c.isHome, c.isDuplicate = true, false
+	c.mayWrite.Store(true)
+	return nil
+}
+
+func (c *Claim) yieldUnlessHome(ctx context.Context) error {
+	home, err := bucket.ReadRecord(ctx, c.store.cfg.Bucket, c.homeObject())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	hasMoved := err == nil && !bytes.Equal(home, c.token[tokenBytes:])
+	c.isHome = err == nil && !hasMoved
+	c.mayWrite.Store(!hasMoved && !c.isDuplicate)
+	return nil
+}
+
+// MayWriteHead fails if this node may belong to a copy of the cluster. A usurper, which would replace another log's
+// head, must also have given the original time to notice it.
+func (c *Claim) MayWriteHead(usurper bool) error {
+	if !c.mayWrite.Load() {
+		return fmt.Errorf("this node may be a copy; if the bucket has the object %s, and the node has only moved "+
+			"or no other copy will ever run again, delete that", sharedMarker(c.store.cfg.Cluster))
+	} else if usurper && !c.established.Load() {
+		return fmt.Errorf("another log has written the head, so this node first waits %v for signs of a copy", claimDelay)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package blockstore
 import (
 	"context"
 	"errors"
+	"io/fs"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -47,4 +48,13 @@ func (m *metrics) request(ctx context.Context, operation string, err error) erro
 		m.failures.WithLabelValues(operation).Inc()
 	}
 	return err
+}
+
+// lookup counts a read of a record. An answer that there is no such record is no failure of the bucket.
+func (m *metrics) lookup(ctx context.Context, err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		_ = m.request(ctx, "get", nil)
+		return err
+	}
+	return m.request(ctx, "get", err)
 }

@@ -27,6 +27,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/harborlight/tidemark/internal/bucket"
 	"github.com/harborlight/tidemark/internal/clock"
@@ -86,6 +87,9 @@ type Store struct {
 	// failFastUntil is a reading of the monotonic clock, or 0.
 	failFastUntil atomic.Int64
 
+	checkingFit *semaphore.Weighted // guards isFit
+	isFit       bool
+
 	mu         sync.Mutex
 	partitions map[model.Partition]*Partition
 	fetching   map[pieceID]*fetch
@@ -104,10 +108,11 @@ func New(cfg Config) (*Store, error) {
 		cfg.Clock = clock.System()
 	}
 	s := &Store{
-		cfg:        cfg,
-		fetches:    make(chan struct{}, maxFetches),
-		partitions: map[model.Partition]*Partition{},
-		fetching:   map[pieceID]*fetch{},
+		cfg:         cfg,
+		checkingFit: semaphore.NewWeighted(1),
+		fetches:     make(chan struct{}, maxFetches),
+		partitions:  map[model.Partition]*Partition{},
+		fetching:    map[pieceID]*fetch{},
 	}
 	s.open, err = lru.NewWithEvict(cmp.Or(cfg.MaxOpenFiles, defaultMaxOpenFiles), func(_ *file, f vfs.File) { _ = f.Close() })
 	if err != nil {
@@ -123,6 +128,7 @@ func New(cfg Config) (*Store, error) {
 	s.metrics = newMetrics(cfg.Metrics, s)
 	if cfg.Network != nil {
 		cfg.Network.Handle(methodRead, s.serveRead)
+		cfg.Network.Handle(methodHolds, s.serveHolds)
 		cfg.Network.Handle(methodWitness, s.serveWitness)
 		cfg.Network.Handle(methodRescue, s.serveRescue)
 	}

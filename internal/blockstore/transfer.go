@@ -153,10 +153,19 @@ func (b *Block) Download(ctx context.Context) error {
 
 // Mend uploads the block again, if this replica or another has a good copy, whole or in its cache.
 func (b *Block) Mend(ctx context.Context) error {
+	return b.uploadFrom(ctx, append([]source{b.readHere}, b.peers()...), b.Name)
+}
+
+// UploadAs puts a good copy of the block, from wherever there is one, into the bucket under another name.
+func (b *Block) UploadAs(ctx context.Context, name string) error {
+	return b.uploadFrom(ctx, append([]source{b.readHere, b.readBucket}, b.peers()...), name)
+}
+
+func (b *Block) uploadFrom(ctx context.Context, sources []source, name string) error {
 	// Only a copy whose hash has been checked may replace the object, of which most pages may still be good.
-	checked := &Block{Ref: b.Ref, store: b.store, partition: b.partition}
+	checked := &Block{Ref: Ref{Name: name, Size: b.Size, Hash: b.Hash}, store: b.store, partition: b.partition}
 	defer checked.DropLocal()
-	if err := checked.download(ctx, append([]source{b.readHere}, b.peers()...)); err != nil {
+	if err := checked.download(ctx, sources); err != nil {
 		return err
 	}
 	return checked.Upload(ctx)
@@ -383,14 +392,9 @@ func (p *Partition) ReadRecord(ctx context.Context, name string) ([]byte, error)
 	return p.store.readRecord(ctx, path.Join(p.folder(), name))
 }
 
-// readRecord counts the request. An answer that there is no such record is no failure of the bucket.
 func (s *Store) readRecord(ctx context.Context, object string) ([]byte, error) {
 	data, err := bucket.ReadRecord(ctx, s.cfg.Bucket, object)
-	if errors.Is(err, fs.ErrNotExist) {
-		_ = s.metrics.request(ctx, "get", nil)
-		return nil, err
-	}
-	return data, s.metrics.request(ctx, "get", err)
+	return data, s.metrics.lookup(ctx, err)
 }
 
 // DeleteObject deletes one of the names that Objects has returned.

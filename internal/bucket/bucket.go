@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path"
 	"strings"
 )
 
@@ -33,20 +34,38 @@ type Bucket interface {
 	List(ctx context.Context, folder string) ([]string, error)
 	// Delete removes an object, and succeeds if there is none.
 	Delete(ctx context.Context, name string) error
+	// Load reads all of a small object.
+	Load(ctx context.Context, name string) ([]byte, Tag, error)
+	// Swap stores a small object only in place of the one with a Tag, and otherwise fails with ErrChanged. After any
+	// error, even that one, it may have been stored all the same, or may be later. No content must be stored twice.
+	Swap(ctx context.Context, name string, data []byte, old Tag) error
 }
 
 // Open returns the bucket at s3://bucket/prefix or file:///path. It does not contact
 // an S3 server, so that a node can start while its bucket is down.
 func Open(address string) (Bucket, error) {
-	u, err := url.Parse(address)
-	switch {
-	case err == nil && u.Scheme == "s3" && u.Host != "":
+	u, err := ParseAddress(address)
+	if err != nil {
+		return nil, err
+	} else if u.Scheme == "s3" {
 		return openS3(u.Host, strings.Trim(u.Path, "/"))
-	case err == nil && u.Scheme == "file" && u.Host == "" && u.Path != "":
-		return openFolder(u.Path)
+	}
+	return openFolder(u.Path)
+}
+
+// ParseAddress fails unless Open would take an address.
+func ParseAddress(address string) (*url.URL, error) {
+	if u, err := url.Parse(address); err == nil {
+		isFolder := u.Scheme == "file" && u.Host == "" && u.Path != ""
+		if isFolder || (u.Scheme == "s3" && u.Host != "") {
+			return u, nil
+		}
 	}
 	return nil, fmt.Errorf("%q is not a bucket; give s3://BUCKET/PREFIX or file:///ABSOLUTE/PATH", address)
 }
+
+// SameAddress reports whether two addresses differ at most in needless slashes and dots.
+func SameAddress(a, b string) bool { return path.Clean(a) == path.Clean(b) }
 
 // OpenExisting is Open for a reader, who must not take a folder that is missing for an empty bucket.
 func OpenExisting(address string) (Bucket, error) {

@@ -1,8 +1,10 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path"
+	"strings"
 
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -37,6 +40,11 @@ func (f folder) checkRoot() error {
 }
 
 func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) error {
+	return f.write(name, ".tmp", r, size, func(string) error { return nil })
+}
+
+// write fills a temporary file with a suffix, and renames it if check then agrees.
+func (f folder) write(name, suffix string, r io.Reader, size int64, check func(temp string) error) error {
 	if err := f.checkRoot(); err != nil {
 		return err
 	}
@@ -44,7 +52,7 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 		return err
 	}
 	// Two nodes may put one object at once, and neither may rename the file that the other is still writing.
-	temp := fmt.Sprintf("%s.%016x.tmp", name, rand.Uint64())
+	temp := fmt.Sprintf("%s.%016x%s", name, rand.Uint64(), suffix)
 	file, err := f.root.Create(temp)
 	if err != nil {
 		return err
@@ -55,6 +63,9 @@ func (f folder) Put(_ context.Context, name string, r io.Reader, size int64) err
 		_, err = io.CopyN(file, r, size)
 	}
 	err = errors.Join(err, file.Sync(), file.Close())
+	if err == nil {
+		err = check(temp)
+	}
 	if err == nil {
 		err = f.root.Rename(temp, name)
 	}
@@ -77,6 +88,40 @@ func (f folder) Get(_ context.Context, name string, offset, length int64) (io.Re
 		io.Reader
 		io.Closer
 	}{io.NewSectionReader(file, offset, length), file}, nil
+}
+
+func (f folder) Load(_ context.Context, name string) ([]byte, Tag, error) {
+	data, err := vfs.ReadFile(f.root, name)
+	if err != nil {
+		return nil, Absent, cmp.Or(f.checkRoot(), err)
+	}
+	return data, Tag(fmt.Sprintf("%x", sha256.Sum256(data))), nil
+}
+
+// Swap takes no lock, which a paused node would keep. A writer makes its temporary file, removes all others', compares
+// the object, and then renames its file. Of two writers, at least one finds the other's file. If that has been
+// renamed by then the comparison fails, and otherwise the other's rename does.
+func (f folder) Swap(ctx context.Context, name string, data []byte, old Tag) error {
+	const suffix = ".swap.tmp"
+	dir := path.Dir(name)
+	err := f.write(name, suffix, bytes.NewReader(data), ToTheEnd, func(own string) error {
+		files, err := f.root.List(dir)
+		for _, file := range files {
+			file = path.Join(dir, file)
+			if file != own && strings.HasPrefix(file, name+".") && strings.HasSuffix(file, suffix) {
+				err = errors.Join(err, ignoreMissing(f.root.Remove(file)))
+			}
+		}
+		_, tag, loadErr := f.Load(ctx, name)
+		if err = errors.Join(err, ignoreMissing(loadErr)); err == nil && tag != old {
+			return ErrChanged
+		}
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrChanged
+	}
+	return err
 }
 
 func (f folder) List(_ context.Context, folder string) ([]string, error) {

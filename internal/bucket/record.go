@@ -21,7 +21,7 @@ const (
 
 // WriteRecord stores data as an object that ends with its checksum, and reads it back to check it.
 func WriteRecord(ctx context.Context, b Bucket, name string, data []byte) error {
-	record := binary.LittleEndian.AppendUint32(bytes.Clone(data), codec.Checksum(0, data))
+	record := withChecksum(data)
 	if err := b.Put(ctx, name, bytes.NewReader(record), int64(len(record))); err != nil {
 		return err
 	}
@@ -40,6 +40,14 @@ func ReadRecord(ctx context.Context, b Bucket, name string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return openRecord(name, record)
+}
+
+func withChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(bytes.Clone(data), codec.Checksum(0, data))
+}
+
+func openRecord(name string, record []byte) ([]byte, error) {
 	n := len(record) - checksumBytes
 	if n < 0 || codec.Checksum(0, record[:n]) != binary.LittleEndian.Uint32(record[n:]) {
 		return nil, fmt.Errorf("%s: %w", name, ErrDamaged)

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -52,25 +53,57 @@ func (b s3) Put(ctx context.Context, name string, r io.Reader, size int64) error
 }
 
 func (b s3) Get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	body, _, err := b.get(ctx, name, offset, length)
+	return body, err
+}
+
+func (b s3) get(ctx context.Context, name string, offset, length int64) (io.ReadCloser, Tag, error) {
 	var options minio.GetObjectOptions
 	if length != ToTheEnd {
 		if err := options.SetRange(offset, offset+length-1); err != nil {
-			return nil, err
+			return nil, Absent, err
 		}
 	}
-	body, _, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
 	if err != nil {
-		return nil, b.explain(name, err)
+		return nil, Absent, b.explain(name, err)
 	}
 	isPage := strings.HasPrefix(header.Get("Content-Type"), "text/html")
 	if header.Get("Content-Range") == "" && (offset > 0 || isPage) {
 		_ = body.Close()
-		return nil, b.notS3(http.StatusOK)
+		return nil, Absent, b.notS3(http.StatusOK)
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{strictReader{body}, body}, nil
+	}{strictReader{body}, body}, Tag(info.ETag), nil
+}
+
+func (b s3) Load(ctx context.Context, name string) ([]byte, Tag, error) {
+	body, tag, err := b.get(ctx, name, 0, ToTheEnd)
+	if err != nil {
+		return nil, Absent, err
+	}
+	defer body.Close()
+	data, err := io.ReadAll(io.LimitReader(body, maxRecordBytes))
+	return data, tag, err
+}
+
+func (b s3) Swap(ctx context.Context, name string, data []byte, old Tag) error {
+	options := minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true, DisableMultipart: true}
+	if old == Absent {
+		options.SetMatchETagExcept("*")
+	} else {
+		options.SetMatchETag(string(old))
+	}
+	key := path.Join(b.prefix, name)
+	_, err := b.client.PutObject(ctx, b.name, key, bytes.NewReader(data), int64(len(data)), options)
+	status := minio.ToErrorResponse(err).StatusCode
+	err = b.explain(name, err)
+	if status == http.StatusPreconditionFailed || status == http.StatusConflict || errors.Is(err, fs.ErrNotExist) {
+		return ErrChanged
+	}
+	return err
 }
 
 func (b s3) List(ctx context.Context, folder string) ([]string, error) {

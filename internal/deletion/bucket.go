@@ -23,14 +23,10 @@ import (
 )
 
 // The bucket has a copy of each deletion for as long as the catalog keeps it. A recovery needs that if all the nodes that knew of
-// the deletion are lost.
+// the deletion are lost. The partitions' heads know only of the points, and not of exemplars or of a tenant's tokens.
 
 const (
 	objectFormat = 1
-	// putTimeout keeps a bucket that is down from holding up a deletion. The catalog's leader makes the copy later.
-	putTimeout = 2 * time.Second
-	// maxPuts bounds the threads that a folder which hangs can tie up.
-	maxPuts = 16
 	// mirrorTimeout bounds one turn of MirrorRecent, whose next goes on where it ended.
 	mirrorTimeout = time.Minute
 )
@@ -118,29 +114,8 @@ func get(ctx context.Context, in bucket.Bucket, name string) (Object, error) {
 }
 
 // remember copies a deletion that the catalog has just taken. If that fails, MirrorRecent tries again.
-//
-// It does not rely on the bucket to give up in time, since nothing can interrupt a folder whose mount hangs. Once it has waited in vain,
-// it waits no more until a copy has arrived, or a tenant's deletions would queue up and be refused.
 func (s *Service) remember(ctx context.Context, cluster uint64, d catalog.RecentDeletion) {
-	hangs := s.bucketHangs.Load()
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), putTimeout)
-	go func() {
-		defer cancel()
-		select {
-		case s.puts <- struct{}{}:
-			if put(ctx, s.cfg.Bucket, cluster, Object{d, s.cfg.Self}) == nil {
-				s.bucketHangs.Store(false)
-			}
-			<-s.puts
-		case <-ctx.Done():
-		}
-	}()
-	if hangs {
-		return
-	}
-	if <-ctx.Done(); ctx.Err() == context.DeadlineExceeded {
-		s.bucketHangs.Store(true)
-	}
+	s.copies.run(ctx, func(ctx context.Context) error { return put(ctx, s.cfg.Bucket, cluster, Object{d, s.cfg.Self}) })
 }
 
 // MirrorRecent keeps the bucket's deletions the same as the catalog's, while this node leads that, until ctx ends.

@@ -108,7 +108,7 @@ func TestAFolderThatHangsHoldsUpNoDeletion(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		const cluster, deletions = 7, 3 * maxPuts
 		folder := &hungFolder{FS: vfs.OS(root), released: make(chan struct{})}
-		s := &Service{cfg: Config{Bucket: bucket.InFolder(folder)}, puts: make(chan struct{}, maxPuts)}
+		s := &Service{cfg: Config{Bucket: bucket.InFolder(folder)}, copies: newErrands()}
 		var answered atomic.Int64
 		for id := range uint64(deletions) {
 			go func() {

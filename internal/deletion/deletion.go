@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,10 +65,8 @@ type Config struct {
 // A Service sends deletions to the partitions, and serves those that are sent to this node's replicas.
 type Service struct {
 	cfg Config
-	// puts has an element for each copy that is on its way to the bucket.
-	puts chan struct{}
-	// bucketHangs says that a copy has taken too long, and that none has arrived since.
-	bucketHangs atomic.Bool
+	// copies put deletions into the bucket, and heads rewrite the partitions' heads there.
+	copies, heads *errands
 }
 
 // A request is for one partition. It deletes Series, which is an encoded shard.Deletion, or without that the whole Tenant.
@@ -101,7 +98,7 @@ type reply struct {
 
 // New returns a Service, which answers other nodes at once.
 func New(cfg Config) *Service {
-	s := &Service{cfg: cfg, puts: make(chan struct{}, maxPuts)}
+	s := &Service{cfg: cfg, copies: newErrands(), heads: newErrands()}
 	rpc.HandleJSON(cfg.Network, method, s.serve)
 	return s
 }
@@ -119,6 +116,9 @@ func (s *Service) serve(ctx context.Context, _ rpc.NodeID, r request) (reply, er
 	}
 	status := replica.Status()
 	at := catalog.LogPosition{Term: status.Term, Index: status.Applied}
+	if err == nil {
+		s.heads.run(ctx, replica.SaveHead) // If it fails, sealing the deletion's period does the same.
+	}
 	return reply{Committed: err == nil, ShardSize: replica.FencedShardSize(r.Tenant), At: at}, err
 }
 

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/harborlight/tidemark/internal/codec"
 	"github.com/harborlight/tidemark/internal/partition/partitionpb"
@@ -11,7 +12,11 @@ import (
 
 // ProposeCut proposes to end a period, so that it can be sealed.
 func (r *Replica) ProposeCut(period uint64) {
-	if entry, err := encodeEntry(kindCut, &partitionpb.CutEntry{Period: period}); err == nil {
+	cut := &partitionpb.CutEntry{Period: period}
+	if r.shard.HasHead() {
+		cut.Nonce = rand.Uint64()
+	}
+	if entry, err := encodeEntry(kindCut, cut); err == nil {
 		r.propose(entry, func(any, error) {})
 	}
 }
@@ -21,7 +26,7 @@ func (r *Replica) applyCut(body []byte) error {
 	if err := codec.UnmarshalStrict(body, &e); err != nil {
 		return err
 	}
-	r.shard.Cut(e.Period)
+	r.shard.CutWithNonce(e.Period, e.Nonce)
 	return nil
 }
 

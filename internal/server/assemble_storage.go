@@ -26,6 +26,10 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	leader := leadership{node: n}
+	if n.bucket != nil {
+		leader.claim = blocks.NewClaim(n.self.ID, n.place())
+	}
 	store := shard.New(shard.Config{
 		Logger: n.cfg.Logger, Metrics: n.metrics, Clock: n.time, Earliest: n.time.Earliest, Blocks: blocks, BlockDuration: n.cfg.BlockDuration,
 		Retention: func(id string) time.Duration {
@@ -34,6 +38,7 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 			}
 			return 0
 		},
+		Leadership: leader,
 		MayRecordLoss: func(p model.Partition) bool {
 			return len(n.catalog.Replicas(p)) == 1
 		},
@@ -76,21 +81,20 @@ func (n *node) assembleStorage() (*shard.Store, error) {
 	n.replicas.Attach(n.host)
 	catalogReplica.Serve(n.network, n.host)
 	n.tasks = append(n.tasks, n.host.Run, n.catalog.Run, n.announce, n.announceLost)
-	n.assembleCompactorAndBackups(blocks)
+	n.assembleCompactorAndBackups(blocks, leader)
 	return store, nil
 }
 
-func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store) {
-	var claim *blockstore.Claim
+func (n *node) assembleCompactorAndBackups(blocks *blockstore.Store, leader leadership) {
 	if n.bucket != nil {
-		claim = blocks.NewClaim(n.self.ID, n.place())
 		n.tasks = append(n.tasks,
+			func(ctx context.Context) error { return leader.recordBucket(ctx, blocks) },
 			backup.CatalogSaver{Catalog: n.catalog, Bucket: n.bucket, Status: n.catalogStatus, Logger: n.cfg.Logger}.Run,
 			backup.DocumentSaver{Catalog: n.catalog, Replicas: n.replicas, Host: n.host, Bucket: n.bucket, Logger: n.cfg.Logger}.Run,
 		)
 	}
 	n.compactor = compactor.New(compactor.Config{
-		Replicas: n.replicas, Claim: claim, Generations: n.appliedGenerations, Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
+		Replicas: n.replicas, Claim: leader.claim, Generations: n.appliedGenerations, Guard: n.guard, Clock: n.env.clock, Logger: n.cfg.Logger, Metrics: n.metrics,
 	})
 	n.tasks = append(n.tasks, n.compactor.Run)
 	n.routes = append(n.routes, backupapi.Routes(n.catalog, n.host, blocks, n.replicas)...)

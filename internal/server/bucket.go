@@ -1,12 +1,16 @@
 package server
 
 import (
-	"errors"
-	"io/fs"
+	"context"
+	"fmt"
+	"time"
 
 	"github.com/harborlight/tidemark/internal/blockstore"
-	"github.com/harborlight/tidemark/internal/rpc"
-	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/clock"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/shard"
 )
 
 // noteBucket keeps --bucket in the data folder, where "tidemark recover" finds it.
@@ -19,24 +23,49 @@ func (p *process) noteBucket() {
 	}
 }
 
-// bucketChange returns nil unless the node has ever run with another --bucket. It must be called before noteBucket.
-func (p *process) bucketChange() *blockstore.BucketChange {
-	was, _ := p.dir.Bucket()
-	changedNow := was != "" && was != p.cfg.Bucket
-	change, err := p.dir.BucketChange()
-	if !changedNow && errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	if changedNow || err != nil || change.To != p.cfg.Bucket {
-		change.Followed = nil
-		p.noteFollowers(nil)
-	}
-	return blockstore.NewBucketChange(change.Followed, p.noteFollowers)
+// leadership is the node as a shard.Leadership.
+type leadership struct {
+	*node
+	// claim is nil without a bucket.
+	claim *blockstore.Claim
 }
 
-// noteFollowers keeps in the data folder that --bucket has changed, and which nodes are known to have followed.
-func (p *process) noteFollowers(followed []rpc.NodeID) {
-	if err := p.dir.SaveBucketChange(datadir.BucketChange{To: p.cfg.Bucket, Followed: followed}); err != nil {
-		p.cfg.Logger.Warn("cannot note a change of --bucket in the data folder; check the disk, and that every node has the same --bucket", "error", err)
+func (l leadership) Confirm(ctx context.Context, p model.Partition) (shard.Standing, error) {
+	r, open := l.replicas.Get(p)
+	if !open {
+		return shard.Standing{}, shard.ErrNotOpen
 	}
+	// The term is read first, or it could be that of entries which come after the index.
+	term := r.Status().Term
+	generations, err := l.appliedGenerations(ctx, p)
+	return shard.Standing{
+		Generations: generations, RecoveredAt: r.RecoveredAt(), Term: term, Index: r.Status().Applied,
+	}, err
+}
+
+func (l leadership) NoteLoss(ctx context.Context, p model.Partition) error {
+	r, open := l.replicas.Get(p)
+	if !open {
+		return shard.ErrNotOpen
+	}
+	return r.NoteLoss(ctx, l.env.clock.Now().UnixMilli())
+}
+
+func (l leadership) MayWriteHead(_ context.Context, usurper bool) error {
+	if recorded := l.catalog.Bucket(); recorded != "" && !bucket.SameAddress(recorded, l.cfg.Bucket) {
+		return fmt.Errorf("the cluster's bucket is %s, and this node's is %s; correct its --bucket, or if the cluster "+
+			"has moved, say so with PUT /admin/bucket", recorded, l.cfg.Bucket)
+	}
+	return l.claim.MayWriteHead(usurper)
+}
+
+// recordBucket gives the catalog its first address of a bucket, once this node's works and another node uses it too.
+func (l leadership) recordBucket(ctx context.Context, blocks *blockstore.Store) error {
+	for l.catalog.Bucket() == "" && clock.Sleep(ctx, time.Second) {
+		if !l.clusterVersion().WritesV8() && l.claim.MayWriteHead(false) == nil && blocks.ConfirmShared(ctx, 0) == nil {
+			// The next turn tries again.
+			_ = l.catalog.Apply(ctx, catalog.Change{SetBucket: &catalog.SetBucket{URL: l.cfg.Bucket, IfUnset: true}})
+		}
+	}
+	return nil
 }

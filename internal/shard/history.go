@@ -82,6 +82,9 @@ func (sh *Shard) Publish(list *block.List) bool {
 	if sh.closed || !list.MayFollow(sh.logged) || !sh.describes(list) {
 		return false
 	}
+	if list.HasHead() && !sh.logged.HasHead() {
+		sh.cuts = firstCuts(list.Line.Seed, list.Sealed, sh.period.number-1)
+	}
 	sh.logged = list
 	return true
 }
@@ -162,10 +165,19 @@ func (sh *Shard) adopt(ctx context.Context) error {
 			spare = append(spare, b.bytes)
 		}
 	}
-	return sh.blocks.DropUndisputed(ctx, spare)
+	if !logged.HasHead() {
+		return sh.blocks.DropUndisputed(ctx, spare)
+	}
+	for _, b := range spare {
+		if err := b.ConfirmUpload(ctx); err != nil {
+			return err
+		}
+		b.DropLocal()
+	}
+	return nil
 }
 
-// fetchBlocks downloads the blocks of h that the replica must keep. So it does an old one that is new in h, if another
+// fetchBlocks downloads the blocks of h that the replica must keep. Without a head, so it does an old one that is new in h, if another
 // replica's bucket lacks it: the files or blocks that it was made of are about to go, and its builder may have lost its copy.
 func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 	var old []*blockstore.Block
@@ -176,7 +188,7 @@ func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 			if err := b.bytes.Download(ctx); err != nil && (!lacked || h.Version == earlier.Version) {
 				return err
 			}
-		} else if !lacked && !b.bytes.IsLocal() {
+		} else if !lacked && !b.bytes.IsLocal() && !h.HasHead() {
 			old = append(old, b.bytes)
 		}
 	}
@@ -184,8 +196,7 @@ func (sh *Shard) fetchBlocks(ctx context.Context, h, earlier *history) error {
 }
 
 // confirmUploads looks in this node's bucket for each block that h has there and an earlier list did not. The leader's
-// word is not enough: it may have another bucket, or this node may have none yet. Nor is the leader's own upload, until
-// another replica has seen the block too, since they may be refilled from its snapshot.
+// word is not enough: it may have another bucket, or this node may have none yet.
 func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error {
 	confirmed := map[string]bool{}
 	for _, m := range earlier.Blocks {
@@ -197,16 +208,15 @@ func (sh *Shard) confirmUploads(ctx context.Context, h, earlier *history) error 
 	if !h.InBucket || len(unseen) == 0 {
 		return nil
 	}
-	if err := sh.store.cfg.ConfirmBucket(ctx, sh.partition); err != nil {
-		return err
+	if !h.HasHead() {
+		return sh.confirmUploadsV8(ctx, unseen)
 	}
-	for _, b := range unseen {
+	return lookInBucket(ctx, unseen)
+}
+
+func lookInBucket(ctx context.Context, blocks []*sealedBlock) error {
+	for _, b := range blocks {
 		if err := b.bytes.ConfirmUpload(ctx); err != nil {
-			return err
-		}
-	}
-	for _, b := range unseen {
-		if err := b.bytes.ConfirmWitnessed(ctx); err != nil {
 			return err
 		}
 	}

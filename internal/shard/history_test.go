@@ -77,6 +77,18 @@ func (m *member) Call(ctx context.Context, to rpc.NodeID, _ rpc.Class, method rp
 	return m.members[to].serve[method](ctx, m.id, body)
 }
 
+func (m *member) Confirm(context.Context, model.Partition) (Standing, error) {
+	m.catchUp()
+	return Standing{}, nil
+}
+
+func (m *member) NoteLoss(context.Context, model.Partition) error {
+	m.t.Error("a log that has never gone back marks its answers")
+	return nil
+}
+
+func (m *member) MayWriteHead(context.Context, bool) error { return nil }
+
 func (m *member) dir() vfs.FS { return vfs.Sub(m.disk, "replica") }
 
 func (m *member) start() {
@@ -93,6 +105,7 @@ func (m *member) start() {
 	removeAllBut(m.t, m.dir(), m.snapshot.files)
 	m.store = New(Config{
 		Clock: m.world, Blocks: blocks, BlockDuration: simulatedBlockDuration,
+		ClusterVersion: versionFor(m.t), Leadership: m,
 		Retention: func(tenant string) time.Duration { return m.retention[tenant] },
 		Damaged:   func(_ model.Partition, err error) { m.t.Error(err) },
 	})
@@ -146,6 +159,8 @@ func (m *member) capture() {
 
 // compact takes one step.
 func (m *member) compact(faults bool) (progress bool, err error) {
+	isStale := m.shard.logged.Version < m.replicas[0].logged.Version
+	m.note("refused a stale leader", isStale && m.shard.HasHead() && m.shard.SealDue()) // The head refuses it, before the log.
 	return m.shard.Compact(m.t.Context(), m.now, m.propose(faults))
 }
 
@@ -336,6 +351,9 @@ func (w *world) heal() {
 		objects, err := leader.shard.blocks.Objects(w.t.Context())
 		require.NoError(w.t, err)
 		records := append(log.logged.Milestones(), log.logged.ObjectName(), block.LatestListPointer)
+		if log.HasHead() {
+			records = []string{blockstore.HeadName, blockstore.ProbeName}
+		}
 		objects = slices.DeleteFunc(objects, func(name string) bool { return slices.Contains(records, name) })
 		require.Equal(w.t, names, objects)
 	}
@@ -396,9 +414,12 @@ func TestReplicasKeepEveryPointThroughSealingAndFaults(t *testing.T) {
 			})
 		}
 	})
-	for _, event := range []string{
-		"published", "merged", "went back to the served list", "moved to the bucket", "refused a stale leader", "deleted garbage", "refused a read",
-	} {
+	requireReached(t, results,
+		"published", "merged", "went back to the served list", "moved to the bucket", "refused a stale leader", "deleted garbage", "refused a read")
+}
+
+func requireReached(t *testing.T, results []map[string]int, events ...string) {
+	for _, event := range events {
 		total := 0
 		for _, reached := range results {
 			total += reached[event]

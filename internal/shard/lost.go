@@ -77,6 +77,13 @@ var (
 func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) error {
 	ctx, end := sh.beginCompaction(ctx)
 	defer end()
+	if logged, _ := sh.lists(); logged.HasHead() && logged.Names(name) {
+		// The operator's word also says that this is the right bucket, if it has lost everything.
+		commit := &commit{Shard: sh, ctx: ctx, propose: propose, base: logged, anyBucket: true}
+		if err := commit.do(commit.mayWrite); err != nil {
+			return err
+		}
+	}
 	c, logged := sh.newCompaction(ctx, sh.clock.Load(), propose)
 	if logged.Version != c.served.Version {
 		return errors.New("this replica has yet to adopt the latest list of blocks")
@@ -107,7 +114,7 @@ func (sh *Shard) GiveUp(ctx context.Context, name string, propose Proposer) erro
 		return err
 	}
 	if _, served := sh.lists(); slices.ContainsFunc(served.Blocks, func(m *block.Meta) bool { return m.Name == name }) {
-		return errors.New("the list of blocks has changed meanwhile")
+		return errListChanged
 	}
 	sh.store.cfg.Logger.Warn("a lost block has been given up, and answers are now complete without its points; restore a backup to fill them in",
 		"partition", sh.partition, "block", name, "rescued_blocks", len(rescued))

@@ -59,16 +59,20 @@ func (sh *Shard) CutDue(now int64) (number uint64, due bool) {
 }
 
 // Cut ends a period, unless it has ended already. Like Append, it follows the log.
-func (sh *Shard) Cut(number uint64) {
+func (sh *Shard) Cut(number uint64) { sh.CutWithNonce(number, 0) }
+
+// CutWithNonce is Cut with a random number, which tells this cut from that of any other log.
+func (sh *Shard) CutWithNonce(number, nonce uint64) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if !sh.closed && number == sh.period.number {
-		sh.cut()
+		sh.cut(nonce)
 	}
 }
 
 // cut needs the lock.
-func (sh *Shard) cut() {
+func (sh *Shard) cut(nonce uint64) {
+	sh.markCut(nonce)
 	sh.period = period{number: sh.period.number + 1}
 	sh.unsavedBeforeCut = sh.unsaved
 	sh.newHead()

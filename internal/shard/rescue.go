@@ -2,11 +2,13 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/shard/block"
 )
 
@@ -25,18 +27,31 @@ func (r rescue) excuses(list *block.List, name string) bool {
 	return slices.ContainsFunc(r.lost, func(m *block.Meta) bool { return m.Name == name }) && bytes.Equal(list.Encode(), r.list.Encode())
 }
 
-// rescue is for a leader that can neither adopt the logged list, of which the bucket has lost a block, nor go back to its own,
-// of which a block has since been replaced. Points that are there twice afterwards are read once, as after any retry.
+// catchUp is for a leader that has failed to adopt the logged list, which a head has committed.
+func (c *compaction) catchUp(failure error) (err error) {
+	// The block may rightly be gone, if the head has a later list.
+	if err := c.checkHead(); err != nil {
+		return err
+	}
+	if !errors.Is(failure, blockstore.ErrNotInBucket) {
+		return cmp.Or(failure, errListChanged)
+	}
+	if c.objects, err = c.presentBlocks(c.ctx); err != nil {
+		return err
+	}
+	for _, b := range c.adopting.blocks {
+		if !c.isListed(b.Meta) && b.bytes.Mend(c.ctx) == nil {
+			return nil
+		}
+	}
+	return c.rescue(c.base)
+}
+
+// rescue is for a leader that cannot adopt the logged list, of which the bucket has lost a block. It needs c.objects.
+// Points that are there twice afterwards are read once, as after any retry.
 func (c *compaction) rescue(logged *block.List) error {
 	lost := slices.DeleteFunc(slices.Clone(logged.Blocks), c.isListed)
-	hasAny := len(lost) < len(logged.Blocks) || slices.ContainsFunc(c.served.Blocks, c.isListed)
-	if !hasAny && !slices.Contains(c.objects, logged.ObjectName()) {
-		return errWrongBucket
-	}
 	c.follow(logged)
-	if c.next.IsOvertaken(c.objects) || !c.next.MayReplace(c.served.List) {
-		return fmt.Errorf("%w: it lacks blocks of both the latest list and this replica's", errBucketUnusable)
-	}
 	// One pass serves all. A copy for each would multiply the blocks whenever leaders with different buckets take turns.
 	unseen := slices.DeleteFunc(slices.Clone(lost), func(m *block.Meta) bool { return c.served.Names(m.Name) })
 	added, err := c.buildAgain(logged, unseen)
@@ -53,6 +68,10 @@ func (c *compaction) rescue(logged *block.List) error {
 			at = len(c.next.Blocks)
 		}
 		c.next.Blocks = block.Insert(c.next.Blocks, at, built)
+	}
+	if isWhole := added.Sealed > 0; isWhole && logged.HasHead() {
+		isRebuilt := func(m *block.Meta) bool { return slices.Contains(unseen, m) }
+		c.next.Blocks = slices.DeleteFunc(slices.Clone(c.next.Blocks), isRebuilt)
 	}
 	c.rescued = rescue{c.next, lost}
 	return c.publish(added)
@@ -133,7 +152,7 @@ func (sh *Shard) rescueForLeader(ctx context.Context, name string, encoded []byt
 	case !logged.InBucket:
 		return nil, errors.New("it has kept its own files of that time, and seals them again when it leads; restart the leader")
 	}
-	if c.objects, err = c.listBucket(ctx); err != nil {
+	if c.objects, err = c.presentBlocks(ctx); err != nil {
 		return nil, err
 	}
 	c.follow(logged)

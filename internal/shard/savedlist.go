@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/harborlight/tidemark/internal/shard/block"
@@ -23,53 +23,46 @@ func (sh *Shard) HasBlocksInBucket() bool {
 	return served.InBucket && len(served.Blocks) > 0
 }
 
-// SaveList writes the served list to the bucket, if its blocks are there, so that they can be read when every
-// replica is lost. The object is the state of a snapshot that has the tenants, the tombstones and the
-// blocks, and no files or series of its own. Store.Open reads it like any other.
-//
-// A list may outlive a tenant, since one from before a reset is never replaced. So unless generations is nil, the list
-// records each tenant's from it. The shard must have applied the deletions that those stand for.
-func (sh *Shard) SaveList(ctx context.Context, generations map[string]uint64) error {
-	return sh.SaveRecoveredList(ctx, generations, 0)
-}
-
-// SaveRecoveredList is SaveList with the time of the partition's latest recovery.
-func (sh *Shard) SaveRecoveredList(ctx context.Context, generations map[string]uint64, recoveredAt int64) error {
-	sh.mu.RLock()
-	served := sh.served
-	h := &shardpb.Header{Clock: sh.clock.Load(), Serial: sh.serial, OpenPeriod: &shardpb.Period{Number: sh.period.number}}
+// savedHeader needs the lock. It records no generations if the Standing's are nil.
+func (sh *Shard) savedHeader(list *block.List, s Standing) *shardpb.Header {
+	h := &shardpb.Header{
+		Clock: sh.clock.Load(), Serial: sh.serial, OpenPeriod: &shardpb.Period{Number: sh.period.number},
+		ServedBlocks: list.Encode(), Tombstones: sh.tombstones().after(list.Purged).toProto(), RecoveredAt: s.RecoveredAt,
+	}
 	for _, t := range sh.tenantsByNumber {
 		saved := &shardpb.Tenant{Name: []byte(t.name), Newest: t.newest, SealedSeriesMaxTime: math.MaxInt64}
-		if generations != nil {
-			saved.Generation = new(generations[t.name])
+		if s.Generations != nil {
+			saved.Generation = new(s.Generations[t.name])
 		}
 		h.Tenants = append(h.Tenants, saved)
 	}
-	stones := sh.tombstones().after(served.Purged)
-	sh.mu.RUnlock()
-	if !served.InBucket {
-		return nil
-	}
-	h.ServedBlocks, h.RecoveredAt = served.Encode(), recoveredAt
-	h.Tombstones = stones.toProto()
-	state := appendHeader(nil, h)
-	if err := sh.blocks.WriteRecord(ctx, served.ObjectName(), binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))); err != nil {
-		return err
-	}
-	// While the listing lags, the pointer tells a log that has gone back that it must take a new ID.
-	latest, err := sh.unlistedList(ctx, nil)
-	_, later := served.LatestSuccessor(latest)
-	isLast := !later && (err == nil || sh.mayReplacePointer(served.List, err))
-	if err := sh.writeMilestones(ctx, served.List, isLast); err != nil {
-		return err
-	}
-	if !isLast {
-		return err
-	}
-	return sh.blocks.WriteRecord(ctx, block.LatestListPointer, []byte(served.ObjectName()))
+	return h
 }
 
-// A SavedList is what SaveList has written.
+func encodeSaved(h *shardpb.Header) []byte {
+	state := appendHeader(nil, h)
+	return binary.LittleEndian.AppendUint32(state, crc32.ChecksumIEEE(state))
+}
+
+// newHeadFor returns the head that commits a list.
+func (sh *Shard) newHeadFor(list *block.List, s Standing) (*SavedList, error) {
+	sh.mu.RLock()
+	h, closed := sh.savedHeader(list, s), sh.closed
+	h.Life, h.CutMarks = sh.life, sh.cuts.from(list.Sealed).marks
+	sh.mu.RUnlock()
+	if closed {
+		return nil, notOpen(sh.partition)
+	}
+	// A store's tag is a hash of the content, so no two heads may be alike.
+	h.HeadNonce = 1 + rand.Uint64N(math.MaxUint64)
+	h.AppliedTerm, h.AppliedIndex = s.Term, s.Index
+	head, err := DecodeSavedList(encodeSaved(h))
+	return &head, err
+}
+
+// A SavedList is a list of blocks as the bucket has it: the head, one that was set aside, or one of version 8. It is
+// the state of a snapshot with the tenants, the tombstones and the blocks, and no files or series of its own.
+// Store.Open reads it like any other.
 type SavedList struct {
 	State  []byte
 	Blocks *block.List
@@ -81,9 +74,16 @@ type SavedList struct {
 	RecoveredAt int64
 	// Generations has those that were recorded, by tenant.
 	Generations map[string]uint64
+	// Life is that of a head's log, and Term and Index a place in that log up to which the head has every deletion.
+	Life, Term, Index uint64
+
+	header     *shardpb.Header
+	nonce      uint64
+	cuts       cuts
+	tombstones tombstones
 }
 
-// DecodeSavedList reads an object that SaveList has written.
+// DecodeSavedList reads such an object.
 func DecodeSavedList(state []byte) (SavedList, error) {
 	h, _, err := decodeState(state)
 	if err != nil {
@@ -92,6 +92,11 @@ func DecodeSavedList(state []byte) (SavedList, error) {
 	list := SavedList{State: state, Clock: h.Clock, RecoveredAt: h.RecoveredAt, Generations: map[string]uint64{}}
 	list.Blocks, err = block.DecodeList(h.ServedBlocks)
 	if err != nil {
+		return SavedList{}, err
+	}
+	list.Life, list.Term, list.Index = h.Life, h.AppliedTerm, h.AppliedIndex
+	list.header, list.nonce, list.cuts = h, h.HeadNonce, cutsOf(h)
+	if list.tombstones, err = tombstonesOf(h); err != nil {
 		return SavedList{}, err
 	}
 	for number, t := range h.Tenants {

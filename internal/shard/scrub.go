@@ -99,7 +99,7 @@ func (sh *Shard) ScrubBucket(ctx context.Context, from, to int64) error {
 		if !lost || sh.isBehind(served) {
 			continue
 		}
-		objects, err := sh.listBucket(ctx)
+		objects, err := sh.presentBlocks(ctx)
 		if err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (sh *Shard) isBehind(served *history) bool {
 }
 
 // mend puts back a block that the bucket has lost, and reports whether it could. A bucket whose objects include none of
-// the served blocks may be the wrong one. That is left as it is, or checkBucket would take it for the right one.
+// the served blocks may be the wrong one. That is left as it is, or a leader would take it for the right one.
 func (sh *Shard) mend(ctx context.Context, served *history, b *sealedBlock, objects []string) bool {
 	listed := func(m *block.Meta) bool { return slices.Contains(objects, m.Name) }
 	if sh.isBehind(served) || !slices.ContainsFunc(served.Blocks, listed) || b.bytes.Mend(ctx) != nil {

@@ -76,7 +76,7 @@ func TestABlockThatIsMissingFromTheBucketIsPutBackFromAnyReplica(t *testing.T) {
 		sealPoint(t, leader, start+i)
 	}
 	const folder = "0000000000000000/0000/"
-	state, err := bucket.ReadRecord(t.Context(), objects, folder+leader.served.ObjectName())
+	state, err := bucket.ReadRecord(t.Context(), objects, folder+blockstore.HeadName)
 	require.NoError(t, err)
 	openShard(t, follower, 0, followerDisk, state)
 	_, err = query(t, follower, everything("red"))

@@ -28,6 +28,7 @@ type snapshot struct {
 	heads   []*periodHead
 	period  period
 	logged  *block.List
+	lineage
 	// served is as of the capture. A list that is adopted later may seal periods that were still open then.
 	served     *history
 	tombstones tombstones
@@ -55,6 +56,7 @@ func (sh *Shard) Capture() (write func() (state []byte, files []string, err erro
 	sh.mu.Lock()
 	c.period = sh.period
 	c.logged = sh.logged
+	c.lineage = sh.lineage
 	c.tombstones = sh.tombstones()
 	c.served = sh.acquire(sh.served.List)
 	superseded := sh.captured

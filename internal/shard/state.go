@@ -32,6 +32,7 @@ const (
 func (c *snapshot) header() *shardpb.Header {
 	h := &shardpb.Header{
 		Clock: c.clock, Serial: c.serial, ServedBlocks: c.served.Encode(),
+		Life: c.life, CutMarks: c.cuts.marks, HeadNonce: c.recoveredFrom,
 		OpenPeriod: &shardpb.Period{
 			Number: c.period.number, OpenedAt: c.period.openedAt, Points: c.period.points, NewSeries: c.period.newSeries,
 			BackfilledPoints: c.period.backfilledPoints, BackfilledAt: c.period.backfilledAt,
@@ -160,6 +161,7 @@ func (sh *Shard) restoreFiles(state []byte) (*restorer, error) {
 	sh.growth = growth{older: sh.serial, newer: sh.serial}
 	sh.advance(header.Clock)
 	sh.restoredAt = header.Clock
+	sh.lineage = lineage{life: header.Life, cuts: cutsOf(header), recoveredFrom: header.HeadNonce}
 	p := header.OpenPeriod
 	sh.period = period{
 		number: p.GetNumber(), openedAt: p.GetOpenedAt(), points: p.GetPoints(), newSeries: p.GetNewSeries(),
@@ -190,27 +192,27 @@ func (sh *Shard) restore(state []byte) error {
 	if err := r.state.Finish(); err != nil {
 		return err
 	}
-	if err := r.restoreTombstones(); err != nil {
+	stones, err := tombstonesOf(r.header)
+	if err != nil {
 		return err
 	}
+	sh.deleted.Store(&stones)
 	return r.restoreBlocks()
 }
 
-func (r *restorer) restoreTombstones() error {
-	var all tombstones
-	for _, message := range r.header.Tombstones {
+func tombstonesOf(h *shardpb.Header) (all tombstones, _ error) {
+	for _, message := range h.Tombstones {
 		d, err := deletionFromProto(message.Deletion)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		t := r.tenants[d.Tenant]
-		if t == nil {
-			return errors.New("the snapshot has a tombstone of an unknown tenant")
+		number := slices.IndexFunc(h.Tenants, func(t *shardpb.Tenant) bool { return string(t.Name) == d.Tenant })
+		if number < 0 {
+			return nil, errors.New("the snapshot has a tombstone of an unknown tenant")
 		}
-		all = append(all, newTombstone(*d, t.number, message.Period))
+		all = append(all, newTombstone(*d, uint32(number), message.Period))
 	}
-	r.deleted.Store(&all)
-	return nil
+	return all, nil
 }
 
 // restoreBlocks opens no block, so that a restart takes no longer with more history.

@@ -18,7 +18,8 @@
 // A snapshot (snapshot.go) writes a chunk file, a label file (labelfile.go), an index file of
 // the series that it evicts (evict.go) and its state (state.go). The log is cut into periods
 // (period.go). The leader seals each into blocks, and later merges those (seal.go, build.go),
-// and every replica adopts the list of blocks that it finds in the log (history.go).
+// and every replica adopts the list of blocks that it finds in the log (history.go). With a
+// bucket, a head there commits each list before the log has it (commit.go, line.go, recover.go).
 // Deleted points are hidden by tombstones (tombstone.go) until the blocks are rewritten (purge.go).
 //
 // What callers may rely on:
@@ -84,7 +85,9 @@ type Config struct {
 	// ConfirmRetention reports whether Retention now reflects every change that was made before the call. No point is
 	// dropped unless it does, so none expires by a retention that is older than its write.
 	ConfirmRetention func(context.Context) bool
-	// ConfirmBucket fails unless this node's bucket is known to be that of the partition's other replicas too.
+	// Leadership is needed if the shards have logs and a bucket.
+	Leadership Leadership
+	// ConfirmBucket, for lists without a head, fails unless this node's bucket is known to be that of the partition's other replicas too.
 	ConfirmBucket func(context.Context, model.Partition) error
 	// Damaged is told each time that a partition meets a damaged file. It must not block.
 	Damaged func(model.Partition, error)
@@ -133,6 +136,9 @@ func New(cfg Config) *Store {
 	}
 	if cfg.ConfirmRetention == nil {
 		cfg.ConfirmRetention = func(context.Context) bool { return true }
+	}
+	if cfg.Leadership == nil {
+		cfg.Leadership = soleLeadership{}
 	}
 	if cfg.ConfirmBucket == nil {
 		cfg.ConfirmBucket = func(context.Context, model.Partition) error { return nil }

@@ -211,7 +211,7 @@ func (sh *Shard) delete(d Deletion, matches func(seriestable.Key) bool) {
 		stone.MaxT = math.MaxInt64
 	}
 	sh.deleted.Store(new(append(slices.Clip(sh.tombstones()), stone)))
-	sh.cut()
+	sh.cut(d.ID + uint64(t.number))
 	for _, rec := range sh.table.All() {
 		if rec.Tenant != t.number || !stone.spans(rec.Lifetime) || !matches(rec.Key) {
 			continue

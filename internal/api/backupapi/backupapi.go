@@ -41,6 +41,8 @@ func Routes(c *catalog.Catalog, host *multiraft.Host, blocks *blockstore.Store, 
 		{Pattern: "GET /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "POST /admin/backup/partitions/{id}", Scope: rest.Admin, Serve: s.partition},
 		{Pattern: "DELETE /admin/partitions/{id}/blocks/{name}", Scope: rest.Admin, Serve: s.giveUp},
+		{Pattern: "GET /admin/bucket", Scope: rest.Admin, Serve: s.getBucket},
+		{Pattern: "PUT /admin/bucket", Scope: rest.Admin, Serve: s.setBucket},
 	}
 }
 

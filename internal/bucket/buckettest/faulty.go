@@ -65,10 +65,14 @@ const writeBit, readBit = 1, 2
 // damage flips a bit in every kilobyte, so that no page of a block escapes.
 func damage(r io.Reader, bit byte) (io.Reader, error) {
 	data, err := io.ReadAll(r)
+	return bytes.NewReader(flip(data, bit)), err
+}
+
+func flip(data []byte, bit byte) []byte {
 	for i := 0; i < len(data); i += 1 << 10 {
 		data[i] ^= bit
 	}
-	return bytes.NewReader(data), err
+	return data
 }
 
 // Put implements bucket.Bucket.
@@ -100,6 +104,33 @@ func (f *Faulty) Get(ctx context.Context, name string, offset, length int64) (io
 	defer body.Close()
 	damaged, err := damage(body, readBit)
 	return io.NopCloser(damaged), err
+}
+
+// Load implements bucket.Bucket.
+func (f *Faulty) Load(ctx context.Context, name string) ([]byte, bucket.Tag, error) {
+	fault, err := f.begin(ctx)
+	if err != nil {
+		return nil, bucket.Absent, err
+	}
+	f.Gets.Add(1)
+	data, tag, err := f.current().Load(ctx, name)
+	if fault.DamageReads {
+		data = flip(data, readBit)
+	}
+	return data, tag, err
+}
+
+// Swap implements bucket.Bucket.
+func (f *Faulty) Swap(ctx context.Context, name string, data []byte, old bucket.Tag) error {
+	fault, err := f.begin(ctx)
+	if err != nil {
+		return err
+	}
+	if fault.DamageWrites {
+		data = flip(bytes.Clone(data), writeBit)
+	}
+	f.Puts.Add(1)
+	return fault.answer(f.current().Swap(ctx, name, data, old))
 }
 
 // List implements bucket.Bucket.

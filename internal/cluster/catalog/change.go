@@ -149,7 +149,8 @@ type Change struct {
 	Reinstate rpc.NodeID `json:"reinstate,omitempty"`
 	MarkSave  *MarkSave  `json:"mark_save,omitempty"`
 	// NoteLoneWrites adds to Snapshot.LoneWrites.
-	NoteLoneWrites int64 `json:"note_lone_writes,omitempty"`
+	NoteLoneWrites int64      `json:"note_lone_writes,omitempty"`
+	SetBucket      *SetBucket `json:"set_bucket,omitempty"`
 	// Finalize is the cluster version to rise to. Every member must support it.
 	Finalize release.Version `json:"finalize,omitempty"`
 }
@@ -258,6 +259,8 @@ func (s *state) apply(c Change) (err error) {
 		s.revoke(c.Revoke)
 	case c.Lost != nil:
 		s.removeLost(c.Lost)
+	case c.SetBucket != nil:
+		s.setBucket(*c.SetBucket)
 	case c.MarkSave != nil:
 		s.markSave(*c.MarkSave)
 	case c.NoteLoneWrites != 0:

@@ -43,6 +43,8 @@ type Snapshot struct {
 	Revoked []string `json:"revoked,omitempty"`
 	// Fence is the Version of the last change that voided those sent before it.
 	Fence uint64 `json:"fence,omitempty"`
+	// Bucket is the address of the cluster's bucket.
+	Bucket string `json:"bucket,omitempty"`
 	// SaveMarks are those of the latest saves in the bucket, the oldest first. A saved catalog has only its own.
 	SaveMarks []uint64 `json:"save_marks,omitempty"`
 	// LoneWrites has a note for each of the latest runs in which the cluster's only member took writes, the oldest first,

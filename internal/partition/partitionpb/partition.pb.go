@@ -144,7 +144,9 @@ func (x *ForgetEntry) GetBefore() int64 {
 type CutEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The entry does nothing unless this period is the open one.
-	Period        uint64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	Period uint64 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"`
+	// Once the partition has a head in the bucket, a random number that tells this cut from any other log's.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (*CutEntry) Descriptor() ([]byte, []int) {
 func (x *CutEntry) GetPeriod() uint64 {
 	if x != nil {
 		return x.Period
+	}
+	return 0
+}
+
+func (x *CutEntry) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
 	}
 	return 0
 }
@@ -308,8 +317,14 @@ func (x *SaveEntry) GetReplaces() uint64 {
 // A RecoveryEntry records that the log goes on from one replica, or from nothing.
 type RecoveryEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// When the operator ran the recovery.
-	At            int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// When the operator ran the recovery, or a leader found that the log had gone back.
+	At int64 `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	// From cluster version 9, "tidemark recover" gives the log a new life, which is at least this.
+	Life uint64 `protobuf:"varint,8,opt,name=life,proto3" json:"life,omitempty"`
+	// The partition's head in the bucket, if the log is to go on from it.
+	Head []byte `protobuf:"bytes,9,opt,name=head,proto3" json:"head,omitempty"`
+	// Whole log entries, for the deletions that the log has missed and that the head knows of.
+	Deletions     [][]byte `protobuf:"bytes,10,rep,name=deletions,proto3" json:"deletions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +364,27 @@ func (x *RecoveryEntry) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *RecoveryEntry) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *RecoveryEntry) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *RecoveryEntry) GetDeletions() [][]byte {
+	if x != nil {
+		return x.Deletions
+	}
+	return nil
 }
 
 // A Fence rejects reads and writes that assume a smaller shard size and reach `from` or a later timestamp.
@@ -636,18 +672,23 @@ const file_internal_partition_partitionpb_partition_proto_rawDesc = "" +
 	"\n" +
 	"not_before\x18\x04 \x01(\x03R\tnotBefore\"%\n" +
 	"\vForgetEntry\x12\x16\n" +
-	"\x06before\x18\x01 \x01(\x03R\x06before\"\"\n" +
+	"\x06before\x18\x01 \x01(\x03R\x06before\"8\n" +
 	"\bCutEntry\x12\x16\n" +
-	"\x06period\x18\x01 \x01(\x04R\x06period\"\x80\x01\n" +
+	"\x06period\x18\x01 \x01(\x04R\x06period\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"\x80\x01\n" +
 	"\x11DeleteTenantEntry\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12*\n" +
 	"\x11fenced_shard_size\x18\x03 \x01(\rR\x0ffencedShardSize\";\n" +
 	"\tSaveEntry\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x06R\x04mark\x12\x1a\n" +
-	"\breplaces\x18\x02 \x01(\x06R\breplaces\"\x1f\n" +
+	"\breplaces\x18\x02 \x01(\x06R\breplaces\"e\n" +
 	"\rRecoveryEntry\x12\x0e\n" +
-	"\x02at\x18\x01 \x01(\x03R\x02at\"R\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x12\n" +
+	"\x04life\x18\b \x01(\x04R\x04life\x12\x12\n" +
+	"\x04head\x18\t \x01(\fR\x04head\x12\x1c\n" +
+	"\tdeletions\x18\n" +
+	" \x03(\fR\tdeletions\"R\n" +
 	"\x05Fence\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +

@@ -11,8 +11,10 @@ import (
 
 	"github.com/harborlight/tidemark/internal/blockstore"
 	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
 	"github.com/harborlight/tidemark/internal/cluster/recovery"
 	"github.com/harborlight/tidemark/internal/deletion"
+	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/shard"
 )
 
@@ -34,6 +36,8 @@ type BucketDeletion struct {
 	Doubted bool `json:"doubted"`
 	// Repeat says that the operator has chosen it.
 	Repeat bool `json:"repeat"`
+
+	committed map[model.Partition]catalog.LogPosition
 }
 
 // These can stand in RecoveryRequest.RepeatDeletions in place of IDs.
@@ -93,7 +97,7 @@ func (s *survivor) planWithBucket(q RecoveryRequest) (_ recovery.Plan, offered [
 }
 
 func describeDeletion(d deletion.Object) (BucketDeletion, error) {
-	described := BucketDeletion{ID: fmt.Sprintf("%016x", d.ID), Tenant: d.Tenant, By: d.By}
+	described := BucketDeletion{ID: fmt.Sprintf("%016x", d.ID), Tenant: d.Tenant, By: d.By, committed: d.Committed}
 	if d.Series == nil {
 		return described, nil
 	}
@@ -114,12 +118,8 @@ func describeDeletion(d deletion.Object) (BucketDeletion, error) {
 
 // deletionsInBucket also reports whether the bucket is marked as shared with a copy of the cluster.
 func (s *survivor) deletionsInBucket() (remembered []deletion.Object, shared bool, _ error) {
-	address, err := s.dir.Bucket()
-	if err != nil || address == "" {
-		return nil, false, err
-	}
-	b, err := bucket.OpenExisting(address)
-	if err != nil {
+	b, err := s.openBucket()
+	if b == nil || err != nil {
 		return nil, false, err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), readBucketTimeout)
@@ -129,4 +129,13 @@ func (s *survivor) deletionsInBucket() (remembered []deletion.Object, shared boo
 	}
 	shared, err = blockstore.MayBeShared(ctx, b, s.report.Cluster)
 	return remembered, shared, err
+}
+
+// openBucket returns the bucket with which the node last ran, if it had one.
+func (s *survivor) openBucket() (bucket.Bucket, error) {
+	address, err := s.dir.Bucket()
+	if err != nil || address == "" {
+		return nil, err
+	}
+	return bucket.OpenExisting(address)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/harborlight/tidemark/internal/partition"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/server/datadir"
+	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
 	"github.com/harborlight/tidemark/internal/vfs"
 )
@@ -177,7 +178,14 @@ func Recover(data string, q RecoveryRequest) (r Recovery, err error) {
 			return errors.New("nothing has been changed, as the bucket has deletions that no survivor knows of, and a copy of this cluster may have made them; " +
 				"list them by running this without --accept-loss, and then add --repeat-deletions with all, none, or the ids of this cluster's own")
 		}
-		return s.carryOut(plan, q.Lost, q.At)
+		var heads map[multiraft.Group]*shard.SavedList
+		if !q.WithoutBucket && !s.saved.Versions.Current.WritesV8() && len(r.Kept[s.report.Node]) > 0 {
+			if heads, err = s.readHeads(plan, offered); err != nil {
+				return fmt.Errorf("nothing has been changed, as this node's bucket cannot be read: %w; "+
+					"try again, or add --without-bucket", err)
+			}
+		}
+		return s.carryOut(plan, heads, q)
 	})
 	return r, err
 }
@@ -206,8 +214,8 @@ func (s *survivor) plan(q RecoveryRequest) (recovery.Plan, error) {
 	return recovery.Decide(reports, q.Lost, reset)
 }
 
-func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time) error {
-	self := s.report.Node
+func (s *survivor) carryOut(plan recovery.Plan, heads map[multiraft.Group]*shard.SavedList, q RecoveryRequest) error {
+	self, lost := s.report.Node, q.Lost
 	if len(lost) > 0 {
 		if err := s.dir.SaveLost(lost); err != nil {
 			return err
@@ -227,21 +235,18 @@ func (s *survivor) carryOut(plan recovery.Plan, lost []rpc.NodeID, at time.Time)
 				return err
 			}
 			revival.Restart[g] = state
-		default:
-			entries, err := deletionEntries(c.Missed, missed[model.Partition(g)])
+		}
+	}
+	for g, c := range plan.Choices {
+		if p := model.Partition(g); c.Node == self && g != catalog.Group {
+			if c.Reset {
+				missed[p] = nil
+			}
+			entries, err := s.revivalEntries(p, heads[g], q.At, c.Missed, missed[p])
 			if err != nil {
 				return err
 			}
 			revival.Keep[g] = entries
-		}
-	}
-	entry, err := partition.RecoveryEntry(at.UnixMilli())
-	if err != nil {
-		return err
-	}
-	for g, c := range plan.Choices {
-		if c.Node == self && g != catalog.Group {
-			revival.Keep[g] = append(revival.Keep[g], entry)
 		}
 	}
 	if err := multiraft.Revive(self, s.logs, revival); err != nil {

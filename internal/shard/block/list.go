@@ -84,14 +84,20 @@ type List struct {
 	InBucket bool
 	Blocks   []*Meta
 	// Predecessors are the earlier IDs that may still have objects in the bucket, of those that a leader gave up
-	// because it went back to another list, or could not read LatestListPointer.
+	// because the head was lost or, in version 8, to go back to another list or for want of LatestListPointer.
 	// An ID that was given up because the log itself had gone back is not among them.
 	Predecessors []Predecessor
+	Line         Line
 }
 
 // MayFollow reports whether the log accepts l after previous.
 func (l *List) MayFollow(previous *List) bool {
-	return l.Version == previous.Version+1 && (l.InBucket || !previous.InBucket)
+	if l.HasHead() && l.Version != l.Line.Since {
+		// The bucket has chosen it. A log that has gone back may have missed some versions.
+		return l.Line.Seed == previous.Line.Seed && l.Version > previous.Version
+	}
+	regresses := (previous.InBucket && !l.InBucket) || (previous.HasHead() && !l.HasHead())
+	return l.Version == previous.Version+1 && !regresses
 }
 
 // MayReplace reports whether a replica that reads from one list may read from l instead. It may have
@@ -121,6 +127,12 @@ func objectName(id, version uint64) string { return fmt.Sprintf(namePrefix+"save
 func parseName(name string) (id, version uint64, ok bool) {
 	_, err := fmt.Sscanf(name, namePrefix, &id, &version)
 	return id, version, err == nil
+}
+
+// IsOfAList reports whether an object was made for some version of a list.
+func IsOfAList(name string) bool {
+	_, _, ok := parseName(name)
+	return ok
 }
 
 // LatestLists returns the name of the latest saved list of each ID among the bucket's objects.
@@ -181,10 +193,15 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 		unseen[m.Name] = true
 	}
 	kept := append(l.Milestones(), l.ObjectName())
+	keeps := func(name string) bool { return slices.Contains(kept, name) }
+	if l.HasHead() {
+		keeps = isMilestone
+	}
 	var garbage []string
 	for _, name := range objects {
 		id, version, ok := parseName(name)
-		if ok && !unseen[name] && l.covers(id, version) && !slices.Contains(kept, name) {
+		replaced := ok && !unseen[name] && l.covers(id, version) && !keeps(name)
+		if replaced || (l.HasHead() && name == LatestListPointer) {
 			garbage = append(garbage, name)
 		}
 		delete(unseen, name)
@@ -208,6 +225,7 @@ func (l *List) Garbage(objects []string) ([]string, error) {
 // Encode returns the list as a blockpb.List.
 func (l *List) Encode() []byte {
 	message := &blockpb.List{Id: l.ID, Version: l.Version, Sealed: l.Sealed, Purged: l.Purged, Serial: l.Serial, InBucket: l.InBucket}
+	message.LineSeed, message.LineSince, message.SetAside = l.Line.Seed, l.Line.Since, l.Line.SetAside
 	for _, p := range l.Predecessors {
 		message.Predecessors = append(message.Predecessors, &blockpb.Predecessor{Id: p.ID, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted, Serial: p.Serial})
 	}
@@ -235,6 +253,7 @@ func DecodeList(data []byte) (*List, error) {
 		return nil, fmt.Errorf("reading a list of blocks: %w", err)
 	}
 	l := &List{ID: message.Id, Version: message.Version, Sealed: message.Sealed, Purged: message.Purged, Serial: message.Serial, InBucket: message.InBucket}
+	l.Line = Line{Seed: message.LineSeed, Since: message.LineSince, SetAside: LatestLists(message.SetAside)}
 	for _, p := range message.Predecessors {
 		l.Predecessors = append(l.Predecessors, Predecessor{ID: p.Id, Version: p.Version, Sealed: p.Sealed, Purged: p.Purged, Doubted: p.Doubted, Serial: p.Serial})
 	}

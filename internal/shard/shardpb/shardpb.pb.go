@@ -42,7 +42,17 @@ type Header struct {
 	// Oldest first.
 	Tombstones []*Tombstone `protobuf:"bytes,14,rep,name=tombstones,proto3" json:"tombstones,omitempty"`
 	// The time of the partition's latest recovery. Only a list that is saved in the bucket has it, from cluster version 7.
-	RecoveredAt   int64 `protobuf:"zigzag64,15,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	RecoveredAt int64 `protobuf:"zigzag64,15,opt,name=recovered_at,json=recoveredAt,proto3" json:"recovered_at,omitempty"`
+	// The rest is written from cluster version 9.
+	// Each recovery raises it.
+	Life uint64 `protobuf:"varint,20,opt,name=life,proto3" json:"life,omitempty"`
+	// The marks of the latest cuts. The last is that of the period before the open one.
+	CutMarks []uint64 `protobuf:"fixed64,21,rep,packed,name=cut_marks,json=cutMarks,proto3" json:"cut_marks,omitempty"`
+	// In a head, a random number. In a snapshot, that of the head from which the latest recovery went on.
+	HeadNonce uint64 `protobuf:"fixed64,22,opt,name=head_nonce,json=headNonce,proto3" json:"head_nonce,omitempty"`
+	// Only in a head: a place in the log that its writer had applied.
+	AppliedTerm   uint64 `protobuf:"varint,23,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,24,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +160,41 @@ func (x *Header) GetTombstones() []*Tombstone {
 func (x *Header) GetRecoveredAt() int64 {
 	if x != nil {
 		return x.RecoveredAt
+	}
+	return 0
+}
+
+func (x *Header) GetLife() uint64 {
+	if x != nil {
+		return x.Life
+	}
+	return 0
+}
+
+func (x *Header) GetCutMarks() []uint64 {
+	if x != nil {
+		return x.CutMarks
+	}
+	return nil
+}
+
+func (x *Header) GetHeadNonce() uint64 {
+	if x != nil {
+		return x.HeadNonce
+	}
+	return 0
+}
+
+func (x *Header) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Header) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
 	}
 	return 0
 }
@@ -648,7 +693,7 @@ var File_internal_shard_shardpb_shardpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
-	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\xee\x03\n" +
+	"$internal/shard/shardpb/shardpb.proto\x12\x0etidemark.shard\"\x86\x05\n" +
 	"\x06Header\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x12R\x05clock\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x127\n" +
@@ -666,7 +711,13 @@ const file_internal_shard_shardpb_shardpb_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x0e \x03(\v2\x19.tidemark.shard.TombstoneR\n" +
 	"tombstones\x12!\n" +
-	"\frecovered_at\x18\x0f \x01(\x12R\vrecoveredAt\"\xc6\x01\n" +
+	"\frecovered_at\x18\x0f \x01(\x12R\vrecoveredAt\x12\x12\n" +
+	"\x04life\x18\x14 \x01(\x04R\x04life\x12\x1b\n" +
+	"\tcut_marks\x18\x15 \x03(\x06R\bcutMarks\x12\x1d\n" +
+	"\n" +
+	"head_nonce\x18\x16 \x01(\x06R\theadNonce\x12!\n" +
+	"\fapplied_term\x18\x17 \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\x18 \x01(\x04R\fappliedIndex\"\xc6\x01\n" +
 	"\x06Period\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1b\n" +
 	"\topened_at\x18\x02 \x01(\x12R\bopenedAt\x12\x16\n" +

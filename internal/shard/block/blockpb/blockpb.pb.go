@@ -39,7 +39,13 @@ type List struct {
 	// The highest serial number of any series that has been sealed.
 	Serial uint64 `protobuf:"varint,15,opt,name=serial,proto3" json:"serial,omitempty"`
 	// From cluster version 4, the earlier IDs of this log that may still have objects in the bucket.
-	Predecessors  []*Predecessor `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors []*Predecessor `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// From cluster version 9, a head in the bucket commits each list. A line is a run of lists of which each has
+	// replaced the one before there. These are its random number and its first version, or 0 without a head.
+	LineSeed  uint64 `protobuf:"fixed64,7,opt,name=line_seed,json=lineSeed,proto3" json:"line_seed,omitempty"`
+	LineSince uint64 `protobuf:"varint,8,opt,name=line_since,json=lineSince,proto3" json:"line_since,omitempty"`
+	// The names of the saved lists that other logs have left.
+	SetAside      []string `protobuf:"bytes,9,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +132,27 @@ func (x *List) GetSerial() uint64 {
 func (x *List) GetPredecessors() []*Predecessor {
 	if x != nil {
 		return x.Predecessors
+	}
+	return nil
+}
+
+func (x *List) GetLineSeed() uint64 {
+	if x != nil {
+		return x.LineSeed
+	}
+	return 0
+}
+
+func (x *List) GetLineSince() uint64 {
+	if x != nil {
+		return x.LineSince
+	}
+	return 0
+}
+
+func (x *List) GetSetAside() []string {
+	if x != nil {
+		return x.SetAside
 	}
 	return nil
 }
@@ -404,7 +431,7 @@ var File_internal_shard_block_blockpb_blockpb_proto protoreflect.FileDescriptor
 
 const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\n" +
-	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\x85\x02\n" +
+	"*internal/shard/block/blockpb/blockpb.proto\x12\x0etidemark.block\"\xde\x02\n" +
 	"\x04List\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -413,7 +440,11 @@ const file_internal_shard_block_blockpb_blockpb_proto_rawDesc = "" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.tidemark.block.BlockR\x06blocks\x12\x16\n" +
 	"\x06purged\x18\x0e \x01(\x04R\x06purged\x12\x16\n" +
 	"\x06serial\x18\x0f \x01(\x04R\x06serial\x12?\n" +
-	"\fpredecessors\x18\x06 \x03(\v2\x1b.tidemark.block.PredecessorR\fpredecessors\"\x99\x01\n" +
+	"\fpredecessors\x18\x06 \x03(\v2\x1b.tidemark.block.PredecessorR\fpredecessors\x12\x1b\n" +
+	"\tline_seed\x18\a \x01(\x06R\blineSeed\x12\x1d\n" +
+	"\n" +
+	"line_since\x18\b \x01(\x04R\tlineSince\x12\x1b\n" +
+	"\tset_aside\x18\t \x03(\tR\bsetAside\"\x99\x01\n" +
 	"\vPredecessor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +

@@ -127,27 +127,3 @@ func (c *compaction) leaveInDoubt(logged *block.List) error {
 		"and the object will be replaced; check the bucket's health", "partition", c.partition, "object", block.LatestListPointer)
 	return nil
 }
-
-func (sh *Shard) unlistedBlocks(ctx context.Context, listed []string) (found []string) {
-	logged, served := sh.lists()
-	var wanted []*block.Meta
-	if logged.InBucket {
-		wanted = slices.DeleteFunc(slices.Clone(logged.Blocks), func(m *block.Meta) bool { return served.InBucket && served.Names(m.Name) })
-	}
-	if served.InBucket {
-		wanted = append(wanted, served.Blocks...)
-	}
-	for _, m := range wanted {
-		if slices.Contains(listed, m.Name) {
-			continue
-		}
-		has, err := sh.blocks.HasObject(ctx, m.Ref)
-		if err != nil && !bucket.MayHideAbsence(err) {
-			break // If reads hang, each would take its whole timeout.
-		}
-		if has {
-			found = append(found, m.Name)
-		}
-	}
-	return found
-}

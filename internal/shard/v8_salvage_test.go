@@ -48,7 +48,7 @@ func missAMerge(t *testing.T) survivor {
 	shared := bucket.InFolder(vfstest.NewMemory())
 	newStore := func() (*Store, vfs.FS) {
 		blocks, dir := newBlockStore(t, vfstest.NewMemory(), shared)
-		return New(Config{Blocks: blocks}), dir
+		return New(Config{Blocks: blocks, ClusterVersion: versionFor(t)}), dir
 	}
 	store, dir := newStore()
 	others := openShard(t, store, 0, dir, nil)

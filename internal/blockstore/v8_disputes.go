@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"iter"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/harborlight/tidemark/internal/codec"
@@ -21,23 +20,7 @@ const methodWitness rpc.Method = "blocks.witness"
 // ConfirmWitnessed returns nil once half of the other replicas, and at least one, have seen the block in their buckets, or if the
 // partition has no other. This node's own sight of it is not enough: nothing in a bucket shows that it is not a copy of the cluster's.
 func (b *Block) ConfirmWitnessed(ctx context.Context) error {
-	others := b.store.otherReplicas(b.partition.id)
-	if len(others) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	var failures []error
-	needed := max(1, len(others)/2)
-	for _, err := range b.askWitnesses(ctx, others) {
-		if err != nil {
-			failures = append(failures, err)
-		} else if needed--; needed == 0 {
-			return nil
-		}
-	}
-	return fmt.Errorf("%w: too few other replicas have seen %s in their buckets; check that every node has the same --bucket: %v",
-		ErrUnavailable, b.Name, errors.Join(failures...))
+	return b.partition.askMajority(ctx, methodWitness, b.witnessRequest(), b.Name)
 }
 
 // ErrDisputed means that another replica has looked for a block in its bucket, and has not found it.
@@ -118,33 +101,12 @@ func (b *Block) lookForDispute(ctx context.Context, others []rpc.NodeID) (inTime
 
 // askWitnesses asks some nodes at once whether they have seen the block in their buckets, and yields the answers as they come.
 func (b *Block) askWitnesses(ctx context.Context, nodes []rpc.NodeID) iter.Seq2[rpc.NodeID, error] {
-	type answer struct {
-		from rpc.NodeID
-		err  error
-	}
-	return func(yield func(rpc.NodeID, error) bool) {
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		request := binary.AppendUvarint(nil, uint64(b.partition.id))
-		request = codec.AppendVarints(codec.AppendString(request, b.Name), b.Size)
-		answers := make(chan answer, len(nodes))
-		for _, id := range nodes {
-			calls.Go(func() {
-				_, err := b.store.cfg.Network.Call(ctx, id, rpc.Bulk, methodWitness, request)
-				if err != nil {
-					err = fmt.Errorf("node %v: %w", id, err)
-				}
-				answers <- answer{id, err}
-			})
-		}
-		for range nodes {
-			if a := <-answers; !yield(a.from, a.err) {
-				return
-			}
-		}
-	}
+	return b.store.askAll(ctx, nodes, methodWitness, b.witnessRequest())
+}
+
+func (b *Block) witnessRequest() []byte {
+	request := binary.AppendUvarint(nil, uint64(b.partition.id))
+	return codec.AppendVarints(codec.AppendString(request, b.Name), b.Size)
 }
 
 func (s *Store) serveWitness(ctx context.Context, _ rpc.NodeID, request []byte) ([]byte, error) {

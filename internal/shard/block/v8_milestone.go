@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 )
 
 // A milestone is an empty object whose name says that a log has reached a version under an ID. Unlike LatestListPointer it
@@ -14,6 +15,8 @@ import (
 // so even a leader that has lost its place may delete it.
 
 func milestoneName(id, version uint64) string { return fmt.Sprintf(namePrefix+"reached", id, version) }
+
+func isMilestone(name string) bool { return strings.HasSuffix(name, "-reached") }
 
 // milestonesOf returns the highest first. If they are written in that order, each that is there leads to a version that was saved.
 func milestonesOf(id, version uint64) (names []string) {

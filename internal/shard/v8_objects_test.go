@@ -176,7 +176,7 @@ func TestAHealthyNewBucketCountsNoFailure(t *testing.T) {
 		Replicas: func(model.Partition) []rpc.NodeID { return nil }})
 	require.NoError(t, err)
 	t.Cleanup(blocks.Close)
-	r := []bucketUser{{Shard: openShard(t, New(Config{Blocks: blocks}), 0, vfstest.NewMemory(), nil)}}
+	r := []bucketUser{{Shard: openShard(t, New(Config{Blocks: blocks, ClusterVersion: versionFor(t)}), 0, vfstest.NewMemory(), nil)}}
 	failures := func() int {
 		count, err := testutil.GatherAndCount(metrics, "tidemark_bucket_failures_total")
 		require.NoError(t, err)

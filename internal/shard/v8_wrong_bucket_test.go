@@ -58,8 +58,9 @@ func replicasAfterAChange(t *testing.T, changed int, buckets ...bucket.Bucket) (
 		t.Cleanup(blocks.Close)
 		_, err = blocks.NewClaim(network.Self(), "here").Renew(t.Context())
 		require.NoError(t, err)
+		cfg := Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared, ClusterVersion: versionFor(t)}
 		open := func(disk *vfstest.Memory, state []byte) *Shard {
-			return openShard(t, New(Config{Blocks: blocks, ConfirmBucket: blocks.ConfirmShared}), 0, vfs.Sub(disk, "replica"), state)
+			return openShard(t, New(cfg), 0, vfs.Sub(disk, "replica"), state)
 		}
 		all = append(all, bucketUser{open(disk, nil), disk, open, filter})
 	}

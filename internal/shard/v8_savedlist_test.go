@@ -29,7 +29,7 @@ func TestAnOldCopyOfAPartitionDeletesNothingThatCameAfterIt(t *testing.T) {
 	newStore := func() (*Store, *vfstest.Memory) {
 		disk := vfstest.NewMemory()
 		blocks, _ := newBlockStore(t, disk, shared)
-		return New(Config{Blocks: blocks}), disk
+		return New(Config{Blocks: blocks, ClusterVersion: versionFor(t)}), disk
 	}
 	store, disk := newStore()
 	original := openShard(t, store, 0, disk, nil)

@@ -1,0 +1,121 @@
+package survivor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/cluster/catalog"
+	"github.com/harborlight/tidemark/internal/cluster/recovery"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/multiraft"
+	"github.com/harborlight/tidemark/internal/partition"
+	"github.com/harborlight/tidemark/internal/shard"
+)
+
+const concurrentHeads = 16
+
+// readHeads returns the heads in the bucket from which the partitions that are kept on this node may go on. It only
+// reads, since it may be run on a copy of a disk as a rehearsal. Each partition's leader replaces its head later.
+func (s *survivor) readHeads(plan recovery.Plan, offered []BucketDeletion) (map[multiraft.Group]*shard.SavedList, error) {
+	b, err := s.openBucket()
+	if b == nil || err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), readBucketTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	heads := map[multiraft.Group]*shard.SavedList{}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(concurrentHeads)
+	for g, c := range plan.Choices {
+		p := model.Partition(g)
+		// If the operator says that a copy of the cluster made a deletion, that copy has written the head too.
+		isDisowned := slices.ContainsFunc(offered, func(d BucketDeletion) bool {
+			_, concerns := d.committed[p]
+			return concerns && !d.Repeat
+		})
+		if g == catalog.Group || c.Node != s.report.Node || c.Reset || isDisowned {
+			continue
+		}
+		all.Go(func() error {
+			head, err := readWholeHead(ctx, b, blockstore.PartitionFolder(s.report.Cluster, p))
+			mu.Lock()
+			defer mu.Unlock()
+			heads[g] = head
+			return err
+		})
+	}
+	return heads, all.Wait()
+}
+
+// readWholeHead returns none if the bucket has lost the head or one of its blocks, whose points the replica may have.
+func readWholeHead(ctx context.Context, b bucket.Bucket, folder string) (*shard.SavedList, error) {
+	data, err := bucket.ReadRecord(ctx, b, path.Join(folder, blockstore.HeadName))
+	if err != nil {
+		return nil, unlessLost(err)
+	}
+	head, err := shard.DecodeSavedList(data)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range head.Blocks.Blocks {
+		end, err := b.Get(ctx, path.Join(folder, m.Name), m.Size-1, 1)
+		if err == nil {
+			_, err = io.CopyN(io.Discard, end, 1)
+			_ = end.Close()
+		}
+		if err != nil {
+			return nil, unlessLost(err)
+		}
+	}
+	return &head, nil
+}
+
+func unlessLost(err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, bucket.ErrDamaged) || errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// revivalEntries returns what is added to the log of a partition that is kept or reset on this node.
+func (s *survivor) revivalEntries(p model.Partition, head *shard.SavedList, at time.Time,
+	recent []catalog.RecentDeletion, tenants []recovery.Deletion,
+) ([][]byte, error) {
+	var beforeHead, afterHead []catalog.RecentDeletion
+	for _, d := range recent {
+		place := d.Committed[p]
+		if head != nil && cmp.Or(cmp.Compare(place.Term, head.Term), cmp.Compare(place.Index, head.Index)) <= 0 {
+			beforeHead = append(beforeHead, d)
+		} else {
+			afterHead = append(afterHead, d)
+		}
+	}
+	isInHead := func(d recovery.Deletion) bool { return head != nil && head.Generations[d.Tenant] >= d.Version }
+	known, err := deletionEntries(beforeHead, slices.DeleteFunc(slices.Clone(tenants), func(d recovery.Deletion) bool {
+		return !isInHead(d)
+	}))
+	if err != nil {
+		return nil, err
+	}
+	entry, err := partition.NewLifeEntry(at.UnixMilli(), head, known)
+	if s.saved.Versions.Current.WritesV8() {
+		entry, err = partition.RecoveryEntry(at.UnixMilli())
+	}
+	if err != nil {
+		return nil, err
+	}
+	later, err := deletionEntries(afterHead, tenants)
+	return slices.Insert(later, 0, entry), err
+}

@@ -1,0 +1,410 @@
+package shard
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/harborlight/tidemark/internal/blockstore"
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/model"
+	"github.com/harborlight/tidemark/internal/release"
+	"github.com/harborlight/tidemark/internal/rpc"
+	"github.com/harborlight/tidemark/internal/shard/block"
+	"github.com/harborlight/tidemark/internal/vfs"
+	"github.com/harborlight/tidemark/internal/vfs/vfstest"
+)
+
+var headSeeds = flag.Int("head-seeds", 24, "how many seeds TestTheHeadKeepsEverySealedPointThroughAnyHistory runs")
+
+// A fact is one point. No two have the same time, so one that turns up under another series or tenant is noticed.
+type fact struct {
+	tenant, series string
+	at             int64
+}
+
+type facts map[fact]bool
+
+// An expectation is what a log's replicas must return, and must not.
+type expectation struct{ kept, deleted facts }
+
+// A sagaEntry is a log entry, with what it means.
+type sagaEntry struct {
+	apply  func(*Shard)
+	expect func(expectation)
+}
+
+// A saga is the history of one bucket, which one log after another uses. Its oracle knows only which points were
+// written and deleted in which log, and nothing of cuts, versions or serial numbers.
+type saga struct {
+	t       *testing.T
+	rng     *rand.Rand
+	now     atomic.Int64
+	version release.Version
+	calm    bool
+	depth   int
+	reached map[string]int
+
+	objects *vfstest.Memory
+	// late are the requests that have timed out, and that the bucket has yet to carry out.
+	late []func()
+	// listing is an old one.
+	listing []string
+
+	live  *sagaLog
+	nodes []*sagaNode
+	disks []sagaDisk
+
+	written, deleted facts
+	// sealed are the points that a restore from the bucket has ever given.
+	sealed  facts
+	checked string
+}
+
+type sagaLog struct {
+	id      uint64
+	entries []sagaEntry
+	nodes   []*sagaNode
+	// A log that is lost commits nothing more. One that has been recovered from may only be cut off, and go on.
+	isLost   bool
+	isMarked bool
+}
+
+// A sagaDisk is a copy of a node's, with the part of the log that it had.
+type sagaDisk struct {
+	from     *sagaLog
+	line     uint64
+	entries  []sagaEntry
+	files    *vfstest.Memory
+	snapshot savedSnapshot
+}
+
+var sagaTenants = []string{"red", "green", "blue"}
+
+const sagaFolder = "0000000000000000/0000"
+
+func (s *saga) Now() time.Time        { return time.UnixMilli(s.now.Load()) }
+func (s *saga) Mono() time.Duration   { return time.Duration(s.now.Load()-start+1) * time.Minute }
+func (s *saga) oneIn(n int) bool      { return !s.calm && s.rng.IntN(n) == 0 }
+func (s *saga) bucket() bucket.Bucket { return bucket.InFolder(s.objects) }
+
+func (s *saga) note(event string, happened bool) {
+	if happened {
+		s.reached[event]++
+	}
+}
+
+func (l *sagaLog) add(apply func(*Shard)) {
+	l.entries = append(l.entries, sagaEntry{apply, func(expectation) {}})
+}
+
+func expectationOf(entries []sagaEntry) expectation {
+	e := expectation{facts{}, facts{}}
+	for _, entry := range entries {
+		entry.expect(e)
+	}
+	return e
+}
+
+// newWrite returns an entry with a new point, and the clock that it tells.
+func (s *saga) newWrite(clock int64) sagaEntry {
+	at := s.now.Add(1) - []int64{0, 24 * hour}[s.rng.IntN(2)]
+	f := fact{sagaTenants[s.rng.IntN(3)], fmt.Sprint(s.rng.IntN(12)), at}
+	s.written[f] = true
+	return sagaEntry{
+		func(sh *Shard) {
+			sh.Append(f.tenant, Origin{At: clock}, []model.Series{point(f.tenant, f.at, 1, "name", f.series)})
+		},
+		func(e expectation) { e.kept[f] = true },
+	}
+}
+
+func (s *saga) newCut() func(*Shard) {
+	nonce := s.rng.Uint64()
+	return func(sh *Shard) { sh.CutWithNonce(sh.period.number, nonce) }
+}
+
+func (s *saga) newDeletion() sagaEntry {
+	tenant, series, isWhole := sagaTenants[s.rng.IntN(3)], fmt.Sprint(s.rng.IntN(12)), s.oneIn(6)
+	d := &Deletion{ID: s.rng.Uint64(), Tenant: tenant, MinT: math.MinInt64, MaxT: math.MaxInt64}
+	d.Selectors = append(d.Selectors, everything(tenant, "name", series).Matchers)
+	entry := sagaEntry{apply: func(sh *Shard) { sh.Delete(d) }}
+	if isWhole {
+		entry.apply = func(sh *Shard) { sh.DeleteTenant(tenant) }
+	}
+	hit := maps.Clone(s.written)
+	maps.DeleteFunc(hit, func(f fact, _ bool) bool { return f.tenant != tenant || !(isWhole || f.series == series) })
+	maps.Copy(s.deleted, hit)
+	entry.expect = func(e expectation) { maps.Copy(e.deleted, hit) }
+	return entry
+}
+
+func (s *saga) step() {
+	s.now.Add(s.rng.Int64N(40_000))
+	n := s.live.nodes[s.rng.IntN(len(s.live.nodes))]
+	if s.oneIn(5) {
+		n = s.nodes[max(0, len(s.nodes)-1-s.rng.IntN(9))]
+	}
+	l := n.log
+	switch k := s.rng.IntN(100); {
+	case k < 22:
+		l.entries = append(l.entries, s.newWrite(s.now.Load()))
+	case k < 29:
+		l.add(s.newCut())
+	case k < 33 && !l.isLost:
+		l.entries = append(l.entries, s.newDeletion())
+	case k < 36 && len(s.late) > 0:
+		i := s.rng.IntN(len(s.late))
+		s.late[i]()
+		s.late = slices.Delete(s.late, i, i+1)
+	case k < 38 && len(s.disks) > 0:
+		s.goBack(s.disks[max(0, len(s.disks)-1-s.rng.IntN(3))])
+	case k < 39 && s.oneIn(2):
+		s.loseHead()
+	case !n.isBusy:
+		n.isBusy = true
+		n.step()
+		n.isBusy = false
+	}
+	s.checkBucket()
+}
+
+func (s *saga) read(name string) *SavedList {
+	data, err := bucket.ReadRecord(s.t.Context(), s.bucket(), path.Join(sagaFolder, name))
+	if err != nil {
+		return nil
+	}
+	list, err := DecodeSavedList(data)
+	require.NoError(s.t, err)
+	return &list
+}
+
+// goBack begins another log from a disk: by a recovery with the bucket or without, by a reset, or by just starting it.
+func (s *saga) goBack(d sagaDisk) {
+	head := s.read(blockstore.HeadName)
+	if head == nil {
+		return // Nothing could then show what the disk lacks.
+	}
+	how := []string{"recovery", "recovery", "recovery", "recovery without the bucket", "reset", "old disk"}[s.rng.IntN(6)]
+	s.note(how, true)
+	l := &sagaLog{id: s.live.id + 1, entries: slices.Clone(d.entries), isMarked: how != "old disk"}
+	life := uint64(s.now.Add(1))
+	switch how {
+	case "recovery":
+		l.entries = append(l.entries, s.recoveryEntries(d, life, head)...)
+	case "reset":
+		d, l.entries = sagaDisk{files: vfstest.NewMemory()}, nil
+		fallthrough
+	case "recovery without the bucket":
+		l.add(func(sh *Shard) { sh.Recover(life, nil, func() {}) })
+	}
+	for _, n := range s.nodes {
+		n.log.isLost = true
+	}
+	s.live.isLost = how == "old disk" || !s.oneIn(3)
+	s.begin(l, d)
+}
+
+func (s *saga) recoveryEntries(d sagaDisk, life uint64, head *SavedList) (entries []sagaEntry) {
+	// The disk is of the very log that wrote the head, so the recovery must give all that either has.
+	isOrdinary := d.from.id == head.Term && d.line == head.Blocks.Line.Seed
+	// It may end in entries that were never committed, and that number other series alike.
+	for s.oneIn(2) {
+		entries = append(entries, sagaEntry{s.newWrite(0).apply, func(expectation) {}})
+	}
+	if s.oneIn(4) {
+		entries, isOrdinary = append(entries, sagaEntry{s.newCut(), func(expectation) {}}), false
+	}
+	inHead := expectation{}
+	if isOrdinary {
+		inHead = expectation{s.pointsOf(head), expectationOf(d.from.entries[:head.Index]).deleted}
+	}
+	return append(entries, sagaEntry{func(sh *Shard) {
+		hasCut, isCovered := sh.standsTo(head)
+		s.note("took the head's list", hasCut && head.Blocks.Version > sh.logged.Version)
+		s.note("opened a shard from the head", isCovered)
+		sh.Recover(life, head, func() {})
+	}, func(e expectation) {
+		maps.Copy(e.kept, inHead.kept)
+		maps.Copy(e.deleted, inHead.deleted)
+	}})
+}
+
+func (s *saga) begin(l *sagaLog, d sagaDisk) {
+	s.live = l
+	for id := range rpc.NodeID(1 + 2*min(1, s.rng.IntN(4))) {
+		n := &sagaNode{saga: s, log: l, id: id, Bucket: s.bucket(), serve: map[rpc.Method]rpc.Handler{}}
+		l.nodes, s.nodes = append(l.nodes, n), append(s.nodes, n)
+		n.start(d.files, d.snapshot)
+	}
+}
+
+// loseHead removes or damages the head, while the live log knows all that is in it and no other log runs.
+func (s *saga) loseHead() {
+	head := s.read(blockstore.HeadName)
+	isOtherAtWork := func(n *sagaNode) bool { return n.isBusy || (n.log != s.live && !n.log.isLost) }
+	if head == nil || head.Term != s.live.id || slices.ContainsFunc(s.nodes, isOtherAtWork) {
+		return
+	}
+	name := path.Join(sagaFolder, blockstore.HeadName)
+	if s.oneIn(2) && len(s.late) == 0 {
+		require.NoError(s.t, s.objects.Remove(name))
+	} else {
+		require.NoError(s.t, vfs.WriteAtomic(s.objects, name, fmt.Append(nil, s.rng.Uint64())))
+	}
+	s.note("lost the head", true)
+	// Until the head is back only the log has its points, and must return them.
+	s.sealed = facts{}
+}
+
+func (s *saga) answers(store *Store) (facts, error) {
+	all := facts{}
+	for _, tenant := range sagaTenants {
+		got, err := query(s.t, store, everything(tenant))
+		if err != nil {
+			return nil, err
+		}
+		for labels, points := range got {
+			for at := range points {
+				f := fact{tenant, strings.Split(labels, `"`)[1], at}
+				require.True(s.t, s.written[f], "a point is under another series: %v", f)
+				all[f] = true
+			}
+		}
+	}
+	return all, nil
+}
+
+func (s *saga) pointsOf(list *SavedList) facts {
+	blocks, dir := newBlockStore(s.t, vfstest.NewMemory(), s.bucket())
+	sh, err := New(Config{Blocks: blocks}).Open(0, dir, list.State)
+	require.NoError(s.t, err)
+	defer sh.Close()
+	all, err := s.answers(sh.store)
+	require.NoError(s.t, err, "a list in the bucket names a block that is missing")
+	return all
+}
+
+// checkBucket reads the bucket as a restore does, if it has changed.
+func (s *saga) checkBucket() {
+	head := s.read(blockstore.HeadName)
+	names, _ := s.objects.List(sagaFolder)
+	if head == nil || s.checked == fmt.Sprint(head.nonce, names) {
+		return
+	}
+	s.checked = fmt.Sprint(head.nonce, names)
+	restored := s.pointsOf(head)
+	for _, name := range slices.DeleteFunc(block.LatestLists(names), head.Blocks.HasReplaced) {
+		maps.Copy(restored, s.pointsOf(s.read(name)))
+	}
+	for f := range s.sealed {
+		require.True(s.t, restored[f] || s.deleted[f], "a sealed point has left the bucket: %v", f)
+	}
+	maps.Copy(s.sealed, restored)
+}
+
+// check demands every point of the log. Only a log that is marked may leave one to a restore.
+func (s *saga) check(n *sagaNode) error {
+	n.catchUp()
+	got, err := s.answers(n.shard.store)
+	if err != nil {
+		return err
+	}
+	want := expectationOf(n.log.entries)
+	mayLeaveToRestore := n.log.isMarked && len(n.shard.served.Line.SetAside) > 0
+	for f := range want.kept {
+		require.True(s.t, got[f] || s.deleted[f] || (mayLeaveToRestore && s.sealed[f]), "an answer lacks %v", f)
+	}
+	for f := range want.deleted {
+		require.False(s.t, got[f], "a deleted point is back: %v", f)
+	}
+	return nil
+}
+
+// heal ends the faults. Everything must then be sealed, and nothing else of the line be left in the bucket.
+func (s *saga) heal() {
+	s.calm, s.version = true, release.V9
+	for _, arrive := range s.late {
+		arrive()
+	}
+	s.live.add(s.newCut())
+	for _, n := range s.live.nodes {
+		n.Bucket = s.bucket()
+		n.start(n.disk, n.snapshot)
+		n.catchUp()
+	}
+	leader := s.live.nodes[0]
+	for steps, progress := 0, true; progress; steps++ {
+		var err error
+		if progress, err = leader.shard.Compact(s.t.Context(), s.now.Load(), leader.propose); errors.Is(err, errFenced) {
+			aside := path.Join(sagaFolder, s.read(blockstore.HeadName).Blocks.AsideName())
+			progress, err = true, s.objects.Rename(path.Join(sagaFolder, blockstore.HeadName), aside)
+			s.note("let disks from before a recovery go on", true)
+		}
+		require.NoError(s.t, err)
+		require.Less(s.t, steps, 1000, "compaction does not end")
+	}
+	require.NoError(s.t, leader.shard.SaveHead(s.t.Context(), leader.propose))
+	require.NoError(s.t, leader.collect())
+	s.checkBucket()
+	head := s.read(blockstore.HeadName)
+	got, err := s.answers(leader.shard.store)
+	require.NoError(s.t, err)
+	require.Equal(s.t, got, s.pointsOf(head), "not everything is sealed")
+	for _, n := range s.live.nodes {
+		n.catchUp()
+		require.NoError(s.t, n.shard.Adopt(s.t.Context()))
+		require.NoError(s.t, s.check(n))
+		require.Equal(s.t, leader.shard.lineage, n.shard.lineage, "the replicas have drifted apart")
+	}
+	s.note("set a head aside", len(head.Blocks.Line.SetAside) > 0)
+	names, _ := s.objects.List(sagaFolder)
+	for _, name := range names {
+		mayStay := len(head.Blocks.Line.SetAside) > 0 && !strings.HasPrefix(name, fmt.Sprintf("%016x", head.Blocks.ID))
+		require.True(s.t, path.Ext(name) != ".block" || head.Blocks.Names(name) || mayStay, "%s stays for good", name)
+	}
+}
+
+func runSaga(t *testing.T, seed uint64) (reached map[string]int) {
+	s := &saga{
+		t: t, rng: rand.New(rand.NewPCG(seed, 2)), objects: vfstest.NewMemory(), version: release.V8,
+		reached: map[string]int{}, written: facts{}, deleted: facts{}, sealed: facts{},
+	}
+	s.now.Store(start)
+	s.begin(&sagaLog{id: 1}, sagaDisk{files: vfstest.NewMemory()})
+	for i := range 500 {
+		if isUpgraded := seed%3 == 0; !isUpgraded || i == 100 {
+			s.version = release.V9
+		}
+		s.step()
+	}
+	s.heal()
+	return s.reached
+}
+
+func TestTheHeadKeepsEverySealedPointThroughAnyHistory(t *testing.T) {
+	results := make([]map[string]int, *headSeeds)
+	t.Run("seed", func(t *testing.T) {
+		for seed := range results {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				results[seed] = runSaga(t, uint64(seed))
+			})
+		}
+	})
+	requireReached(t, results,
+		"recovery", "recovery without the bucket", "reset", "old disk", "took the head's list",
+		"opened a shard from the head", "set a head aside", "lost the head", "refused a late head", "took a late head",
+		"fenced a lost majority", "used a copy of the bucket", "took over from version 8")
+}

@@ -1,0 +1,171 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/harborlight/tidemark/internal/bucket"
+	"github.com/harborlight/tidemark/internal/shard/block"
+)
+
+// beginLine makes the logged list the head, where the bucket has none that this log may simply replace: at first, if
+// the head is lost, or if the log has gone back. This is the one list that is logged before it is the head, so that
+// only one leader's is. It gets a new ID, since objects that this log knows nothing of may have the old one.
+func (c *commit) beginLine() error {
+	wentBackUnawares := c.head != nil && !c.hasOutlived(c.head)
+	if wentBackUnawares {
+		if err := c.noteLoss(); err != nil {
+			return err
+		}
+	}
+	objects, err := c.blocks.Objects(c.ctx)
+	if err != nil {
+		return err
+	}
+	// Without a head, only the listing can show that the log has gone back.
+	wentBack := c.head != nil || c.base.HasSuccessor(objects) || c.base.LacksSetAside(objects)
+	c.anyBucket = c.anyBucket || wentBack
+	if err := c.checkBucketForLine(wentBackUnawares); err != nil {
+		return err
+	}
+	next := c.base.BeginLine(objects)
+	fromV8 := !wentBack && c.base.InBucket && !c.base.HasHead()
+	if fromV8 {
+		next.ID, next.Predecessors = c.base.ID, c.base.Predecessors
+	} else if wentBack {
+		if err := c.setAside(next, objects); err != nil {
+			return err
+		}
+	}
+	if err := c.propose(c.ctx, next.Encode()); err != nil {
+		return err
+	}
+	if c.base, _ = c.lists(); c.base.Line.Seed != next.Line.Seed {
+		return errListChanged
+	}
+	if fromV8 {
+		// These tell a disk from before the upgrade, in either release, that its log has gone back.
+		if err := c.writeMilestones(c.ctx, next, true); err != nil {
+			return err
+		}
+	}
+	return c.writeHead(c.base)
+}
+
+// hasOutlived reports whether the log has been recovered since a head was written.
+func (sh *Shard) hasOutlived(head *SavedList) bool {
+	sh.mu.RLock()
+	defer sh.mu.RUnlock()
+	return sh.life > head.Life
+}
+
+// checkBucketForLine fails unless this is the cluster's bucket, and it works, and the head is still as it was loaded.
+func (c *commit) checkBucketForLine(usurper bool) error {
+	if len(c.base.Blocks) > 0 && !c.anyBucket {
+		if found, err := c.findInBucket(c.ctx, c.base.Blocks); len(found) == 0 {
+			return cmp.Or(err, errWrongBucket)
+		}
+	}
+	if err := c.store.cfg.Leadership.MayWriteHead(c.ctx, usurper); err != nil {
+		return err
+	}
+	if err := c.blocks.ConfirmSameBucket(c.ctx); err != nil {
+		return err
+	}
+	// It may have been damaged only on its way here.
+	head, tag, err := c.loadHead(c.ctx)
+	if err == nil && (tag != c.tag || (head == nil) != (c.head == nil)) {
+		return errListChanged
+	}
+	return err
+}
+
+// setAside keeps what another log has sealed for a restore, and makes next independent of that log's deletions.
+func (c *commit) setAside(next *block.List, objects []string) error {
+	// Only the objects of a list's own ID and of its predecessors are ever garbage.
+	next.Predecessors = nil
+	names := slices.Concat(objects, next.Line.SetAside)
+	if c.head != nil {
+		name := c.head.Blocks.AsideName()
+		if err := c.blocks.WriteRecord(c.ctx, name, c.head.State); err != nil {
+			return err
+		}
+		names = slices.Concat(names, c.head.Blocks.Line.SetAside, []string{name})
+	}
+	next.Line.SetAside = block.LatestLists(names)
+	others, err := c.readSavedLists(next.Line.SetAside)
+	if err != nil {
+		return err
+	}
+	if err := c.renameReplaced(next, others); err != nil {
+		return err
+	}
+	if c.head == nil || len(next.Blocks) < len(c.base.Blocks) {
+		// An operator may have accepted an earlier mark, which did not stand for this.
+		if err := c.store.cfg.Leadership.NoteLoss(c.ctx, c.partition); err != nil {
+			return err
+		}
+	}
+	c.store.cfg.Logger.Warn("the bucket has points that this partition's log lacks, which are set aside; "+
+		"bring them back with tidemark restore --from-bucket", "partition", c.partition, "lists", next.Line.SetAside)
+	return nil
+}
+
+// readSavedLists leaves out those that are gone or damaged.
+func (c *commit) readSavedLists(names []string) (lists []*block.List, _ error) {
+	for _, name := range names {
+		data, err := c.blocks.ReadRecord(c.ctx, name)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, bucket.ErrDamaged) {
+			return nil, err
+		}
+		if saved, err := DecodeSavedList(data); err == nil {
+			lists = append(lists, saved.Blocks)
+		}
+	}
+	return lists, nil
+}
+
+// renameReplaced deals with the blocks of next that other lists have replaced, and whose objects are therefore deleted
+// or may be at any time. Each is uploaded under a new name if it has a good copy. Otherwise it is left out, since
+// those lists have its points.
+func (c *commit) renameReplaced(next *block.List, others []*block.List) error {
+	all := c.acquire(c.base)
+	defer all.release()
+	next.Blocks = nil
+	for _, b := range all.blocks {
+		if !slices.ContainsFunc(others, func(l *block.List) bool { return l.HasReplaced(b.Name) }) {
+			next.Blocks = append(next.Blocks, b.Meta)
+			continue
+		}
+		if good, err := b.bytes.HasGoodCopy(c.ctx, true); err != nil {
+			return err
+		} else if !good {
+			continue
+		}
+		renamed := *b.Meta
+		renamed.Name = next.NewName()
+		if err := b.bytes.UploadAs(c.ctx, renamed.Name); err != nil {
+			return err
+		}
+		next.Blocks = append(next.Blocks, &renamed)
+	}
+	return nil
+}
+
+// findInBucket returns the names of those of some blocks that the bucket has. It does not go by a listing, which may lag.
+func (sh *Shard) findInBucket(ctx context.Context, blocks []*block.Meta) (found []string, _ error) {
+	for _, m := range blocks {
+		if slices.Contains(found, m.Name) {
+			continue
+		}
+		if has, err := sh.blocks.HasObject(ctx, m.Ref); err != nil {
+			return nil, err
+		} else if has {
+			found = append(found, m.Name)
+		}
+	}
+	return found, nil
+}

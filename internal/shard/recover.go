@@ -1,0 +1,83 @@
+package shard
+
+import "github.com/harborlight/tidemark/internal/shard/seriestable"
+
+// Recover begins a new life of the log, at least the given one, and goes on from the head that the bucket had, if there
+// is one. It calls repeatDeletions for those that the log has missed and that the head knows of, at a moment when they
+// cannot hit points that came after them. Like Append, it follows the log.
+//
+// A head that cannot be taken without losing a point of this log is left alone, and the leader sets it aside.
+func (sh *Shard) Recover(life uint64, head *SavedList, repeatDeletions func()) {
+	sh.mu.Lock()
+	hasCut, isCovered := sh.standsTo(head)
+	sh.life = max(life, sh.life+1)
+	if hasCut || isCovered {
+		sh.recoveredFrom = head.nonce
+	}
+	sh.mu.Unlock()
+
+	repeatDeletions()
+	if hasCut {
+		sh.takeListOf(head)
+	} else if isCovered {
+		sh.reopenFrom(head)
+	}
+}
+
+// standsTo reports whether the log has the cut up to which a head is sealed, or else whether it ends before that cut,
+// so that the head has all its points. It needs the lock.
+func (sh *Shard) standsTo(head *SavedList) (hasCut, isCovered bool) {
+	if head == nil || (sh.logged.Version > 0 && !head.Blocks.Follows(sh.logged)) {
+		return false, false
+	}
+	// A log that has run since the head was written may have points of its own, which came after the head's deletions.
+	ranSince := sh.life > head.Life || sh.clock.Load() > head.Clock
+	if ranSince && !sh.cuts.shares(head.cuts, head.cuts.last) {
+		return false, false
+	}
+	return sh.cuts.shares(head.cuts, head.Blocks.Sealed), sh.period.number <= head.Blocks.Sealed
+}
+
+// takeListOf logs a head's list, and repeats the head's deletions that the log lacks.
+func (sh *Shard) takeListOf(head *SavedList) {
+	sh.mu.Lock()
+	shared := head.Blocks.Sealed
+	for sh.cuts.shares(head.cuts, shared+1) {
+		shared++
+	}
+	if head.Blocks.Version > sh.logged.Version {
+		// The later periods will have other deletions in this log, of which those blocks are not purged.
+		sh.logged = head.Blocks.PurgedAtMost(shared)
+	}
+	sh.mu.Unlock()
+	for _, stone := range head.tombstones.after(shared) {
+		sh.delete(stone.Deletion, func(seriestable.Key) bool { return stone.isOfWholeTenant() })
+	}
+}
+
+// reopenFrom replaces all of the shard's series and points by those of a head. The log's last entries may never have
+// been committed, so none of its numbers of series and tenants can be kept.
+func (sh *Shard) reopenFrom(head *SavedList) {
+	sh.compacting.Lock()
+	defer sh.compacting.Unlock()
+	sh.writing.Lock()
+	defer sh.writing.Unlock()
+	sh.lastWritten = sh.captures + 1 // A snapshot that has been captured is not written.
+	served := sh.acquire(head.Blocks)
+	sh.dropAll(func() {
+		sh.tenants, sh.table = map[string]*tenant{}, seriestable.New(&sh.store.pool)
+		for _, t := range head.header.Tenants {
+			sh.addTenant(string(t.Name), t.Newest).sealedMaxT = t.Newest
+		}
+		sh.serial = head.header.Serial
+		sh.growth = growth{older: sh.serial, newer: sh.serial}
+		sh.advance(head.Clock)
+		sh.restoredAt = head.Clock
+		sh.period, sh.cuts = period{number: head.cuts.last + 1}, head.cuts
+		sh.unsaved, sh.unsavedBeforeCut = 0, 0
+		sh.newHead()
+		sh.setFiles(&files{})
+		sh.deleted.Store(new(head.tombstones))
+		sh.logged, sh.served = head.Blocks, served
+	})
+}
