@@ -22,8 +22,12 @@ func Binary(t testing.TB) string {
 	return Build(t)
 }
 
-// Build builds the program with its fault endpoint, and without the race detector.
+// Build returns the program with its fault endpoint, and without the race detector: the one
+// that TEST_TIDEMARK_UNRACED names, or else one that it builds.
 func Build(t testing.TB) string {
+	if path := os.Getenv("TEST_TIDEMARK_UNRACED"); path != "" {
+		return path
+	}
 	path := filepath.Join(t.TempDir(), "tidemark")
 	build := exec.Command("go", "build", "-tags", "faults", "-o", path, "github.com/harborlight/tidemark/cmd/tidemark")
 	if out, err := build.CombinedOutput(); err != nil {

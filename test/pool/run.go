@@ -1,0 +1,75 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+type test struct {
+	testProgram
+	name string
+}
+
+func (t test) String() string { return t.suite + " " + t.dir + " " + t.name }
+
+// startsNodes reports whether the test runs real processes against real time.
+func (t test) startsNodes() bool { return t.dir == "test/cluster" || t.dir == "test/e2e" }
+
+type result struct {
+	cost
+	output string
+	err    error
+}
+
+func (t test) run(ctx context.Context, timeout time.Duration) result {
+	cmd := exec.CommandContext(ctx, t.path(),
+		"-test.run=^"+t.name+"$", "-test.timeout="+timeout.String(), "-test.paniconexit0", "-test.v")
+	cmd.Dir = t.dir
+	cmd.Env = append(cmd.Environ(),
+		"TEST_TIDEMARK="+inBin(suites[t.suite].program), "TEST_TIDEMARK_UNRACED="+inBin("tidemark-faults"))
+	if !t.startsNodes() {
+		// The race detector would idle for a second as each of thousands of processes ends.
+		cmd.Env = append(cmd.Env, "GORACE=atexit_sleep_ms=20")
+	}
+	// A test that crashes can leave children behind, which keep its output open.
+	cmd.WaitDelay = time.Minute
+	began := time.Now()
+	out, err := cmd.CombinedOutput()
+	switch {
+	case err != nil:
+		return result{output: string(out), err: err}
+	case !strings.Contains(string(out), "--- PASS: "+t.name+" "):
+		return result{output: string(out), err: errors.New("the test did not run to its end")}
+	}
+	busy := cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	return result{cost: cost{seconds: time.Since(began).Seconds(), coreSeconds: busy.Seconds()}}
+}
+
+// schedule calls run for each test, longest first, as soon as the cores that the test needs are free.
+func schedule(ctx context.Context, tests []test, costs costs, cores float64, run func(test)) {
+	const sharesPerCore = 100
+	free := semaphore.NewWeighted(int64(cores * sharesPerCore))
+	var running sync.WaitGroup
+	defer running.Wait()
+	longestFirst := func(a, b test) int {
+		return cmp.Or(cmp.Compare(costs.of(b).seconds, costs.of(a).seconds), cmp.Compare(a.String(), b.String()))
+	}
+	for _, t := range slices.SortedFunc(slices.Values(tests), longestFirst) {
+		shares := int64(min(costs.coresFor(t), cores) * sharesPerCore)
+		if free.Acquire(ctx, shares) != nil {
+			return
+		}
+		running.Go(func() {
+			defer free.Release(shares)
+			run(t)
+		})
+	}
+}
