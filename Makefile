@@ -1,11 +1,11 @@
 # Go, Node.js and make are all that build, run and test need.
-# test-e2e also needs Alertmanager, HAProxy and Chromium, which .ci/run installs.
+# test-clusters also needs Alertmanager, HAProxy and Chromium, which .ci/run installs.
 
 TAGS ?=
 UI := internal/api/ui/static/built
 NODE_MODULES := web/node_modules/.package-lock.json
 
-.PHONY: build run test test-sim test-e2e test-slow test-faults check-promises lint docs proto tools raced clean
+.PHONY: build run test test-packages test-clusters test-chart test-sim test-faults check-promises lint docs proto tools with-faults raced clean
 
 ## build: bin/tidemark and bin/tidemark-lab. TAGS=faults adds the fault endpoint.
 build: $(UI)/index.html
@@ -15,22 +15,26 @@ build: $(UI)/index.html
 run: build
 	@bin/tidemark-lab demo
 
-## test: every package, and clusters of real processes, under the race detector.
-test: build raced
-	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -race -timeout 30m ./...
+# Each test runs in a process of its own. POOL has flags for that, such as "-match internal/ruler" or "-record".
+POOL ?=
+RUN_TESTS = go run ./test/pool
+WITH_NODES := '^test/(cluster|e2e)$$'
 
-## test-e2e: with the real programs that Tidemark works with.
-test-e2e: tools raced
-	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -timeout 30m ./test/e2e
-	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-raced go test -tags e2e -run InS3 ./test/cluster
+## test: the tests of every package that take under five seconds, with clusters of real processes among them.
+test: with-faults
+	$(RUN_TESTS) $(POOL) quick
+
+## test-packages: all that starts no node. The tests with the build tag "slow" run without the race detector.
+test-packages: $(UI)/index.html
+	$(RUN_TESTS) -omit $(WITH_NODES) $(POOL) race slow
+
+## test-clusters: clusters of real processes, also with the real programs that Tidemark works with. Some need root.
+test-clusters: tools raced with-faults
+	$(RUN_TESTS) -match $(WITH_NODES) $(POOL) race slow e2e s3
+
+## test-chart: the Helm chart.
+test-chart: tools
 	cd tools && go test -count=1 ./chart
-
-## test-slow: the tests in files with the build tag "slow", which take minutes, much memory or root.
-SLOW_FILES = $(shell grep -rlE '^//go:build .*\bslow\b' --include='*_test.go' internal lab test)
-SLOW_TESTS = $(shell grep -hoE '^func Test\w+' $(SLOW_FILES) </dev/null | cut -c6- | paste -sd'|' -)
-test-slow: tools $(UI)/index.html
-	go build -tags faults -o bin/tidemark-faults ./cmd/tidemark
-	TEST_TIDEMARK=$(CURDIR)/bin/tidemark-faults go test -tags slow -timeout 40m -run '^($(SLOW_TESTS))$$' $(sort $(dir $(addprefix ./,$(SLOW_FILES))))
 
 ## test-sim: the log, and the way from agent to page, under deterministic simulation. SEEDS=10000 runs more.
 SEEDS ?= 500
@@ -39,18 +43,21 @@ test-sim:
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -replay 0 -seeds 1 -scenarios balancer-down,balancer-down-no-url,balancer-down-two-tenants,half-of-the-tenants-die,both-tenants-die,link-cut,alertmanager-unreachable,quick-restart,short-pause,abandoned-uploads,abandoned-opaque-uploads,node-and-hosts-lost
 	go test -timeout 0 ./test/sim/alerts -v -run TestFleets -seeds $(SEEDS) -scenarios mixed
 
-## test-faults: a fixed set of runs of tidemark-lab verify. Each run is a whole cluster with its senders, so it gets three cores.
-FAULT_RUNS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2) / 3 )))
-test-faults: tools
-	go test -tags faults -timeout 60m -parallel $(FAULT_RUNS) ./test/faults
+## test-faults: a fixed set of runs of tidemark-lab verify, three at a time for every four cores.
+FAULT_RUNS ?= $(shell echo $$(( ($$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) * 3 + 1) / 4 )))
+test-faults: tools with-faults
+	TEST_TIDEMARK_UNRACED=$(CURDIR)/bin/tidemark-faults go test -count=1 -tags faults -timeout 60m -parallel $(FAULT_RUNS) ./test/faults
 
 ## check-promises: the second checker, which needs root and is not part of CI. STORIES="storm five" picks some, and SEED is their seed.
 SEED ?= 1
 check-promises: build
 	test/promises/check.py --seed $(SEED) $(STORIES)
 
-## lint: formatting, types, go vet and staticcheck.
-lint: tools $(NODE_MODULES)
+## lint: formatting, types, go vet, staticcheck and ruff, which needs pip.
+RUFF_VERSION := 0.17.9
+RUFF := bin/ruff-$(RUFF_VERSION)/bin/ruff
+lint: tools $(NODE_MODULES) $(RUFF)
+	$(RUFF) check --no-cache
 	cd web && npm run --silent lint
 	@unformatted=$$(gofmt -l cmd internal lab test); [ -z "$$unformatted" ] || { echo "run gofmt on: $$unformatted"; exit 1; }
 	go vet ./...
@@ -66,8 +73,14 @@ docs:
 proto:
 	go run github.com/bufbuild/buf/cmd/buf@v1.75.0 generate
 
+$(RUFF):
+	python3 -m pip install --quiet --target bin/ruff-$(RUFF_VERSION) ruff==$(RUFF_VERSION)
+
 tools:
 	cd tools && go build -o ../bin/ tool
+
+with-faults: $(UI)/index.html
+	go build -tags faults -o bin/tidemark-faults ./cmd/tidemark
 
 raced: $(UI)/index.html
 	go build -race -tags faults -o bin/tidemark-raced ./cmd/tidemark

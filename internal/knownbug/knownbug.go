@@ -7,7 +7,7 @@
 //	}
 //
 // The mark runs the test again in a child process, where it does nothing, and judges how that ends. So a test may show
-// its bug by a crash as well. Whoever fixes the bug removes those three lines, and its entry in the README's known issues.
+// its bug by a crash as well. Whoever fixes the bug removes those three lines, and the section "Known issue" of its page in the journal.
 // With SHOW_KNOWN_BUGS=1 in the environment, marks do nothing, and the tests fail in the ordinary way.
 //
 // Invariants:
@@ -94,7 +94,7 @@ func (b bug) judge(failed bool, output string) error {
 	case failed && !b.symptom.MatchString(output):
 		return fmt.Errorf("the test failed without the symptom of bug %s, which is %q, so something else is wrong", b.id, b.symptom)
 	case !failed && !b.byChance:
-		return fmt.Errorf("the test no longer shows bug %s; if that is fixed, remove the mark and its entry in the README's known issues", b.id)
+		return fmt.Errorf("the test no longer shows bug %s; if that is fixed, remove the mark and the known issue on its page", b.id)
 	}
 	return nil
 }

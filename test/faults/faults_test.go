@@ -1,7 +1,7 @@
 //go:build faults
 
 // Package faults runs a fixed set of seeds and scenarios of "tidemark-lab verify"
-// against real processes, as many at a time as there are cores:
+// against real processes, each run in a process of its own:
 //
 //	go test -tags faults -timeout 60m ./test/faults
 //
@@ -11,7 +11,6 @@ package faults
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,17 +47,13 @@ func mixes() []verify.Config {
 }
 
 func TestPromises(t *testing.T) {
-	binary := filepath.Join(t.TempDir(), "tidemark")
-	out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "../../cmd/tidemark").CombinedOutput()
-	require.NoError(t, err, "%s", out)
+	binary := nodeProgram(t)
 
-	t.Run("upgrade", func(t *testing.T) {
-		t.Parallel()
+	runApart(t, binary, "upgrade", func(t *testing.T) {
 		testUpgrade(t, binary)
 	})
 	for _, cfg := range mixes() {
-		t.Run(fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
-			t.Parallel()
+		runApart(t, binary, fmt.Sprint("seed-", cfg.Seed), func(t *testing.T) {
 			cfg.Binary = binary
 			cfg.Duration = 2 * time.Minute
 			cfg.Speed = 5
@@ -74,13 +69,11 @@ func TestPromises(t *testing.T) {
 		})
 	}
 	// At this speed a scenario of page delay is held to every promise, but not to its target.
-	t.Run("real-balancer-and-sender", func(t *testing.T) {
-		t.Parallel()
+	runApart(t, binary, "real-balancer-and-sender", func(t *testing.T) {
 		run(t, verify.Config{Binary: binary, Seed: 1, Scenario: "quick-restart", Speed: 5, Load: verify.Small(), Prometheus: "../../bin/prometheus"})
 	})
 	for _, s := range verify.Scenarios() {
-		t.Run(s.Name, func(t *testing.T) {
-			t.Parallel()
+		runApart(t, binary, s.Name, func(t *testing.T) {
 			report := run(t, verify.Config{Binary: binary, Seed: 1, Scenario: s.Name, Speed: 5})
 			if s.Trap {
 				require.Positive(t, report.ControlFalsePages, "the fault would not have fooled a fixed delay, so it proves nothing")

@@ -97,7 +97,6 @@ class Judge:
         return ts[bisect.bisect_left(ts, start):bisect.bisect_right(ts, end)]
 
     def writes(self):
-        refused = {}
         for w in self.of["write"]:
             what = lambda: f"{w['protocol']} {w['status']} {w.get('error')}"
             if w["tenant"] in self.dying and w["t1"] > self.dying[w["tenant"]]:

@@ -15,7 +15,7 @@ def overlap(run):
     c.form(3)
     load, lives = Load(c, run.seed), [born(c, "shop", 0)]
     for i in range(8):
-        load.every(f"sender{i}", 0.02, lambda rng: (t := lives[-1]).write(load.any(rng), [[key("data_x", host=f"h{rng.randrange(9)}", mark=f"m{next(load.serial)}"), ms(), 1.0]]))
+        load.every(f"sender{i}", 0.02, lambda rng: lives[-1].write(load.any(rng), [[key("data_x", host=f"h{rng.randrange(9)}", mark=f"m{next(load.serial)}"), ms(), 1.0]]))
     for life in range(1, 11):
         die(lives[-1], c.nodes[0])
         if life % 2:
@@ -155,7 +155,7 @@ def stale_request(run):
     c = run.cluster(tls=False)
     a, b, n = c.form(3)
     for turn in range(4):
-        shop, old, t = Tenant(c, f"shop{turn}"), born(c, f"team{turn}", 0), ms()
+        shop, old = Tenant(c, f"shop{turn}"), born(c, f"team{turn}", 0)
         fill(shop, n, "first")
         calls = [("POST", '/api/v1/admin/tsdb/delete_series?match[]=data_x', None, shop.token), ("DELETE", "/admin/tenants/" + old.name, None, ADMIN),
                  ("DELETE", RULES + "items/first", None, shop.token), ("DELETE", "/api/v1/dashboards/first", None, shop.token)]
