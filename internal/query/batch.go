@@ -9,7 +9,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model/regex"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // maxBatchPoints bounds what a batch reads, and so what is wasted if it fails.
@@ -37,9 +36,6 @@ type batched struct {
 // by itself will find out whether it is to blame.
 func (e *Engine) EvaluateBatch(ctx context.Context, tenant string, requests []Request, o Options) []*Answer {
 	none := make([]*Answer, len(requests))
-	if o.Outlook != nil && e.cfg.ClusterVersion() < release.LaggingByTask {
-		return none
-	}
 	queries, tasks := chooseBatch(requests)
 	if len(queries) == 0 {
 		return none

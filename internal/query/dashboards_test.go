@@ -18,7 +18,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -112,19 +111,6 @@ func TestLargeJoinsAndSubqueriesEndOnTheNodes(t *testing.T) {
 		q := question{expr: expr, start: time.UnixMilli(epoch + hour/4), end: time.UnixMilli(epoch + hour*3/4), step: 5 * time.Second}
 		got, _ := q.askCluster(t, cluster.Nodes[0], "t")
 		require.ErrorIs(t, got.Err, query.ErrExecution, expr)
-	}
-}
-
-func TestLabelsAreReplacedByTheCoordinatorUntilTheUpgradeIsFinal(t *testing.T) {
-	t.Parallel()
-	for version, want := range map[release.Version]query.Path{release.FirstFormats: query.Gathered, release.RelabelStages: query.Fused} {
-		cluster := querytest.New(t, querytest.Config{Nodes: 2, Partitions: 2, Version: version})
-		cluster.AddTenant("t", func(*tenant.Settings) {})
-		cluster.Write("t", kubernetes(2, 30_000)...)
-		q := question{expr: `sum by (a) (label_replace(used, "a", "$1", "pod", "pod-(.*)"))`, start: time.UnixMilli(epoch + hour/2)}
-		got, path := q.askCluster(t, cluster.Nodes[0], "t")
-		require.Len(t, got.Value, 2)
-		require.Equal(t, want, path)
 	}
 }
 

@@ -130,14 +130,12 @@ func New(cfg Config) *Engine {
 	e.sandboxes = newSandboxes(cfg, e.memory)
 	e.prober = probe.New(probe.Config{
 		Clock: cfg.Clock, Network: cfg.Network, Replicas: cfg.Catalog.Replicas, Positions: e.positions,
-		RetentionsVersion: cfg.Catalog.RetentionsVersion, AsksRetentions: func() bool { return cfg.ClusterVersion() >= release.BoundRetentions },
+		RetentionsVersion: cfg.Catalog.RetentionsVersion,
 	})
 	e.fanout = fanout.New(fanout.Config{Self: cfg.Network.Self(), Clock: cfg.Clock, Silence: e.prober.Silence, LostToHedge: e.prober.Suspect})
 	e.server = scan.NewServer(scan.Config{
 		Clock: cfg.Clock, Logger: cfg.Logger, Store: cfg.Store, Scheduler: cfg.Scheduler, Memory: e.memory, Replica: cfg.Replica,
 		Guard: cfg.Guard, Self: cfg.Network.Self(),
-		UsesTakeovers: func() bool { return cfg.ClusterVersion() >= release.PairTakeovers },
-		UsesJunctions: func() bool { return cfg.ClusterVersion() >= release.PairJunctions },
 		Tenant: func(ctx context.Context, id string) *tenant.Tenant {
 			t, _ := e.lookUp(ctx, id, syncTimeout/8)
 			return t

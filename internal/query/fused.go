@@ -17,7 +17,7 @@ import (
 
 // evaluatePlan answers a query without Prometheus's engine.
 func (r *read) evaluatePlan(ctx context.Context, p *Prepared, s span, a *Answer) (err error) {
-	best := p.plan.For(r.cfg.ClusterVersion())
+	best := p.plan.PushedDown()
 	if key, ok := r.cacheKey(p, s); ok {
 		err = r.evaluateCached(ctx, key, best, s, a)
 	} else {

@@ -21,7 +21,6 @@ import (
 	"github.com/harborlight/tidemark/internal/model"
 	"github.com/harborlight/tidemark/internal/query"
 	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -222,21 +221,6 @@ func TestAPairsRateDependsNeitherOnTheRangeNorOnAResharding(t *testing.T) {
 				}
 				require.True(t, maps.Equal(whole, steps), "the graph of %s is not its steps", expr)
 			}
-		}
-	}
-}
-
-func TestJunctionsWaitForTheClusterVersion(t *testing.T) {
-	for _, resharded := range []bool{false, true} {
-		p := newPairedNode(t)
-		p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Version: release.PairJunctions - 1})
-		p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
-		if resharded {
-			p.Reshard("t", tenant.Span{From: afterEpoch(310), ShardSize: 16})
-		}
-		p.sendCounter(rollingRestart{scrapes: map[string][]float64{p.preferred: scrapeTimes(15, 0, 300), p.other: scrapeTimes(15, 4, 900)}}, "n", "h", risingCounter)
-		for _, expr := range waysToIncrease("n", 30) {
-			require.InDelta(t, 8, p.only(expr, 317), 1e-6, expr)
 		}
 	}
 }

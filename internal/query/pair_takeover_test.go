@@ -10,8 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/harborlight/tidemark/internal/model"
-	"github.com/harborlight/tidemark/internal/query/querytest"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/tenant"
 )
 
@@ -84,18 +82,6 @@ func TestAPairThatEndsSoonAfterATakeoverIsNotCarriedOn(t *testing.T) {
 	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
 	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 334)...)
 	require.InDelta(t, 334-260+7.5, p.at(`increase(n[2m])`, 380)[0], 1e-6)
-}
-
-func TestTakeoversWaitForTheClusterVersion(t *testing.T) {
-	p := newPairedNode(t)
-	p.Cluster = querytest.New(t, querytest.Config{Nodes: 1, Partitions: 16, Version: release.PairTakeovers - 1})
-	p.AddTenant("t", func(s *tenant.Settings) { s.Partitions = 2 })
-	p.send("n", "h", p.preferred, risingCounter, scrapeTimes(15, 0, 300)...)
-	p.send("n", "h", p.other, risingCounter, scrapeTimes(15, 4, 900)...)
-	p.sendHistograms("wait", "other", "a", 300)
-	for _, selector := range []string{`n`, `{__name__=~"n|wait"}`} {
-		require.InDelta(t, 0.756, p.at(`min_over_time(rate(`+selector+`[1m])[8m:1s])`, 600)[0], 0.01, selector)
-	}
 }
 
 func TestAPairsRateOverTwoIntervalsDoesNotDip(t *testing.T) {

@@ -22,7 +22,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/fanout"
 	"github.com/harborlight/tidemark/internal/query/probe"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/rpc"
 	"github.com/harborlight/tidemark/internal/shard"
 	"github.com/harborlight/tidemark/internal/tenant"
@@ -240,7 +239,7 @@ func (r *read) scan(ctx context.Context, tasks []scan.Task) ([][][]byte, error) 
 	cost := time.Duration(0)
 	for _, reply := range replies {
 		r.cover(&request, reply)
-		r.hasPairs = r.hasPairs || (reply.Work.Pairs && r.cfg.ClusterVersion() >= release.UnmergedHalves)
+		r.hasPairs = r.hasPairs || reply.Work.Pairs
 		r.changes = r.changes.Union(reply.Changes)
 		if r.slice == nil {
 			r.stats.Series += reply.Work.Series
@@ -403,14 +402,14 @@ func (r *read) request(tasks []scan.Task) scan.Request {
 		WasQuick:      r.options.wasQuick,
 		ChangesSince:  r.changesSince,
 		LaggingByTask: r.laggingByTask,
-		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable && r.cfg.ClusterVersion() >= release.IrreplaceableSeries,
+		Irreplaceable: r.options.Outlook != nil && r.options.Outlook.Irreplaceable,
 	}
 	q.WithoutJunctions = r.takesNoRate
 	// A rule cannot read a half by itself, because what holds a rule back for late data knows only whole pairs.
-	if !r.options.Background && r.cfg.ClusterVersion() >= release.UnmergedHalves {
+	if !r.options.Background {
 		q.ReplicaLabel = r.tenant.Settings.HAReplicaLabel
 	}
-	if r.options.Asker != "" && r.cfg.ClusterVersion() >= release.NamedScans {
+	if r.options.Asker != "" {
 		q.Asker = xxh3.HashString(r.options.Asker)
 	}
 	if r.slice != nil {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"math"
 	"time"
-
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // keepAll is a retention that hides nothing.
@@ -45,7 +43,7 @@ func (r *read) currentRetention(ctx context.Context) time.Duration {
 		}
 		return 0
 	}
-	if r.cfg.ClusterVersion() < release.BoundRetentions || r.probe(ctx) != nil {
+	if r.probe(ctx) != nil {
 		return 0
 	}
 	first := r.tenant.Layout.First()

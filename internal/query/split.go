@@ -8,7 +8,6 @@ import (
 	"github.com/harborlight/tidemark/internal/budget"
 	"github.com/harborlight/tidemark/internal/query/raw"
 	"github.com/harborlight/tidemark/internal/query/scan"
-	"github.com/harborlight/tidemark/internal/release"
 	"github.com/harborlight/tidemark/internal/shard/pair"
 )
 
@@ -134,11 +133,10 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 	if outer != nil && outer.To != 0 {
 		whole = *outer
 	}
-	sliced := r.cfg.ClusterVersion() >= release.SeriesSlices
 	width := whole.To - whole.From
 	// The first guess is what takes a small part of the memory that a query may hold.
 	const smallPart = 16
-	for bytes := points * raw.BytesPerPoint; sliced && bytes > float64(r.memory.Most()/smallPart) && width > 1; bytes /= 2 {
+	for bytes := points * raw.BytesPerPoint; bytes > float64(r.memory.Most()/smallPart) && width > 1; bytes /= 2 {
 		width /= 2
 	}
 	results := make([][][]byte, len(tasks))
@@ -150,7 +148,7 @@ func (r *read) inSlices(ctx context.Context, tasks []scan.Task, points float64, 
 		giveBack := r.lease.Checkpoint()
 		reduced, err := r.reduceSlice(ctx, tasks, reduce)
 		giveBack()
-		if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.QueryMemory || excess.Limit == budget.NodeMemory) && sliced && width > 1 {
+		if excess, ok := errors.AsType[*budget.Excess](err); ok && (excess.Limit == budget.QueryMemory || excess.Limit == budget.NodeMemory) && width > 1 {
 			width /= 2
 			r.forgetMemoryRefusal()
 			continue

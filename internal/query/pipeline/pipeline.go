@@ -38,8 +38,7 @@ type Stage struct {
 	Op       kernel.Op
 	Subquery *Subquery
 	Join     *Join
-	// Relabel may be sent to other nodes from the cluster version release.RelabelStages on.
-	Relabel *Relabel
+	Relabel  *Relabel
 }
 
 // Regroups reports whether the stage can split a series, or make one out of several.

@@ -27,7 +27,6 @@ import (
 	"github.com/harborlight/tidemark/internal/query/buckets"
 	"github.com/harborlight/tidemark/internal/query/kernel"
 	"github.com/harborlight/tidemark/internal/query/pipeline"
-	"github.com/harborlight/tidemark/internal/release"
 )
 
 // Plan evaluates one expression whose value is a vector. It is immutable.
@@ -37,25 +36,20 @@ type Plan struct {
 	// regexSize is that of the patterns of label_replace, which each evaluation compiles.
 	regexSize int
 
-	// Nodes can run label_replace only from the cluster version release.RelabelStages on. If that makes a difference to
-	// the expression, newer is the plan that relabelsOnNodes. It has the same leaves, and Fits the same grids.
+	// If the nodes could run some label_replace of the expression, pushedDown is the plan that relabelsOnNodes.
+	// It has the same leaves, and Fits the same grids.
 	canRelabelOnNodes, relabelsOnNodes bool
-	newer                              *Plan
+	pushedDown                         *Plan
 
 	// planner is set only while the plan is being compiled.
 	planner *Planner
 }
 
-// New returns the plan of an expression, or nil if it has none. Any cluster can run it.
+// New returns the plan of an expression, or nil if it has none.
 func New(expr parser.Expr) *Plan { return NewPlanner(context.Background()).Plan(expr) }
 
-// For returns the best plan for a cluster of the given version.
-func (p *Plan) For(v release.Version) *Plan {
-	if v >= release.RelabelStages && p.newer != nil {
-		return p.newer
-	}
-	return p
-}
+// PushedDown returns the plan in which the nodes also run label_replace, where they can.
+func (p *Plan) PushedDown() *Plan { return cmp.Or(p.pushedDown, p) }
 
 // HistogramSum returns a plan that takes native histograms as well as floats, or nil. Only the sum of one
 // metric's rates or increases has one. If the metric has histograms, the plan's rows are those of package buckets.

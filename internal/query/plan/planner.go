@@ -33,7 +33,7 @@ func NewPlanner(ctx context.Context) *Planner {
 func (pl *Planner) Plan(expr parser.Expr) *Plan {
 	p := pl.compile(expr, false)
 	if p != nil && p.canRelabelOnNodes && p.regexSize <= regex.Small {
-		p.newer = pl.compile(expr, true)
+		p.pushedDown = pl.compile(expr, true)
 	}
 	return p
 }

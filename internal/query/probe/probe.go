@@ -51,9 +51,8 @@ type Config struct {
 	Replicas func(model.Partition) []rpc.NodeID
 	// Positions reports on this node's own replicas. It must not block.
 	Positions func(groups []uint32) []quorum.Position
-	// RetentionsVersion is that of this node's catalog. Others are asked for theirs while AsksRetentions is set and says so.
+	// RetentionsVersion is that of this node's catalog. If it is set, other nodes are asked for theirs.
 	RetentionsVersion func() uint64
-	AsksRetentions    func() bool
 }
 
 // Prober asks other nodes for their positions, and tells them this node's.
@@ -230,14 +229,13 @@ func (p *Prober) call(node rpc.NodeID, questions []question) (_ []quorum.Positio
 		groups = append(groups, a.groups...)
 	}
 	slices.Sort(groups)
-	asks := p.cfg.AsksRetentions != nil && p.cfg.AsksRetentions()
 	timeout := callTimeout
 	if p.isBusy(node) {
 		timeout = stallLimit // Asking again would only go to the back of its queue.
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
-	return ask(ctx, p.cfg.Network, node, slices.Compact(groups), asks)
+	return ask(ctx, p.cfg.Network, node, slices.Compact(groups), p.cfg.RetentionsVersion != nil)
 }
 
 // Positions sends one node a probe of its own. A replica whose position does not count yet is left out.

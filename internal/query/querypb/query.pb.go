@@ -25,8 +25,7 @@ const (
 type ProbeRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Groups []uint32               `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// Has the answer begin with a uvarint: a version of the node's catalog since which no retention has changed. It may be
-	// set from cluster version 4 on.
+	// Has the answer begin with a uvarint: a version of the node's catalog since which no retention has changed.
 	WithRetentionsVersion bool `protobuf:"varint,10,opt,name=with_retentions_version,json=withRetentionsVersion,proto3" json:"with_retentions_version,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -103,15 +102,15 @@ type ScanRequest struct {
 	Raw bool `protobuf:"varint,15,opt,name=raw,proto3" json:"raw,omitempty"`
 	// Whether the rule took under a second the last time, which puts it ahead of others that wait for memory.
 	WasQuick bool `protobuf:"varint,14,opt,name=was_quick,json=wasQuick,proto3" json:"was_quick,omitempty"`
-	// Asks for each task's lagging series in a result of their own. It may be set from cluster version 2 on.
+	// Asks for each task's lagging series in a result of their own.
 	LaggingByTask bool `protobuf:"varint,20,opt,name=lagging_by_task,json=laggingByTask,proto3" json:"lagging_by_task,omitempty"`
-	// Says that no other series could take the place of a recorded one. It may be set from cluster version 2 on.
+	// Says that no other series could take the place of a recorded one.
 	Irreplaceable bool `protobuf:"varint,25,opt,name=irreplaceable,proto3" json:"irreplaceable,omitempty"`
 	// Unless slice_to is 0, tasks that list series or their points take only those whose place is at least slice_from and
-	// below slice_to. They may be set from cluster version 3 on.
+	// below slice_to.
 	SliceFrom uint32 `protobuf:"varint,30,opt,name=slice_from,json=sliceFrom,proto3" json:"slice_from,omitempty"`
 	SliceTo   uint32 `protobuf:"varint,31,opt,name=slice_to,json=sliceTo,proto3" json:"slice_to,omitempty"`
-	// The tenant's ha_replica_label, if matchers that require it are to select halves of pairs. It may be set from cluster version 3 on.
+	// The tenant's ha_replica_label, if matchers that require it are to select halves of pairs.
 	ReplicaLabel string `protobuf:"bytes,32,opt,name=replica_label,json=replicaLabel,proto3" json:"replica_label,omitempty"`
 	// The retention by which to hide points. With 0, the node goes by its own copy of the catalog, as release 0.1.0 always does.
 	Retention int64 `protobuf:"varint,40,opt,name=retention,proto3" json:"retention,omitempty"`
@@ -119,7 +118,7 @@ type ScanRequest struct {
 	Generation *uint64 `protobuf:"varint,41,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	// Unless it is 0, a time that has surely come, by which points expire even if a partition's clock is behind it. Earlier releases ignore it.
 	SureTime int64 `protobuf:"varint,60,opt,name=sure_time,json=sureTime,proto3" json:"sure_time,omitempty"`
-	// Unless it is 0, a hash that tells the rule, or batch of rules, from others with the same selectors. It may be set from cluster version 5 on.
+	// Unless it is 0, a hash that tells the rule, or batch of rules, from others with the same selectors.
 	Asker uint64 `protobuf:"fixed64,70,opt,name=asker,proto3" json:"asker,omitempty"`
 	// Whether nothing takes a rate of the points, so that they need no junctions. Earlier releases have none, and ignore it.
 	WithoutJunctions bool `protobuf:"varint,87,opt,name=without_junctions,json=withoutJunctions,proto3" json:"without_junctions,omitempty"`
@@ -363,7 +362,7 @@ type ScanReply struct {
 	Pairs bool `protobuf:"varint,31,opt,name=pairs,proto3" json:"pairs,omitempty"`
 	// Whether the halves of some pair had different values for one time.
 	Disputed bool `protobuf:"varint,32,opt,name=disputed,proto3" json:"disputed,omitempty"`
-	// The partitions of which a recovery may have lost points that the tasks select. No log records one before cluster version 5.
+	// The partitions of which a recovery may have lost points that the tasks select.
 	Recoveries    []*Recovery `protobuf:"bytes,51,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

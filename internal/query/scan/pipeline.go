@@ -57,7 +57,7 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	if err != nil {
 		return 0, err
 	}
-	w.x.withholdTakeovers(samples)
+	w.x.withholdJunctions(samples)
 	if c.set.ID(c.index).IsDelta() {
 		if len(samples.Histograms) > 0 {
 			return 0, kernel.ErrNeedsEngine
@@ -80,16 +80,8 @@ func (w *pipelineVisitor) visit(ctx context.Context, c *cursor) (effort int, err
 	return w.AddDownsampled(ctx, samples.T, samples.V, samples.Skipped, c.labels)
 }
 
-// withholdTakeovers drops a series' takeovers and junctions while some node may not know of them, so that all give the same answer.
-func (x *execution) withholdTakeovers(samples *shard.Samples) {
-	if len(samples.Takeovers) > 0 && !x.cfg.UsesTakeovers() {
-		samples.Takeovers = nil
-	}
-	x.withholdJunctions(samples)
-}
-
 func (x *execution) withholdJunctions(samples *shard.Samples) {
-	if len(samples.Junctions) > 0 && (x.WithoutJunctions || !x.cfg.UsesJunctions()) {
+	if len(samples.Junctions) > 0 && x.WithoutJunctions {
 		samples.ForgetJunctions()
 	}
 }

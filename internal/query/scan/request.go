@@ -59,15 +59,15 @@ type Request struct {
 	Tasks        []Task
 	// Outlook, if set, asks for one more result after those of the tasks: see AppendLagging.
 	Outlook *watermark.Outlook
-	// LaggingByTask asks for one such result for each task instead. See release.LaggingByTask.
+	// LaggingByTask asks for one such result for each task instead.
 	LaggingByTask bool
-	// Irreplaceable is what the node is told of Outlook.Irreplaceable. See release.IrreplaceableSeries.
+	// Irreplaceable is what the node is told of Outlook.Irreplaceable.
 	Irreplaceable bool
-	// Slice restricts the tasks of kind Points, Series and Halves. See release.SeriesSlices.
+	// Slice restricts the tasks of kind Points, Series and Halves.
 	Slice Slice
-	// ReplicaLabel is shard.Selection's, for the tasks that read points. See release.UnmergedHalves.
+	// ReplicaLabel is shard.Selection's, for the tasks that read points.
 	ReplicaLabel string
-	// Asker, unless it is 0, tells a rule from others with the same selectors. See release.NamedScans.
+	// Asker, unless it is 0, tells a rule from others with the same selectors.
 	Asker uint64
 	// WithoutJunctions says that nothing takes a rate of the points, which saves carrying the halves of pairs with them.
 	WithoutJunctions bool
@@ -95,7 +95,7 @@ const (
 	LabelValues             // a list of values
 	Cardinality             // a shard.Cardinality in JSON
 	Pipeline                // a pipeline.Result
-	Halves                  // a batch of package raw, with the halves of pairs as they are stored; see release.UnmergedHalves
+	Halves                  // a batch of package raw, with the halves of pairs as they are stored
 	kinds
 )
 

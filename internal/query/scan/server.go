@@ -50,8 +50,6 @@ type Config struct {
 	// Guard, if set, runs the requests of other nodes' rules. Those of Self are part of work that it knows already.
 	Guard *crashguard.Guard
 	Self  rpc.NodeID
-	// UsesTakeovers and UsesJunctions report whether the cluster has reached release.PairTakeovers and release.PairJunctions.
-	UsesTakeovers, UsesJunctions func() bool
 	// Tenant looks a tenant up, and gives nil if it can't soon.
 	Tenant      func(ctx context.Context, id string) *tenant.Tenant
 	Replica     func(model.Partition) (Replica, bool)

@@ -96,7 +96,7 @@ func (x *execution) readPoints(ctx context.Context, t Task) (pieces, error) {
 		if floatsOnly && len(samples.Histograms) > 0 {
 			return dst, errHistograms
 		}
-		x.withholdTakeovers(samples)
+		x.withholdJunctions(samples)
 		return raw.Append(dst, c.labels(), samples), nil
 	}
 	result, err := x.collect(ctx, &t, appendPoints)
